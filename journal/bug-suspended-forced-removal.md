@@ -1,35 +1,41 @@
-# A suspended forced removal missed another
+# One forced removal missed another
 
-This is fixed in part (`removals-miss-each-other`). It cost a range its majority, so that only `seam range recover` could bring it back.
+This is fixed. It cost a range its majority, so that only `seam range recover` could bring it back.
 
 ## How it showed
 
-It was known from reading, and a test then showed it (P48). A was down, and `seam node remove --force A` had all its answers when it was suspended. A returned, B died and was declared gone,
-and A fell silent again. The first command went on, and two of three voters were gone.
+It was known from reading, and tests then showed two ways (P48, A10).
+
+- A was down, and `seam node remove --force A` had all its answers when it was suspended. A returned, B died and was declared gone, and A fell silent again. The first command went on.
+- One node recorded A as gone, and fell silent before it had told another. A returned, B died, and the rest agreed to its removal. Then that node returned. This was the known issue `removals-miss-each-other`.
+
+Either way two of three voters were gone.
 
 ## The cause
 
-The nodes remember a write-off for a minute, or until they restart. Nothing checked that a mark came within that time.
+The nodes remember for a minute, or until they restart, which store they were asked about. Nothing checked that a mark came within that time. And a mark that one node held was final, though no other need ever hear of it.
 
 ## The fix
 
-The first mark names the stores that the command counted as gone or about to be. The node refuses it if it knows of another, or if it no longer has this write-off with half its time left. The command then asks
-again. That node is the endpoint, or another if the endpoint did not answer the questions.
+Each step that is recorded names the stores that the command counted as gone or about to be. A node refuses it if it knows of another, or if it no longer has the question with half its time left. The command then asks again.
+
+Before any mark, the nodes that answered record a write-off in their lists of peers. The command goes on only if they are most voters of every range, without the store. A later command needs most voters too, so it hears of the write-off, and
+counts the store as gone. Gossip carries it to stores that become voters later. Nothing but `seam node remove --cancel` ends it.
+
+| other options | why not |
+| --- | --- |
+| Keep the questions on disk | Every refused or abandoned command would then hold up the others. A write-off is made only once all the checks have passed. |
+| End a write-off when its first node says that it made no mark | That node's silence is the very case, so an operator's word would be needed all the same. |
 
 ## The tests
 
-`TestSuspendedForcedRemovalDoesNotMissAnother` fails without the fix. `TestForcedRemovalIsRecordedOnlyOnAnswersThatStillHold` has each guard.
+`TestSuspendedForcedRemovalDoesNotMissAnother` and `TestForcedRemovalDoesNotMissOneThatASilentNodeRecorded` each fail without their part of the fix. The second was the expected failure, and now stops the other nodes at the first step and at the last.
+`TestForcedRemovalIsRecordedOnlyOnAnswersThatStillHold` has each guard, `TestNodeRecordsNoWriteOffThatMissesAnother` that a node applies them, and `TestUnfinishedForcedRemovalHoldsUpAnotherUntilItIsCalledOff` the way out.
+The mutants are `suspended-removal`, `write-off-is-told` and `write-off-needs-most-voters`.
 
 ## What it cost, and what is left
 
-`RemoveRequest` has a new field, `written_off`. A command may ask once more when another runs beside it.
+A forced removal takes one more round, in which every node saves its list of peers. It is refused if most voters of some range cannot. A command that is interrupted after that round holds up the forced removal of a store that shares a range with its own,
+until it is repeated or called off, and `seam status` says so. `Record`, `NodeStatus` and `RemoveRequest` have new fields.
 
-Two commands can still miss each other if the first node records a mark and falls silent before it has told another. The rest forget the write-off, and agree to a second removal. When that node returns, both stores are gone.
-`TestForcedRemovalDoesNotMissOneThatASilentNodeRecorded` shows it every time, and is expected to fail. The first command reports that not every node has recorded its mark.
-
-## A second reader
-
-What is left was thought to need restarts within half a minute. It needs none, since a write-off also ends after a minute, and the node that has the mark can be silent for longer. The test restarts nodes only to save that minute.
-
-So writing the write-offs to disk would not close it. Each would have to name its first node, and last until that node has said that it made no mark and never will. If that node were then lost, an abandoned command would
-block the removal of that very node, for good, so there would have to be a way to withdraw one. That was not built. No way was found for the new refusal to make a command ask for ever.
+An operator who calls a removal off while a node that has its mark is silent can still bring the two together. So can the loss of `PEERS` on every node that answers.

@@ -798,7 +798,9 @@ type NodeStatus struct {
 	// It has lately refused requests as overload.
 	Overloaded bool `protobuf:"varint,81,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// How a --join list has lately led from its cluster to another, or from another to it.
-	OtherCluster  string `protobuf:"bytes,100,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
+	OtherCluster string `protobuf:"bytes,100,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
+	// A forced removal of it was left unfinished, and some node may have recorded it as gone.
+	WrittenOff    bool `protobuf:"varint,101,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1008,13 @@ func (x *NodeStatus) GetOtherCluster() string {
 		return x.OtherCluster
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetWrittenOff() bool {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return false
 }
 
 // Slowness is why a node is avoided.
@@ -2040,7 +2049,9 @@ type RemoveRequest struct {
 	// The stores that the caller knows of, to which the ranges may have moved. The node
 	// takes note of them first, so that its surveys ask them in place of this one.
 	Known []uint64 `protobuf:"varint,80,rep,packed,name=known,proto3" json:"known,omitempty"`
-	// With force: the stores that the caller has found the ranges to do without, this one among them. If there are any, the
+	// Only record that the store is about to be declared gone. With force, refuse as for that. With cancel, end that record too.
+	WriteOff bool `protobuf:"varint,100,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
+	// With force or write_off: the stores that the caller has found the ranges to do without, this one among them. If there are any, the
 	// node answers Aborted unless it was lately told of this write-off, and knows of no other store that is gone or about to be.
 	WrittenOff []uint64 `protobuf:"varint,90,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	// The cluster and the lineage whose answers the caller goes by. If it names a cluster, a node of any other refuses.
@@ -2113,6 +2124,13 @@ func (x *RemoveRequest) GetKnown() []uint64 {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *RemoveRequest) GetWriteOff() bool {
+	if x != nil {
+		return x.WriteOff
+	}
+	return false
 }
 
 func (x *RemoveRequest) GetWrittenOff() []uint64 {
@@ -2451,7 +2469,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
 	"\bDISPUTED\x10\b\x12\f\n" +
-	"\bREFUSING\x10\t\"\x82\x06\n" +
+	"\bREFUSING\x10\t\"\xa3\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2483,7 +2501,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18Q \x01(\bR\n" +
 	"overloaded\x12#\n" +
-	"\rother_cluster\x18d \x01(\tR\fotherCluster\"1\n" +
+	"\rother_cluster\x18d \x01(\tR\fotherCluster\x12\x1f\n" +
+	"\vwritten_off\x18e \x01(\bR\n" +
+	"writtenOff\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +
@@ -2572,13 +2592,14 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
-	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xdc\x01\n" +
+	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xf9\x01\n" +
 	"\rRemoveRequest\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06retire\x18\x1e \x01(\bR\x06retire\x12\x14\n" +
-	"\x05known\x18P \x03(\x04R\x05known\x12\x1f\n" +
+	"\x05known\x18P \x03(\x04R\x05known\x12\x1b\n" +
+	"\twrite_off\x18d \x01(\bR\bwriteOff\x12\x1f\n" +
 	"\vwritten_off\x18Z \x03(\x04R\n" +
 	"writtenOff\x12\x18\n" +
 	"\acluster\x182 \x01(\tR\acluster\x12\x18\n" +

@@ -205,6 +205,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Slowness = m.Slowness.CloneVT()
 	r.Overloaded = m.Overloaded
 	r.OtherCluster = m.OtherCluster
+	r.WrittenOff = m.WrittenOff
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -594,6 +595,7 @@ func (m *RemoveRequest) CloneVT() *RemoveRequest {
 	r.Force = m.Force
 	r.Cancel = m.Cancel
 	r.Retire = m.Retire
+	r.WriteOff = m.WriteOff
 	r.Cluster = m.Cluster
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1053,6 +1055,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		}
 	}
 	if this.OtherCluster != that.OtherCluster {
+		return false
+	}
+	if this.WrittenOff != that.WrittenOff {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1651,6 +1656,9 @@ func (this *RemoveRequest) EqualVT(that *RemoveRequest) bool {
 			return false
 		}
 	}
+	if this.WriteOff != that.WriteOff {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2242,6 +2250,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WrittenOff {
+		i--
+		if m.WrittenOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.OtherCluster) > 0 {
 		i -= len(m.OtherCluster)
@@ -3487,6 +3507,18 @@ func (m *RemoveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteOff {
+		i--
+		if m.WriteOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.WrittenOff) > 0 {
 		var pksize2 int
 		for _, num := range m.WrittenOff {
@@ -4103,6 +4135,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WrittenOff {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4512,6 +4547,9 @@ func (m *RemoveRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.WriteOff {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6380,6 +6418,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherCluster = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WrittenOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9039,6 +9097,26 @@ func (m *RemoveRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WriteOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11517,6 +11595,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OtherCluster = stringValue
 			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WrittenOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14201,6 +14299,26 @@ func (m *RemoveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WriteOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

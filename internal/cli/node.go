@@ -150,7 +150,7 @@ answer: see "Lose a majority" in docs/operations.md.`,
 		return s.remove(ctx, node, noWait)
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
-	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished; for a forced one, first bring up every node that ran then")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the move has begun")
 	cmd.MarkFlagsMutuallyExclusive("force", "cancel")
 	return cmd

@@ -81,6 +81,8 @@ type nodeJSON struct {
 	Avoided string `json:"avoided,omitempty"`
 	// Overloaded is set if it has lately refused requests as overload.
 	Overloaded bool `json:"overloaded,omitempty"`
+	// WrittenOff is set if a forced removal of it was left unfinished.
+	WrittenOff bool `json:"written_off,omitempty"`
 	// OtherCluster says how a --join list has lately led from this cluster to another, or back.
 	OtherCluster string `json:"other_cluster,omitempty"`
 }
@@ -88,7 +90,8 @@ type nodeJSON struct {
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting, Doubt: n.Doubt,
-		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded, OtherCluster: n.OtherCluster}
+		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded, OtherCluster: n.OtherCluster,
+		WrittenOff: n.WrittenOff}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
@@ -175,6 +178,9 @@ func (c statusJSON) write(w io.Writer) error {
 		if n.Doubt != "" {
 			fmt.Fprintf(t, "%s is the only voter of some ranges, and keeps them out of service: %s. They may since have moved to nodes that it does not know.\n"+
 				"Start those nodes. If there are none, say so with \"seam init --force --endpoints %[1]s\".\n", n.Addr, n.Doubt)
+		}
+		if n.WrittenOff {
+			fmt.Fprintf(t, "A forced removal of %s has not finished. Repeat it, or call it off with \"seam node remove --cancel %d\".\n", n.Addr, n.ID)
 		}
 		if n.OldDisk {
 			fmt.Fprintf(t, "%s runs on an old copy of its disk, and the other voters of some ranges cannot make up for that. Start every voter on its newest disk,\n"+

@@ -212,6 +212,16 @@ func (m *Membership) Mark(store uint64, kind Mark_Kind, known ...uint64) error {
 	return m.save()
 }
 
+// WriteOff records that a store is about to be declared gone, or an operator's word that it was not, durably, and spreads it.
+func (m *Membership) WriteOff(store uint64, stands bool) error {
+	m.mu.Lock()
+	version := after(m.protocol.record(store).WriteOff.GetVersion())
+	m.hearLocked([]*Record{{Store: store, WriteOff: &WriteOff{Version: version, Stands: stands}}})
+	m.mu.Unlock()
+	defer m.Refresh()
+	return m.save()
+}
+
 // after returns a version above old. The clock only makes it likely that no other is higher.
 func after(old int64) int64 { return max(old+1, time.Now().UnixNano()) }
 

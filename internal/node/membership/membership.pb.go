@@ -129,7 +129,7 @@ func (x Trust_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Trust_Kind.Descriptor instead.
 func (Trust_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Identity is what makes a node part of one cluster.
@@ -668,6 +668,61 @@ func (x *Mark) GetByIncarnation() uint64 {
 	return 0
 }
 
+// WriteOff says that a forced removal has come to its last step, so that some node may have recorded the store as gone.
+type WriteOff struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The higher wins.
+	Version int64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Unset once an operator has called the removal off.
+	Stands        bool `protobuf:"varint,2,opt,name=stands,proto3" json:"stands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOff) Reset() {
+	*x = WriteOff{}
+	mi := &file_internal_node_membership_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOff) ProtoMessage() {}
+
+func (x *WriteOff) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_membership_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOff.ProtoReflect.Descriptor instead.
+func (*WriteOff) Descriptor() ([]byte, []int) {
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WriteOff) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WriteOff) GetStands() bool {
+	if x != nil {
+		return x.Stands
+	}
+	return false
+}
+
 // Tenure says which process speaks for a store.
 type Tenure struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -689,7 +744,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[4]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +756,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[4]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +769,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -785,7 +840,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +852,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +865,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ended) GetIncarnation() uint64 {
@@ -843,7 +898,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +910,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +923,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Credentials) GetHistory() uint64 {
@@ -928,7 +983,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +995,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1008,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Terms) GetCluster() string {
@@ -987,14 +1042,15 @@ type Record struct {
 	// The incarnations that were heard to get further than the tenure's disk holds, and how far.
 	Lost []*Ended `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
 	// In order. None is ever dropped.
-	Trusts        []*Trust `protobuf:"bytes,6,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	Trusts        []*Trust  `protobuf:"bytes,6,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	WriteOff      *WriteOff `protobuf:"bytes,100,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1062,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1075,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetStore() uint64 {
@@ -1064,6 +1120,13 @@ func (x *Record) GetTrusts() []*Trust {
 	return nil
 }
 
+func (x *Record) GetWriteOff() *WriteOff {
+	if x != nil {
+		return x.WriteOff
+	}
+	return nil
+}
+
 // Trust says that a range took a store's disk, with no proof, to hold all of an incarnation.
 type Trust struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,7 +1140,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1152,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1165,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trust) GetIncarnation() uint64 {
@@ -1149,7 +1212,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1224,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1237,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Records) GetRecords() []*Record {
@@ -1245,7 +1308,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1320,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[11]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1333,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Promise) GetFounder() uint64 {
@@ -1325,7 +1388,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1400,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[12]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1413,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Greeting) GetIdentity() *Identity {
@@ -1464,7 +1527,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1539,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[13]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1552,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -1575,7 +1638,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1650,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[14]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1663,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{14}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cursor) GetRun() uint64 {
@@ -1637,7 +1700,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_node_membership_membership_proto_msgTypes[15]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1712,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_membership_membership_proto_msgTypes[15]
+	mi := &file_internal_node_membership_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1725,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{15}
+	return file_internal_node_membership_membership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *News) GetReached() *Cursor {
@@ -1760,7 +1823,10 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
 	"\x04GONE\x10\x02\x12\v\n" +
-	"\aRETIRED\x10\x03\"\xf9\x01\n" +
+	"\aRETIRED\x10\x03\"<\n" +
+	"\bWriteOff\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x16\n" +
+	"\x06stands\x18\x02 \x01(\bR\x06stands\"\xf9\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1785,14 +1851,15 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05Terms\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05seeds\x18\x02 \x01(\fR\x05seeds\x12\x1a\n" +
-	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\x93\x02\n" +
+	"\bclaimant\x18\x03 \x01(\x04R\bclaimant\"\xce\x02\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12/\n" +
 	"\x05facts\x18\x02 \x01(\v2\x19.seam.membership.v1.FactsR\x05facts\x12,\n" +
 	"\x04mark\x18\x03 \x01(\v2\x18.seam.membership.v1.MarkR\x04mark\x122\n" +
 	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12-\n" +
 	"\x04lost\x18\x05 \x03(\v2\x19.seam.membership.v1.EndedR\x04lost\x121\n" +
-	"\x06trusts\x18\x06 \x03(\v2\x19.seam.membership.v1.TrustR\x06trusts\"\x9f\x01\n" +
+	"\x06trusts\x18\x06 \x03(\v2\x19.seam.membership.v1.TrustR\x06trusts\x129\n" +
+	"\twrite_off\x18d \x01(\v2\x1c.seam.membership.v1.WriteOffR\bwriteOff\"\x9f\x01\n" +
 	"\x05Trust\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\x122\n" +
@@ -1864,7 +1931,7 @@ func file_internal_node_membership_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_node_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_node_membership_membership_proto_goTypes = []any{
 	(Mark_Kind)(0),          // 0: seam.membership.v1.Mark.Kind
 	(Trust_Kind)(0),         // 1: seam.membership.v1.Trust.Kind
@@ -1872,50 +1939,52 @@ var file_internal_node_membership_membership_proto_goTypes = []any{
 	(*Facts)(nil),           // 3: seam.membership.v1.Facts
 	(*Usage)(nil),           // 4: seam.membership.v1.Usage
 	(*Mark)(nil),            // 5: seam.membership.v1.Mark
-	(*Tenure)(nil),          // 6: seam.membership.v1.Tenure
-	(*Ended)(nil),           // 7: seam.membership.v1.Ended
-	(*Credentials)(nil),     // 8: seam.membership.v1.Credentials
-	(*Terms)(nil),           // 9: seam.membership.v1.Terms
-	(*Record)(nil),          // 10: seam.membership.v1.Record
-	(*Trust)(nil),           // 11: seam.membership.v1.Trust
-	(*Records)(nil),         // 12: seam.membership.v1.Records
-	(*Promise)(nil),         // 13: seam.membership.v1.Promise
-	(*Greeting)(nil),        // 14: seam.membership.v1.Greeting
-	(*Welcome)(nil),         // 15: seam.membership.v1.Welcome
-	(*Cursor)(nil),          // 16: seam.membership.v1.Cursor
-	(*News)(nil),            // 17: seam.membership.v1.News
-	(*seampb.Slowness)(nil), // 18: seam.v1.Slowness
-	(*seampb.Trouble)(nil),  // 19: seam.v1.Trouble
-	(*seampb.Route)(nil),    // 20: seam.v1.Route
+	(*WriteOff)(nil),        // 6: seam.membership.v1.WriteOff
+	(*Tenure)(nil),          // 7: seam.membership.v1.Tenure
+	(*Ended)(nil),           // 8: seam.membership.v1.Ended
+	(*Credentials)(nil),     // 9: seam.membership.v1.Credentials
+	(*Terms)(nil),           // 10: seam.membership.v1.Terms
+	(*Record)(nil),          // 11: seam.membership.v1.Record
+	(*Trust)(nil),           // 12: seam.membership.v1.Trust
+	(*Records)(nil),         // 13: seam.membership.v1.Records
+	(*Promise)(nil),         // 14: seam.membership.v1.Promise
+	(*Greeting)(nil),        // 15: seam.membership.v1.Greeting
+	(*Welcome)(nil),         // 16: seam.membership.v1.Welcome
+	(*Cursor)(nil),          // 17: seam.membership.v1.Cursor
+	(*News)(nil),            // 18: seam.membership.v1.News
+	(*seampb.Slowness)(nil), // 19: seam.v1.Slowness
+	(*seampb.Trouble)(nil),  // 20: seam.v1.Trouble
+	(*seampb.Route)(nil),    // 21: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	4,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
-	18, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
-	19, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	19, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
+	20, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
 	0,  // 3: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	7,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
-	6,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	9,  // 6: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
+	8,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
+	7,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	10, // 6: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
 	3,  // 7: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
 	5,  // 8: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	6,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	7,  // 10: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
-	11, // 11: seam.membership.v1.Record.trusts:type_name -> seam.membership.v1.Trust
-	1,  // 12: seam.membership.v1.Trust.kind:type_name -> seam.membership.v1.Trust.Kind
-	10, // 13: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	2,  // 14: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	10, // 15: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	2,  // 16: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	10, // 17: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	10, // 18: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
-	16, // 19: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	20, // 20: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	10, // 21: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	8,  // 10: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
+	12, // 11: seam.membership.v1.Record.trusts:type_name -> seam.membership.v1.Trust
+	6,  // 12: seam.membership.v1.Record.write_off:type_name -> seam.membership.v1.WriteOff
+	1,  // 13: seam.membership.v1.Trust.kind:type_name -> seam.membership.v1.Trust.Kind
+	11, // 14: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	2,  // 15: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	11, // 16: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	2,  // 17: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	11, // 18: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	11, // 19: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
+	17, // 20: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	21, // 21: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	11, // 22: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }
@@ -1929,7 +1998,7 @@ func file_internal_node_membership_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_membership_membership_proto_rawDesc), len(file_internal_node_membership_membership_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

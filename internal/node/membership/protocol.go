@@ -103,7 +103,7 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 		last := s.inherit(own.GetTenure())
 		for _, r := range s.saved.recordsFor(s.self.Store) {
 			if r == own {
-				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark, Tenure: last, Lost: r.Lost, Trusts: r.Trusts}
+				r = &Record{Store: r.Store, Facts: r.Facts, Mark: r.Mark, Tenure: last, Lost: r.Lost, Trusts: r.Trusts, WriteOff: r.WriteOff}
 			}
 			s.hear(r)
 		}

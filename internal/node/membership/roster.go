@@ -96,7 +96,7 @@ func (r *roster) merge(heard *Record) urgency {
 		change = urgent
 	}
 	e := r.entries[heard.Store]
-	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark, Tenure: e.Tenure, Trusts: mergeTrusts(e.Trusts, heard.Trusts)}
+	merged := &Record{Store: e.Store, Facts: e.Facts, Mark: e.Mark, Tenure: e.Tenure, WriteOff: e.WriteOff, Trusts: mergeTrusts(e.Trusts, heard.Trusts)}
 	if !slices.EqualFunc(merged.Trusts, e.Trusts, (*Trust).EqualVT) {
 		change = urgent
 	}
@@ -111,6 +111,9 @@ func (r *roster) merge(heard *Record) urgency {
 	}
 	if heard.Mark.overrides(e.Mark) {
 		merged.Mark, change = heard.Mark, urgent
+	}
+	if heard.WriteOff.overrides(e.WriteOff) {
+		merged.WriteOff, change = heard.WriteOff, urgent
 	}
 	if heard.Tenure.supersedes(e.Tenure) {
 		merged.Tenure, change = heard.Tenure, urgent
@@ -143,6 +146,10 @@ func (m *Mark) overrides(old *Mark) bool {
 	return cmp.Or(cmp.Compare(m.GetVersion(), old.GetVersion()), cmp.Compare(m.GetKind(), old.GetKind())) > 0
 }
 
+func (w *WriteOff) overrides(old *WriteOff) bool {
+	return w.GetVersion() > old.GetVersion() || w.GetVersion() == old.GetVersion() && w.GetStands() && !old.GetStands()
+}
+
 func (r *Record) gone() bool { return r.Mark.GetKind() == Mark_GONE }
 
 // changes returns the records that changed after a position.
@@ -167,6 +174,8 @@ type Member struct {
 	Leaving bool
 	// Excluded is set if it was declared gone. One that has retired is Gone too, but may go on running.
 	Excluded bool
+	// WrittenOff is set if some node may have recorded it as gone.
+	WrittenOff bool
 	// Unusable is set if the failure detector hears the store, and its peers miss it.
 	Unusable bool
 	// Displaced is a hint that the store was wiped: a new one has its address.
@@ -263,6 +272,7 @@ func (r *roster) view(now time.Time) *View {
 	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Excluded: e.gone(), Leaving: e.Mark.GetKind() == Mark_LEAVING}
+		m.WrittenOff = e.WriteOff.GetStands()
 		m.Unusable = r.live(e) && missed[e.Store]
 		if r.live(e) && !missed[e.Store] {
 			e.silentSince = time.Time{}

@@ -15,7 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/node/membership"
 )
 
-// Remove marks a store as leaving, as gone, or as neither.
+// Remove marks a store as leaving, as gone, or as neither, or writes it off.
 func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
 	members, err := s.cluster()
 	if err != nil {
@@ -26,6 +26,8 @@ func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.R
 	if req.Cluster != "" && (req.Cluster != members.ClusterID() || !slices.Equal(req.Lineage, members.Lineage())) {
 		return nil, errOtherLineage
 	}
+	s.removing.Lock()
+	defer s.removing.Unlock()
 	m, known := members.View().Member(req.Store)
 	if !known {
 		return nil, status.Errorf(codes.NotFound, "no node has the ID %d", req.Store)
@@ -37,7 +39,13 @@ func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.R
 	if len(req.WrittenOff) > 0 && !s.writeOffs.bearOut(req, members.View(), time.Now()) {
 		return nil, status.Error(codes.Aborted, "the answers on which the removal was decided are out of date")
 	}
-	if err := members.Mark(m.Store, mark, req.Known...); err != nil {
+	if req.WriteOff {
+		err = members.WriteOff(m.Store, !req.Cancel)
+	}
+	if err == nil && (!req.WriteOff || req.Cancel) {
+		err = members.Mark(m.Store, mark, req.Known...)
+	}
+	if err != nil {
 		return nil, status.Errorf(codes.Internal, "recording the removal: %v", err)
 	}
 	return &seampb.RemoveResponse{}, nil
@@ -62,10 +70,10 @@ func markFor(m membership.Member, req *seampb.RemoveRequest) (_ membership.Mark_
 	return membership.Mark_LEAVING, ""
 }
 
-// writeOffLasts is time enough for an operator's mark to be made, and to spread.
+// writeOffLasts is time enough for a command to record its write-off for good.
 const writeOffLasts = time.Minute
 
-// writeOffs are the stores that operators are about to declare gone.
+// writeOffs are the stores that operators have lately asked about declaring gone.
 type writeOffs struct {
 	mu    sync.Mutex
 	until map[uint64]time.Time
@@ -85,11 +93,11 @@ func (w *writeOffs) note(store uint64, now time.Time) []uint64 {
 	return slices.Collect(maps.Keys(w.until))
 }
 
-// all is note, with the stores that are gone already.
+// all is note, with the stores that are gone already, or written off for good.
 func (w *writeOffs) all(store uint64, view *membership.View, now time.Time) []uint64 {
 	stores := w.note(store, now)
 	for _, m := range view.Members {
-		if m.Status == placement.Gone {
+		if m.Status == placement.Gone || m.WrittenOff {
 			stores = append(stores, m.Store)
 		}
 	}

@@ -110,6 +110,8 @@ type Server struct {
 	draining  atomic.Bool
 	readiness readiness
 	writeOffs writeOffs
+	// removing makes one step of a removal's check and its record.
+	removing sync.Mutex
 	// closing ends when no more requests are taken, and lifetime when connections are dropped.
 	closing, lifetime context.Context
 	close, drop       context.CancelFunc

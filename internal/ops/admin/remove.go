@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -96,13 +98,13 @@ func (c *Client) mark(ctx context.Context, node *seampb.NodeStatus, req *seampb.
 	return c.markAt(ctx, Addr(status, status.Store), req)
 }
 
-// Stay calls off a removal.
+// Stay calls off a removal. For a forced one that was left unfinished, it is the operator's word that no node has recorded it.
 func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
 	c, err := c.takeSide(ctx)
 	if err != nil {
 		return err
 	}
-	return c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true})
+	return c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true, WriteOff: true})
 }
 
 // Leave sets a node's replicas moving off it, unless they have nowhere to go.
@@ -133,7 +135,7 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 		return err
 	}
 	if err := inquiry.MayLeave(node.Store, tiling, canvass); err != nil {
-		return errors.Join(err, c.Stay(ctx, node))
+		return errors.Join(err, c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true}))
 	}
 	return nil
 }
@@ -263,6 +265,9 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		if err != nil {
 			return err
 		}
+		if err := c.writeOff(ctx, node.Store, status, canvass); err != nil {
+			return err
+		}
 		first := &seampb.RemoveRequest{Store: node.Store, Force: true, Known: known(status), WrittenOff: canvass.WrittenOff()}
 		if err := c.markAt(ctx, recorder(status, canvass), first); err != nil {
 			return err
@@ -272,6 +277,41 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		}
 		return nil
 	})
+}
+
+// writeOff has the nodes that answered record for good that a store is about to be gone, and fails unless most voters of
+// every range have. Any later removal must ask one of those, and so hears of this one though all that have its mark are silent.
+func (c *Client) writeOff(ctx context.Context, store uint64, status *seampb.StatusResponse, canvass *inquiry.Canvass) error {
+	record := func(addr string, force bool) error {
+		return c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, WriteOff: true, Force: force, WrittenOff: canvass.WrittenOff()})
+	}
+	// The node that may refuse the mark is asked first, so that a refusal leaves nothing behind.
+	first := recorder(status, canvass)
+	if err := record(first, true); err != nil {
+		return err
+	}
+	failures := make([]error, len(canvass.Nodes))
+	var wg sync.WaitGroup
+	for i, n := range canvass.Nodes {
+		if canvass.Answers[n.Store] != nil && n.Addr != first {
+			wg.Go(func() { failures[i] = record(n.Addr, false) })
+		}
+	}
+	wg.Wait()
+	recorded, failure := *canvass, error(nil)
+	recorded.Answers = maps.Clone(canvass.Answers)
+	for i, err := range failures {
+		if Code(err) == codes.Aborted {
+			return err
+		} else if err != nil {
+			delete(recorded.Answers, canvass.Nodes[i].Store)
+			failure = err
+		}
+	}
+	if failure != nil && inquiry.MayDeclareGone(store, &recorded) != nil {
+		return fmt.Errorf("too few nodes have recorded the removal, so repeat it or --cancel it: %w", failure)
+	}
+	return nil
 }
 
 // recorder returns the node that is to check a forced removal and record it first. It must have been told of the write-off.

@@ -128,6 +128,9 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		d := route.Range
 		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
 		switch {
+		case !d.HasMajority(remains) && d.HasMajority(func(m *seampb.Member) bool { return bearsOut(d, m) && m.Store != store }):
+			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains,
+				`, as %s is down, gone or in the midst of a forced removal: if one was left unfinished, repeat it or call it off with "seam node remove --cancel"`))
 		case !d.HasMajority(remains) && d.OnStore(store) != nil:
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a current replica"))
 		case !d.HasMajority(remains):
