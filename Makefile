@@ -4,6 +4,7 @@ TOOLS := bin/tools
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
 .PHONY: build demo test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
+.PHONY: test-simulated test-rest test-race-simulated test-race-store test-race-rest
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -12,20 +13,35 @@ build:
 demo: build
 	@bin/seam demo $(if $(KEEP),--keep-running)
 
-# The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
-define test_everything
-$(GOTEST) $(1) $$(go list ./... | grep -v '/testing/chaos$$')
-SEAM_ROOM_FOR_STORMS=1 $(GOTEST) $(1) ./internal/testing/chaos
-endef
-
 # Needs only Go.
-test:
-	$(call test_everything)
+test: test-simulated test-rest
 
-# Also needs a C compiler. It leaves the longest runs of models to "make test". Packages run side by side,
-# so each plays at most eight tests at once: more would starve their clusters.
-test-race:
-	$(call test_everything,-race -short -parallel $$(n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? n : 8))))
+# Also needs a C compiler. It leaves the longest runs of models to "make test".
+test-race: test-race-simulated test-race-store test-race-rest
+RACE := -race -short
+
+# These packages' tests have no deadlines, so they may fill the machine, and give way to whatever else runs.
+SIMULATED := $(addprefix ./internal/,testing/sim/... testing/model/... kv/placement kv/eval kv/peers kv/raftgroup)
+test-simulated:
+	nice -n 19 $(GOTEST) $(SIMULATED)
+test-race-simulated:
+	nice -n 19 $(GOTEST) $(RACE) $(SIMULATED)
+
+# These keep many cores busy for minutes under the race detector, and their few deadlines are distant.
+STORE := ./internal/storage/mvcc ./internal/kv/store
+test-race-store:
+	$(GOTEST) $(RACE) $(STORE)
+
+# The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
+define test_all_but
+$(GOTEST) $(2) $$(go list ./... | grep -vxF "$$(go list $(1) ./internal/testing/chaos)")
+$(GOTEST) $(2) ./internal/testing/chaos
+endef
+test-rest:
+	$(call test_all_but,$(SIMULATED))
+# Packages run side by side, so each plays at most eight tests at once: more would starve their clusters.
+test-race-rest:
+	$(call test_all_but,$(SIMULATED) $(STORE),$(RACE) -parallel $$(n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? n : 8))))
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
@@ -53,7 +69,7 @@ chaos: build
 
 # Storms on a build of seam that holds threads between statements. For one of them:
 # make threads AIMS=gate.
-AIMS ?= gate engine clearing lifecycle fetch long-fetch replication transactions
+AIMS ?= gate engine cramped-engine clearing lifecycle fetch long-fetch replication transactions
 threads:
 	$(MAKE) chaos CHAOS='scenario $(addprefix threads-,$(AIMS))'
 

@@ -10,6 +10,7 @@ import (
 
 // In a round a follower can log four times as much as it applies.
 func TestSlowFollowersHoldFewUnappliedEntries(t *testing.T) {
+	t.Parallel()
 	const writes, callers, valueSize, bound = 160, 32, 256 << 10, 10 << 20
 	c := newStepped(t)
 	c.run(time.Second)

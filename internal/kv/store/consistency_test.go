@@ -139,6 +139,7 @@ func TestCopyOfADamagedEntryOutvotesNobody(t *testing.T) {
 // Each follower has stored a write under a wrong key. Deleting those leaves the leader no garbage
 // of its own to collect, and by the settings no check is due for a long time.
 func TestDisputeEndsSoonAfterStrayKeysAreDeleted(t *testing.T) {
+	t.Parallel()
 	c := newStepped(t, func(s *settings.Settings) { s.RangeCheckEvery, s.HistoryKeep = 5*time.Minute, 10*time.Second })
 	leader, nonce := c.stores[0], uint64(0)
 	c.lead(leader)

@@ -122,6 +122,7 @@ func overwriteInLog(t *testing.T, fs vfs.FS, text string) {
 }
 
 func TestCallsAreAnsweredWhenTheEngineCannotBeRead(t *testing.T) {
+	t.Parallel()
 	const keys = 200
 	c, broken := unreadable(t, ".sst")
 	for i := range keys {

@@ -37,6 +37,7 @@ func TestNoMoreHoldsAreTakenForALostHome(t *testing.T) {
 }
 
 func TestManyLostHomesShareOneAllowanceOfHolds(t *testing.T) {
+	t.Parallel()
 	const homes = 200
 	c, s := leaderWithKey(t)
 	s.env.Recoverer = noRecovery{}
@@ -105,6 +106,7 @@ func (r rationedResponder) Ration(bytes int) bool {
 }
 
 func TestHoldsAreBoundedInAllRangesTogetherAndRationedBeyond(t *testing.T) {
+	t.Parallel()
 	c, s := leaderWithKey(t)
 	s.env.Recoverer, s.env.Settings.NodeMemory = noRecovery{}, memory.Smallest
 	const ranges = 8

@@ -13,6 +13,7 @@ import (
 
 // A touch is a few bytes in the log, and a copy of the value on every replica.
 func TestSmallWritesCannotMultiplyAValueWithoutBound(t *testing.T) {
+	t.Parallel()
 	const valueBytes, writes, mostInARound = 256 << 10, 100, 10 << 20
 	touch := &seampb.Mutation{Kind: seampb.Mutation_TOUCH}
 	for name, write := range map[string]func(i int) *seampb.Write{
@@ -78,6 +79,7 @@ func TestConditionsOnAnEmptiedSpanLeaveOtherRangesServing(t *testing.T) {
 
 // Each has an entry of its own, so no entry is cut short. Yet each leaves a decision with all that it read.
 func TestStepsThatListASpanCannotMultiplyItWithoutBound(t *testing.T) {
+	t.Parallel()
 	const valueBytes, callers = 1 << 20, 200
 	c, s := leaderWithKey(t)
 	large := put("key", "large")

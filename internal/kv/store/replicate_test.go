@@ -10,6 +10,7 @@ import (
 )
 
 func TestDeafFollowerIsSentLittleAndCatchesUpFromTheLog(t *testing.T) {
+	t.Parallel()
 	const writes, size = 16, 900 << 10
 	for _, fate := range []string{"lost", "late", "reversed"} {
 		t.Run(fate, func(t *testing.T) {

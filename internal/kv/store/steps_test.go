@@ -19,12 +19,16 @@ func (noRecovery) RecoverDecision(*seampb.Decision) {}
 // Whole stores get arbitrary steps and writes, among splits, merges and restarts. None may
 // fail, and their own consistency checks must find no difference (R26).
 func TestRandomStepsLeaveReplicasAlike(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(60)
 	if testing.Short() {
 		seeds = 10
 	}
 	for seed := range seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { sendArbitrarySteps(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sendArbitrarySteps(t, seed)
+		})
 	}
 }
 

@@ -418,6 +418,7 @@ func dropHeaders(op *pb.ResponseOp) {
 // All of etcd's writes have rising revisions, and so do those of one range. For half of the
 // seeds the keys are in several ranges, which a current read after each write brings level.
 func TestAgainstModel(t *testing.T) {
+	t.Parallel()
 	endpoints := []string{*realEtcd}
 	if *realEtcd == "" {
 		cluster := startCluster(t)

@@ -177,6 +177,7 @@ func TestSplitKey(t *testing.T) {
 }
 
 func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
+	t.Parallel()
 	const n = 10_000
 	sweep := GCOptions{Closed: 9, GCThreshold: 9, MaxKeys: 1000}
 	for name, c := range map[string]struct {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestJanitorKeepsFewMemTablesThoughNobodyTidies(t *testing.T) {
+	t.Parallel()
 	e := openEngine(t, vfs.NewMem())
 	lower, upper := storedSpan(everything)
 	for ts := range int64(12) {

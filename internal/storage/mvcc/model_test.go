@@ -65,6 +65,7 @@ type world struct {
 }
 
 func TestRandomOperationsMatchTheModel(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(24)
 	if testing.Short() {
 		seeds = 10

@@ -83,5 +83,6 @@ func TestNothingIsSaidBeforeItIsDurable(t *testing.T) { runAimedStorms(t, 4, tru
 // The same with no audit, and every kill aimed at a request for votes, to show the harm: a leader
 // that lacks a committed entry, or a lost write.
 func TestAimedKillsLoseNothing(t *testing.T) {
+	t.Parallel()
 	runAimedStorms(t, 8, false, func(*Cluster) string { return wire.Message_VOTE.String() })
 }

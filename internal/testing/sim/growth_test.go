@@ -25,6 +25,7 @@ func splitUp(nodes, ranges int, log Log) *Cluster {
 // A replica that had only just been promoted used to ignore the request to take
 // over, and its range paused until the leader gave up.
 func TestYoungClusterSpreadsAsItSplitsAndNoTransferFails(t *testing.T) {
+	t.Parallel()
 	var story strings.Builder
 	c := splitUp(12, 80, Log{To: &story})
 	defer c.Close()
@@ -41,6 +42,7 @@ func TestYoungClusterSpreadsAsItSplitsAndNoTransferFails(t *testing.T) {
 }
 
 func TestRepairIsPaced(t *testing.T) {
+	t.Parallel()
 	c := splitUp(3, 300, Log{})
 	defer c.Close()
 	lost := c.Nodes[2]

@@ -16,6 +16,7 @@ var largeNodes = flag.Int("nodes", 24, "the size of TestLargeCluster's cluster")
 // More nodes than are within each other's reach: ranges spread over them, and
 // then have to move back together to merge, in a storm.
 func TestLargeCluster(t *testing.T) {
+	t.Parallel()
 	s := settings.Default()
 	s.NodeMemory, s.LogMaxBytes, s.LogMaxEntries = 1<<20, 64<<10, 16
 	s.RangeMergeAfter, s.NodeDeadAfter = 25*time.Second, 5*time.Second

@@ -130,6 +130,7 @@ func stormUntilAChange(c *Cluster, reboots bool) []*Node {
 
 // Every range with a majority serves, whatever a storm had left half done when the fault that lasts began.
 func TestLastingFaultsStraightAfterAStorm(t *testing.T) {
+	t.Parallel()
 	endingOf := func(seed uint64) stormEnding { return stormEndings[seed%uint64(len(stormEndings))] }
 	eachSeed(t, 16, func(config *Config) {
 		if config.Transactions = config.Seed%5 == 0; endingOf(config.Seed).name == "slow" {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestStormsWithAnOperatorWhoMakesMistakes(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, slices.Collect(Seeds(FirstMistakeSeed, 16)), false)
 	if t.Log(total); total.Stores[storesFenced] == 0 && !t.Failed() {
 		t.Error("no store was fenced")
@@ -40,5 +41,6 @@ func TestImpatientOperatorPassesOverANodeWithNoStore(t *testing.T) {
 }
 
 func TestMistakesReplayExactly(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, slices.Collect(Seeds(FirstMistakeSeed+100, 2)), true)
 }

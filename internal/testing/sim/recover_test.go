@@ -22,6 +22,7 @@ var recoverySeeds = flag.Int("recovery-seeds", 6, "how many storms TestRecoveryA
 // disks just as a change is on its way. Each copy must be whole after a recovery, and
 // must have every acknowledged write outside the spans that were said to be lost.
 func TestRecoveryAtBadMoments(t *testing.T) {
+	t.Parallel()
 	var recoveries, spans int
 	for seed := range Seeds(1, *recoverySeeds) {
 		config := randomConfig(seed)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRandomStorms(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, slices.Collect(Seeds(1, 32)), false)
 	t.Log(total)
 	if err := total.Thorough(); err != nil && !t.Failed() {
@@ -21,6 +22,7 @@ func TestRandomStorms(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	list, err := os.ReadFile("testdata/regressions.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -40,6 +42,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestStormsWithABadDisk(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, slices.Collect(Seeds(FirstDamageSeed, 8)), false)
 	if t.Log(total); total.Stores[storesSetAside] == 0 {
 		t.Error("no store was set aside")
@@ -47,5 +50,6 @@ func TestStormsWithABadDisk(t *testing.T) {
 }
 
 func TestMixedBands(t *testing.T) {
+	t.Parallel()
 	t.Log(runSeeds(t, slices.Collect(Seeds(FirstMixedSeed, len(mixes))), false))
 }

@@ -19,10 +19,12 @@ func runSeeds(t *testing.T, seeds []uint64, twice bool) (total Counts) {
 }
 
 func TestSeedsReplayExactly(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, slices.Collect(Seeds(101, 4)), true)
 }
 
 func TestLoggingDoesNotChangeARun(t *testing.T) {
+	t.Parallel()
 	var story strings.Builder
 	if Run(7, Log{To: &story, Messages: regexp.MustCompile("")}).Hash != Run(7, Log{}).Hash {
 		t.Error("the traces differ")

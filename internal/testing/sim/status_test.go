@@ -19,6 +19,7 @@ var statusSeeds = flag.Int("status-seeds", 25, "how many clusters TestStatusTell
 // A few faults strike at once, and last. Whatever a well node then says can serve must take
 // a write. Unless the network is at fault, whatever it says cannot serve must not.
 func TestStatusTellsTheTruth(t *testing.T) {
+	t.Parallel()
 	var serving, out int
 	for seed := range Seeds(1, *statusSeeds) {
 		set := settings.Default()

@@ -196,6 +196,7 @@ func TestSpanDeletesOutlastRestartsAndReshaping(t *testing.T) {
 
 // A range that is all garbage is cleared whole. Each of these comes near to that.
 func TestOnlyGarbageIsCleared(t *testing.T) {
+	t.Parallel()
 	for name, commands := range map[string][]string{
 		"written again": {"delete-span a -", "run 1s", "put n 1"},
 		"merged":        {"split m", "delete-span a m", "run 1s", "merge m"},

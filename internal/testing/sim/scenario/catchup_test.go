@@ -128,6 +128,7 @@ func TestFollowerCatchesUpAtThreeSnapshotsASecond(t *testing.T) {
 // A voter with a full disk is sent a snapshot only by a range that cannot do without it. Here its replica of the
 // left neighbor is from before the split, and so in the way. The neighbor could do without it, but must catch it up.
 func TestFullVoterIsFilledPastAStaleNeighbor(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := start(t, config)
@@ -176,6 +177,7 @@ func TestVoterWithNoRoomForASnapshotIsReplacedWhereThereIsRoom(t *testing.T) {
 }
 
 func TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt(t *testing.T) {
+	t.Parallel()
 	for third, want := range map[string]bool{"run 1s": false, "crash B kill": true} {
 		config := Config()
 		config.Settings.LogMaxEntries = 4

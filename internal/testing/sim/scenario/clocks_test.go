@@ -37,6 +37,7 @@ func readOn(s *Script, n *sim.Node, mode seampb.Read_Mode, at int64) (response *
 }
 
 func TestOneFastClockAndAPauseMoveNoTime(t *testing.T) {
+	t.Parallel()
 	const keep = 2 * time.Minute
 	for _, rate := range []int{25, 100} {
 		s := keepingRequests(keep)
@@ -60,6 +61,7 @@ func TestOneFastClockAndAPauseMoveNoTime(t *testing.T) {
 
 // The wall clocks have no say while ranges are in the future, but two monotonic clocks still have.
 func TestFastClockExpiresNoRequestIDWhileRangesAreInTheFuture(t *testing.T) {
+	t.Parallel()
 	const keep = 2 * time.Minute
 	s := keepingRequests(keep)
 	defer finish(t, s)
@@ -74,6 +76,7 @@ func TestFastClockExpiresNoRequestIDWhileRangesAreInTheFuture(t *testing.T) {
 }
 
 func TestNodeThatWasAloneDoesNotSetTheTime(t *testing.T) {
+	t.Parallel()
 	for _, rates := range [][2]int{{100, 0}, {8, 8}} {
 		s := open(Config())
 		do(t, s, "put a 1", "crash A,B kill", "run 5s")
@@ -87,6 +90,7 @@ func TestNodeThatWasAloneDoesNotSetTheTime(t *testing.T) {
 }
 
 func TestLeaderThatIsAloneLogsNoTimeOfItsOwn(t *testing.T) {
+	t.Parallel()
 	s := open(Config())
 	defer finish(t, s)
 	do(t, s, "transfer z C", "put a 1", "partition away C A,B", "partition apart A B")
@@ -115,6 +119,7 @@ func onMachines(t *testing.T, machines ...string) *Script {
 }
 
 func TestOneMachineHasOneVote(t *testing.T) {
+	t.Parallel()
 	s := onMachines(t, "a", "b", "wrong", "a", "b", "wrong")
 	defer finish(t, s)
 	do(t, s, "crash C,F kill", "skew C 8760h", "skew F 8760h", "partition away C,F A,B,D,E", "start C,F", "run 5s")
@@ -130,6 +135,7 @@ func TestOneMachineHasOneVote(t *testing.T) {
 
 // A machine that has a range's majority must do without the others' clocks, as it does without their disks.
 func TestMachineThatServesAloneKeepsTheTime(t *testing.T) {
+	t.Parallel()
 	s := onMachines(t, "a", "a", "b")
 	defer finish(t, s)
 	do(t, s, "crash C kill", "run 1m")
@@ -147,6 +153,7 @@ func TestMachineThatServesAloneKeepsTheTime(t *testing.T) {
 }
 
 func TestReadAtAWakingNodeIsExactOrRetryable(t *testing.T) {
+	t.Parallel()
 	s := open(Config())
 	defer finish(t, s)
 	do(t, s, "transfer z A", "partition away C A,B", "pause nap C", "run 8s")
@@ -158,6 +165,7 @@ func TestReadAtAWakingNodeIsExactOrRetryable(t *testing.T) {
 }
 
 func TestRecentReadAtAWakingNodeIsRecent(t *testing.T) {
+	t.Parallel()
 	s := open(Config())
 	defer finish(t, s)
 	do(t, s, "transfer z A")
@@ -172,6 +180,7 @@ func TestRecentReadAtAWakingNodeIsRecent(t *testing.T) {
 
 // A range with no majority answers reads of the past, whatever the clock of the replica that is left.
 func TestOneWrongClockDoesNotCallThePresentTooOld(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{year, -year} {
 		s := open(Config())
 		first := namedAdd(s, "z~", "rent")
@@ -189,6 +198,7 @@ func TestOneWrongClockDoesNotCallThePresentTooOld(t *testing.T) {
 
 // With the third node down nothing outvotes it, and the time may be behind.
 func TestOneWrongClockOfTwoCostsNoAvailability(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{year, -year} {
 		s := open(Config())
 		do(t, s, "put a 1", "crash B,C kill", "run 1m", fmt.Sprint("skew C ", skew), "start C", "put a 2")

@@ -30,6 +30,7 @@ func exchange(t *testing.T, s *Script, n *sim.Node, request *seampb.Request) (re
 
 // A retry overtakes its first attempt, which arrives only after its key has changed hands (R3).
 func TestLateFirstAttemptIsNotApplied(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]string{
 		"split":    "split x\n transfer x C",
 		"merge":    "merge m\n transfer m C",
@@ -59,6 +60,7 @@ func TestLateFirstAttemptIsNotApplied(t *testing.T) {
 // A read passes the gate on its own goroutine, so it can come in the middle of a
 // worker's round. One that comes as a write is acknowledged must find it (R5).
 func TestWriteIsReadableAsItIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A")
 	a, put := s.Nodes[0], &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte("1")}

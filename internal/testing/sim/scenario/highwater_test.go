@@ -5,6 +5,7 @@ import "testing"
 // The range moves from A to D, on the word of C's log, while C is behind in applying that. A and C then still take
 // themselves for a majority, though B and D can acknowledge writes without them.
 func TestStoreThatHasNotAppliedAMoveDoesNotVouchForItsMark(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Cold = true
 	s := start(t, config)

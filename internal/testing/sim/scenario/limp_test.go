@@ -70,6 +70,7 @@ func expectAvoided(t *testing.T, s *Script, d time.Duration, slow ...*sim.Node) 
 }
 
 func TestLeadersLeaveASlowNodeAndReturn(t *testing.T) {
+	t.Parallel()
 	for _, limp := range limps {
 		t.Run(limp.name, func(t *testing.T) {
 			s := busyCluster(t, 3)
@@ -100,6 +101,7 @@ func TestLeadersLeaveASlowZone(t *testing.T) {
 }
 
 func TestNobodyIsAvoidedWhenAllAreSlow(t *testing.T) {
+	t.Parallel()
 	for _, limp := range limps[:3] {
 		t.Run(limp.name, func(t *testing.T) {
 			s := busyCluster(t, 3)

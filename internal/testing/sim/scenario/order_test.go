@@ -12,6 +12,7 @@ import (
 //
 // No disk loses anything that it had synced. Two processes are killed, and syncs and packets are late.
 func TestVoteForAnUnsyncedLogLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		t.Run(fmt.Sprint("seed", seed+1), func(t *testing.T) {
 			config := Config()
@@ -95,6 +96,7 @@ func TestSlowDisksAndTwoKillsLoseNoWrite(t *testing.T) {
 
 // An answer that waits for the log may outlast the process that asked for it (R35).
 func TestAnswerIsNotSentToTheNextProcess(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, `
 		transfer a C

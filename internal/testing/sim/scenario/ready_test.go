@@ -9,6 +9,7 @@ import (
 // before its reboot, so it is a voter of a right half that it holds nothing of, and must wait for that to record it.
 // testdata/ready_without_a_right_half has the same events, with the snapshot after the reboot.
 func TestRebootAfterReadyStopsNoRange(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := start(t, config)
@@ -46,6 +47,7 @@ func TestRebootAfterReadyStopsNoRange(t *testing.T) {
 
 // The same, where the process is killed before it is ready. The next finds every replica that it holds recorded.
 func TestKillAfterARebootDoesNotMakeANodeReady(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := start(t, config)
@@ -82,6 +84,7 @@ func TestKillAfterARebootDoesNotMakeANodeReady(t *testing.T) {
 // A node must not be ready before its log says that the record of its reboot is committed.
 // If it were killed then, and the leader died, nobody would be left who knew.
 func TestReadyOutlastsAKill(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, `
 		transfer a B
@@ -115,6 +118,7 @@ func TestReadyOutlastsAKill(t *testing.T) {
 // The same, where a range that has not recorded the reboot is merged away. Until the merge is durable,
 // a kill brings the right range back, and the merge needs it.
 func TestReadyByAMergeOutlastsAKill(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, `
 		split m
@@ -151,6 +155,7 @@ func TestReadyByAMergeOutlastsAKill(t *testing.T) {
 
 // A, B and C have all of the left range, and none of the right. No node that runs has heard of the right one.
 func TestNodesAreReadyAfterAWholeRestartWhileARangeIsAway(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "split m", "settle", `drop left ^.>[DEF] r1\b`, "join", "join", "join", "leave A", "leave B", "leave C", "until-no ^[ABC] r2")
 	do(t, s, "stay A", "stay B", "stay C", "run 1m", "crash A,B,C,D,E,F kill", "start A,B,C", "run 1m")

@@ -41,6 +41,7 @@ func keepingRequests(keep time.Duration) *Script {
 }
 
 func TestNoClockExpiresARequestID(t *testing.T) {
+	t.Parallel()
 	slowPair := []string{"crash A,B,C kill", "skew A -8760h", "start A,B", "run 2s", "transfer a A", "transfer z A"}
 	for name, c := range map[string]struct{ before, after []string }{
 		"slow leader": {
@@ -70,6 +71,7 @@ func TestNoClockExpiresARequestID(t *testing.T) {
 
 // A leap puts the leader's own idea of the cluster's time ahead until its peers have corrected it.
 func TestLeapOfTheLeadersMonotonicClockExpiresNoRequestID(t *testing.T) {
+	t.Parallel()
 	const keep = 10 * time.Second
 	for left := 200 * time.Millisecond; left < 2*time.Second; left += 300 * time.Millisecond {
 		s := keepingRequests(keep)
@@ -87,6 +89,7 @@ func TestLeapOfTheLeadersMonotonicClockExpiresNoRequestID(t *testing.T) {
 
 // A leap of under a second passes for time, both in the marks' ages and on the leader's clock.
 func TestSmallLeapsExpireNoRequestID(t *testing.T) {
+	t.Parallel()
 	const keep = 3 * time.Second
 	for every := 200 * time.Millisecond; every < 500*time.Millisecond; every += 30 * time.Millisecond {
 		s := keepingRequests(keep)
@@ -103,6 +106,7 @@ func TestSmallLeapsExpireNoRequestID(t *testing.T) {
 
 // Nodes that all start with clocks that are ahead cannot know it, so only the marks protect the ID.
 func TestLeapAfterAWrongStartExpiresNoRequestID(t *testing.T) {
+	t.Parallel()
 	const keep = 20 * time.Second
 	s := keepingRequests(keep)
 	defer finish(t, s)
@@ -125,6 +129,7 @@ func TestLeapAfterAWrongStartExpiresNoRequestID(t *testing.T) {
 }
 
 func TestRequestIDsExpireThoughNoNodeStaysUpForLong(t *testing.T) {
+	t.Parallel()
 	s := keepingRequests(time.Minute)
 	defer finish(t, s)
 	namedAdd(s, "z~", "rent")
@@ -138,6 +143,7 @@ func TestRequestIDsExpireThoughNoNodeStaysUpForLong(t *testing.T) {
 }
 
 func TestBusyKeysRecordsAreBounded(t *testing.T) {
+	t.Parallel()
 	const limit = 32 << 10
 	config := Config()
 	config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes, config.Settings.HistoryKeep = 8<<10, limit, time.Second
@@ -179,6 +185,7 @@ func TestBusyKeysRecordsAreBounded(t *testing.T) {
 
 // A node's callers take the time from it, whether or not it has a replica.
 func TestNodeWithoutReplicasHasTheClustersTime(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{700 * time.Millisecond, time.Hour, -time.Hour} {
 		config := Config()
 		config.Nodes = 4
@@ -198,6 +205,7 @@ func TestNodeWithoutReplicasHasTheClustersTime(t *testing.T) {
 
 // A repeat is made within request.keep, and kept on its way while its range forgets the ID, splits, merges and restarts.
 func TestRepeatThatIsMadeInTimeAppliesOnce(t *testing.T) {
+	t.Parallel()
 	const keep = 16 * time.Second
 	for delay, known := range map[time.Duration]bool{1500 * time.Millisecond: true, keep: false} {
 		s := keepingRequests(keep)
@@ -217,6 +225,7 @@ func TestRepeatThatIsMadeInTimeAppliesOnce(t *testing.T) {
 
 // The same for a transaction, which begins again and again while it is held up.
 func TestRepeatOfATransactionThatIsMadeInTimeAppliesOnce(t *testing.T) {
+	t.Parallel()
 	const keep = 16 * time.Second
 	s := keepingRequests(keep)
 	defer finish(t, s)

@@ -19,6 +19,7 @@ var trace = flag.String("trace", "", "print the stores' logs, and the packets th
 // begins with "cluster", which takes nodes, workers, seed, cold and any setting. The
 // body of that directive, and of each "do" after it, is commands.
 func TestScripts(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
 		var s *Script

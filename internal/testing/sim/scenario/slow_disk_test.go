@@ -12,6 +12,7 @@ import (
 // A voter whose vote is waiting for its disk must not begin a campaign of its own, nor a candidate
 // throw away its ballot, or two slow voters depose each other for ever.
 func TestSlowDisksElectALeader(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		slow string
 		sync time.Duration
@@ -48,6 +49,7 @@ func TestSlowDisksElectALeader(t *testing.T) {
 
 // A voter that has granted a pre-vote must leave the candidate time, though it has yet to see a second slow sync of its own.
 func TestTwoSlowVotersDoNotSplitTheirVote(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		config := Config()
 		config.Seed = seed + 1
@@ -64,6 +66,7 @@ func TestTwoSlowVotersDoNotSplitTheirVote(t *testing.T) {
 // A disk that hung once, in the middle of an election, must not be taken for one that is always so slow.
 // Here only its replica can win.
 func TestOneHangDoesNotPutOffAnElection(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, `
 		transfer a C
@@ -109,6 +112,7 @@ func slowSyncs(s *Script, n *sim.Node, takes time.Duration) {
 
 // Nobody else can lead, so giving up on a write would only have it sent again, and given up on again.
 func TestSlowLeaderThatIsNeededAnswersAWriteItself(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A", "crash C kill", "run 2s")
 	slowSyncs(s, s.Nodes[0], 3*time.Second)
@@ -119,6 +123,7 @@ func TestSlowLeaderThatIsNeededAnswersAWriteItself(t *testing.T) {
 
 // The leader must not give up on an attempt before its disk has answered, when nobody else could answer sooner.
 func TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A", "crash C kill", "run 2s")
 	slowSyncs(s, s.Nodes[0], 6*time.Second)
@@ -129,6 +134,7 @@ func TestWriteIsAcknowledgedThoughSyncsTakeSixSeconds(t *testing.T) {
 
 // The first syncs cannot be told from a disk that hangs. Once two have ended, a leader waits for as long as they take.
 func TestWritesAreAcknowledgedHoweverSlowTheDisks(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []string{"A", "B", "AB"} {
 		s := start(t, Config())
 		do(t, s, "transfer a A", "crash C kill", "run 2s")
@@ -144,6 +150,7 @@ func TestWritesAreAcknowledgedHoweverSlowTheDisks(t *testing.T) {
 
 // A leader whose majority hangs must still let go of its callers, and of the memory that they hold.
 func TestWriteIsGivenUpOnWhileTheMajorityHangs(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A", "stall b B log", "stall c C log")
 	for range 3 {
@@ -162,6 +169,7 @@ func elections(s *Script) (count uint64) {
 
 // Each store is sick in the middle of a sync and well between two, out of step with the others. None is any better to lead.
 func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	for _, takes := range []time.Duration{1600 * time.Millisecond, 2 * time.Second, 3500 * time.Millisecond} {
 		s := start(t, Config())
 		do(t, s, "transfer a A", "run 1s")
@@ -182,6 +190,7 @@ func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
 
 // A transfer would pause its range for several syncs, which balance is not worth.
 func TestLeadersAreNotBalancedAmongSlowDisks(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Still = false
 	s := start(t, config)
@@ -206,6 +215,7 @@ func TestLeadersAreNotBalancedAmongSlowDisks(t *testing.T) {
 
 // If the leader took writes again while its successor's votes waited for the disks, the successor would lose, and nobody would lead.
 func TestTransferAmongSlowDisksOutlastsItsSyncs(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A")
 	for _, n := range s.Nodes {
@@ -222,6 +232,7 @@ func TestTransferAmongSlowDisksOutlastsItsSyncs(t *testing.T) {
 
 // Slow disks are better than one that does not answer at all.
 func TestHungLeaderIsReplacedBySlowDisks(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A")
 	for _, n := range s.Nodes[1:] {
@@ -235,6 +246,7 @@ func TestHungLeaderIsReplacedBySlowDisks(t *testing.T) {
 
 // A write that waits behind another commits after two syncs, which is longer than a leader waits for a log that stands still.
 func TestWriteIsNotGivenUpOnWhileTheLogGetsOn(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "transfer a A", "crash C kill", "run 2s", "stall log B log", "begin first on A put a 1", "run 100ms")
 	do(t, s, "hold second ^A>B r1 MsgApp", "begin last on A put b 1", "run 3s", "release log", "run 3s", "release second")
@@ -244,6 +256,7 @@ func TestWriteIsNotGivenUpOnWhileTheLogGetsOn(t *testing.T) {
 }
 
 func TestSlowDisksFinishAMerge(t *testing.T) {
+	t.Parallel()
 	for _, takes := range []time.Duration{1400 * time.Millisecond, 3 * time.Second} {
 		s := start(t, Config())
 		do(t, s, "split m", "transfer a A", "transfer m A", "settle", "crash C kill", "run 2s")
@@ -257,6 +270,7 @@ func TestSlowDisksFinishAMerge(t *testing.T) {
 
 // The range cannot commit without C, and each chunk of C's snapshot waits for both disks in turn.
 func TestNeededSnapshotTakesFewStepsOfASlowDisk(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxEntries, config.Settings.SnapshotBudget = 4, 8<<10
 	s := start(t, config)
@@ -272,6 +286,7 @@ func TestNeededSnapshotTakesFewStepsOfASlowDisk(t *testing.T) {
 //
 // B and C are healthy and connected throughout.
 func TestHungLeaderIsReplacedThoughAVoterIsEmpty(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := start(t, config)
@@ -300,6 +315,7 @@ func TestHungLeaderIsReplacedThoughAVoterIsEmpty(t *testing.T) {
 // The same when only writes hang, as on a frozen file system. The leader could then send the snapshot,
 // but it has just been elected in a right half, and waits for ever to apply the entry that settles the split (R12).
 func TestLeaderWithAFrozenLogIsReplacedAfterASplit(t *testing.T) {
+	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := start(t, config)
@@ -326,6 +342,7 @@ func TestLeaderWithAFrozenLogIsReplacedAfterASplit(t *testing.T) {
 
 // A transaction's Prepares are answered a sync or two apart. Its coordinator is new, and asks for no patience.
 func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "split h", "split p", "transfer a A", "transfer h B", "transfer p C", "settle")
 	for i, n := range s.Nodes {
@@ -350,6 +367,7 @@ func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
 
 // The disks hang once, and a caller that is then slow to commit is waited for. A minute later that must be forgotten.
 func TestHoldIsNotSparedForDisksThatAreQuickAgain(t *testing.T) {
+	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "split h", "transfer a A", "transfer h B", "settle", "txn put a 1 put h 1", "run 5s")
 	do(t, s, "stall a A log", "stall b B log", "stall c C log", "begin write put z 1", "run 3s", "release a", "release b", "release c")
