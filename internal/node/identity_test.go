@@ -126,15 +126,26 @@ func TestCopyIsRefusedThoughItsOriginalHasMoved(t *testing.T) {
 			return err == nil && admin.Addr(s, c.Node(0).StoreID()) == c.Node(0).Addr()
 		})
 	}
-	n, err := node.Start(node.Config{Dir: backup, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
-	if err == nil { // a start waits only briefly for the peers, and the node goes on looking
-		defer n.Close()
-		eventually(t, "the copy to give up", func() bool { return len(n.Failed()) > 0 })
-		err = <-n.Failed()
-	}
-	if !strings.Contains(err.Error(), "is a copy") {
-		t.Errorf("got %v", err)
-	}
+	// A start waits only half a second for an answer. If it has, the refusal may come later, and another copy is tried.
+	eventually(t, "a start to be refused", func() bool {
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS(backup)))
+		began := time.Now()
+		n, err := node.Start(node.Config{Dir: dir, Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+		refused := err != nil
+		if !refused {
+			defer n.Close()
+			if took := time.Since(began); took < 500*time.Millisecond {
+				t.Errorf("it started after %v", took)
+			}
+			eventually(t, "the copy to give up", func() bool { return len(n.Failed()) > 0 })
+			err = <-n.Failed()
+		}
+		if !strings.Contains(err.Error(), "is a copy") {
+			t.Errorf("got %v", err)
+		}
+		return refused
+	})
 	if c.Node(0).StoreID() != original {
 		t.Error("the original was set aside")
 	}

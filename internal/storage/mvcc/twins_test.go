@@ -46,16 +46,13 @@ func addLargeValues(t *testing.T, disk *vfs.MemFS, keys string, cut bool) *vfs.M
 // Pebble's goroutine for statistics races with Open to the table.
 func TestUnreadableTableIsDamagedWhoeverFindsIt(t *testing.T) {
 	t.Parallel()
-	whole, tries := largeValues(t, "abcde", false), 500
-	if testing.Short() { // each copies every table, which is slow under the race detector
-		tries = 50
+	damaged := largeValues(t, "abcde", false)
+	for _, name := range tables(damaged) {
+		rewrite(t, damaged, "db/"+name, func(b []byte) []byte { b[len(b)-1]++; return b })
 	}
-	for i := range tries {
-		disk := whole.CrashClone(vfs.CrashCloneCfg{})
-		for _, name := range tables(disk) {
-			rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[len(b)-1]++; return b })
-		}
-		if _, err := Open(disk, "db", Options{}); !errors.Is(err, ErrDamaged) {
+	asItIs := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}
+	for i := range 500 {
+		if _, err := Open(damaged.CrashClone(asItIs), "db", Options{}); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("try %d: %v", i, err)
 		}
 	}
