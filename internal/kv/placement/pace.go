@@ -27,11 +27,11 @@ func pace(stores []store) float64 {
 	case wanted == 0 || held <= wanted:
 		return 1
 	}
-	// A move shows one replica at a time, and may have two more to bring. They are set
-	// against what the stores lack, plus a tenth so that a few moves slow nothing down.
+	// A move shows one replica at a time and may have two more to bring, and others have begun since the facts
+	// were told. So each counts as three against what the stores lack, plus a tenth so that a few slow nothing down.
 	room := wanted / 10
 	for i := range stores {
 		room += max(stores[i].share*wanted/held-float64(stores[i].Replicas), 0)
 	}
-	return max(1-(Replication-1)*(held-wanted)/room, slowestPace)
+	return max(1-Replication*(held-wanted)/room, slowestPace)
 }
