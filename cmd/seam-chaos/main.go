@@ -165,6 +165,7 @@ func recordCommand() *cobra.Command {
 	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or a few, for a weaker verdict that says PARTIAL")
 	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")
+	cmd.Flags().BoolVar(&p.Partitioned, "partitioned", false, "you will cut links between nodes, so all may rightly think that ranges are unavailable")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*endpoints) == 0 || len(*metrics) < len(*endpoints) {
 			return errors.New("--http must name every node, and --endpoints all or some of them")

@@ -20,6 +20,7 @@ const (
 	leadersGauge  = "seam_leaders"
 	replicaGauge  = "seam_replicas"
 	divergedCount = "seam_replicas_outvoted_total"
+	disputedGauge = "seam_replicas_disputed"
 	checkCount    = "seam_comparisons_total"
 	rebuilds      = "seam_store_rebuilds_total"
 )

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -46,7 +47,9 @@ type network struct {
 	ctx   context.Context
 	close context.CancelFunc
 	// harmed counts the packets that were held, delayed or lost.
-	harmed       atomic.Int64
+	harmed atomic.Int64
+	// dropped counts the times that a proxy could not take or pass on a connection, for no fault that was dealt.
+	dropped      atomic.Int64
 	socketOwners socketOwners
 
 	mu      sync.Mutex
@@ -170,6 +173,7 @@ func (n *network) accept(to *proxy) {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil: // out of descriptors, which must not cut the node off for good
+			n.dropped.Add(1)
 			time.Sleep(10 * time.Millisecond)
 		default:
 			go n.relayStream(conn, to)
@@ -177,10 +181,19 @@ func (n *network) accept(to *proxy) {
 	}
 }
 
+// keptUp fails if the proxies ever ran out of descriptors, as they do when nodes open too many connections.
+func (n *network) keptUp() error {
+	dropped := n.dropped.Load()
+	return expect(dropped == 0, "the proxies failed %d times to take a connection; the nodes may open too many", dropped)
+}
+
 func (n *network) relayStream(caller net.Conn, to *proxy) {
 	defer caller.Close()
 	callee, err := net.Dial("tcp", to.target.String())
 	if err != nil {
+		if errors.Is(err, syscall.EMFILE) {
+			n.dropped.Add(1)
+		}
 		return
 	}
 	defer callee.Close()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -79,5 +80,24 @@ func TestACutLosesDatagramsAndRepliesUseTheProxies(t *testing.T) {
 	n, from, err := p.udp[1].ReadFrom(buf)
 	if err != nil || string(buf[:n]) != "kept" || from.String() != p.proxy[0] {
 		t.Errorf("got %q from %v, %v; want the second datagram from %s", buf[:n], from, err, p.proxy[0])
+	}
+}
+
+// failing is a listener that gives each of some errors in turn.
+type failing struct {
+	net.Listener
+	errs []error
+}
+
+func (f *failing) Accept() (_ net.Conn, err error) {
+	err, f.errs = f.errs[0], f.errs[1:]
+	return nil, err
+}
+
+func TestProxyOutOfDescriptorsGoesOnAndFailsTheRun(t *testing.T) {
+	n, listener := newNetwork(), &failing{errs: []error{syscall.EMFILE, net.ErrClosed}}
+	defer n.close()
+	if n.accept(&proxy{tcp: listener}); len(listener.errs) > 0 || n.keptUp() == nil {
+		t.Errorf("it stopped before %v, and reports %v", listener.errs, n.keptUp())
 	}
 }

@@ -44,6 +44,8 @@ type Config struct {
 	Seed uint64
 	// Rate is the most operations a second that the workload sends.
 	Rate int
+	// Partitioned says that whoever runs the nodes may cut their links, while the clients reach them all.
+	Partitioned bool
 	// Settings override those that the script gives its nodes.
 	Settings []string
 	// Log receives the progress, the measurements and the verdict.
@@ -165,6 +167,9 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 	r.background.Wait()
 
 	after := r.examine(ctx)
+	if r.network != nil {
+		unmet = errors.Join(unmet, r.network.keptUp())
+	}
 	if unmet != nil {
 		after.Unmet = unmet.Error()
 	}

@@ -79,6 +79,7 @@ var Scenarios = []Scenario{
 	// Threads that are held between two statements.
 	{"threads-gate", Manual, oneSize(threadsScript(gateAim)), "a storm that delays reads between their check and their data"},
 	{"threads-engine", Manual, oneSize(threadsScript(engineAim)), "a storm that delays the engine's cache, buffers and tables"},
+	{"threads-cramped-engine", Manual, oneSize(crampedEngineScript()), "the same with more delays, which never end, and smaller memtables"},
 	{"threads-clearing", Manual, oneSize(threadsScript(clearingAim)), "a storm that delays, for longer, the clearing of a replica's data"},
 	{"threads-lifecycle", Manual, oneSize(threadsScript(lifecycleAim)), "a storm that delays splits, merges, snapshots and removals"},
 	{"threads-fetch", Manual, oneSize(cold(threadsScript(fetchAim))), "a storm that delays reads from the disk, with files dropped from the page cache"},
@@ -105,6 +106,7 @@ var Scenarios = []Scenario{
 	{"swamped", Manual, oneSize(swampedScript()), "status names the nodes that refuse a client as overload"},
 	{"overload", Manual, oneSize(overloadScript(false)), "three times the peak load"},
 	{"overload-etcd", Manual, oneSize(starved(overloadScript(true), 12)), "the same through the etcd API, with 12 busy loops so that its client can outrun the nodes"},
+	{"overload-etcd-quick", Manual, oneSize(overloadScript(true)), "the same with no busy loops, for a machine with cores enough for that client"},
 	{"overload-etcd-crowd", Manual, oneSize(crowdScript()), "8,192 callers at once, through the etcd API"},
 	{"overload-starved", Manual, oneSize(starved(overloadScript(false), 12)), "three times the peak, with 12 busy loops on the nodes' core"},
 	{"overload-large", Manual, oneSize(largeScript(nativeThrongs)), "thousands of callers of 1 MiB values stay within node.memory"},
@@ -122,6 +124,7 @@ var Scenarios = []Scenario{
 	{"unmended", Manual, oneSize(unmendedScript()), "a storm in which one node's files are damaged again and again, and never mended"},
 	{"cold", Manual, oneSize(coldScript()), "a storm on nodes with tiny caches, whose files are dropped from the page cache all the time"},
 	{"corrupt", System, oneSize(corruptScript()), "a damaged log, table, snapshot and replica are each found and replaced"},
+	{"disputed", Manual, oneSize(disputedScript()), "a replica is wrong while another is refilled, and the dispute is ended as the guide says"},
 
 	// Clocks.
 	{"clocks", Manual, oneSize(clockScript(someClocks)), "clocks jump by an hour, both ways (needs Go and the source)"},

@@ -303,6 +303,41 @@ func corruptScript() Script {
 	}}
 }
 
+// disputedScript refills one replica while another is wrong. A leader and its copy are one opinion,
+// so nobody may be outvoted, and the range waits for an operator to write the key afresh (R22).
+func disputedScript() Script {
+	return Script{nodes: 3, settings: []string{neverMerge, "history.keep=2s"}, play: func(r *run) error {
+		nodes, kv := r.cluster.Nodes(), r.goClients[0]
+		wrong, refilled := nodes[0], nodes[2]
+		key, value := []byte("disputed"), expand(r.newLabel(333)) // unrecorded, as the record's writes ask what they replaced
+		put := func(ctx context.Context) error { return failure(kv.Put(ctx, key, []byte(value))) }
+		isRight := func(ctx context.Context) error {
+			got, err := kv.Get(ctx, key)
+			return errors.Join(err, expect(string(got.Value) == value, "the key has %.20q", got.Value))
+		}
+		insist := func(try func(context.Context) error) func() error {
+			return func() error { return await(r.ctx, settleLimit, try) }
+		}
+		err := inOrder(
+			func() error { return r.writeAll(100) },
+			func() error { return r.garble(wrong, blindSpot, insist(put)) },
+			func() error { r.kill(refilled); return errors.Join(refilled.Wipe(), r.start(refilled)) },
+			insist(r.reaches(nodes, disputedGauge, len(nodes))),
+			func() error {
+				ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
+				defer cancel()
+				return expect(failure(kv.Get(ctx, key)) != nil && r.whole(r.ctx) != nil, "the range is disputed, and passes for sound")
+			},
+			insist(func(ctx context.Context) error { return failure(kv.Delete(ctx, key)) }),
+			insist(put),
+			func() error { return r.seam(r.ctx, nil, "node", "drain", "--cancel", wrong.Addr) },
+			r.awaitWhole,
+			insist(isRight),
+		)
+		return errors.Join(err, expect(r.total(nodes, divergedCount) == 0, "a replica was outvoted"))
+	}}
+}
+
 // damageFiles flips a bit near the start of some of a store's files.
 func (r *run) damageFiles(n *local.Node, pattern string) error {
 	r.kill(n)
@@ -351,15 +386,20 @@ func (r *run) awaitChecks() error {
 const badFrames = "seam_peer_bad_frames_total"
 
 // garbleValue writes a bulk key, whose value is changed on its way to a follower on n.
-// It leaves n drained.
 func (r *run) garbleValue(n *local.Node, key int, mask string) error {
+	return r.garble(n, mask, func() error {
+		return failure(r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Put, Key: r.bulkKey(key), Value: r.newLabel(333)}))
+	})
+}
+
+// garble changes a value of 333 bytes as it is written, on its way to a follower on n. It leaves n drained.
+func (r *run) garble(n *local.Node, mask string, write func() error) error {
 	if err := r.seam(r.ctx, nil, "node", "drain", n.Addr); err != nil {
 		return err
 	}
 	r.setLinks(link{garble: "x333 ", mask: mask}, func(_, to int) bool { return to == n.Index })
 	defer r.network.set(nil)
-	_, err := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Put, Key: r.bulkKey(key), Value: r.newLabel(333)})
-	return errors.Join(err, sleep(r.ctx, time.Second))
+	return errors.Join(write(), sleep(r.ctx, time.Second))
 }
 
 // damageEntry flips a bit of a log entry on the wire, which must not reach a disk.

@@ -47,9 +47,11 @@ func sitePattern(sites ...string) string { return "^(" + strings.Join(sites, "|"
 const delayLog, delayStop = "delays.log", "delays.stop"
 
 // env gives the aim to the nodes of a run that has the given folder.
-func (a aim) env(dir string) string {
+func (a aim) env(dir string) string { return a.envWithMemTables(dir, 0) }
+
+func (a aim) envWithMemTables(dir string, bytes int64) string {
 	plan, _ := json.Marshal(delay.Plan{ // it always encodes
-		Sites: sitePattern(a.sites...), PerSecond: a.perSecond, Longest: a.longest,
+		Sites: sitePattern(a.sites...), PerSecond: a.perSecond, Longest: a.longest, MemTableBytes: bytes,
 		Log: filepath.Join(dir, delayLog), Stop: filepath.Join(dir, delayStop),
 	})
 	return delay.Variable + "=" + string(plan)
@@ -61,7 +63,18 @@ func (r *run) stopDelays() error {
 }
 
 // threadsScript is a short storm, with more races to lose than most, on nodes that hold their threads.
-func threadsScript(a aim) Script {
+func threadsScript(a aim) Script { return threadsFor(a, 20*time.Second, (*run).stopDelays) }
+
+// crampedEngineScript has three times the delays, on memtables an eighth the size. It goes on for three
+// times as long to get as much done, and must recover while threads are still delayed.
+func crampedEngineScript() Script {
+	a := aim{engineAim.sites, 3 * engineAim.perSecond, engineAim.longest}
+	script := threadsFor(a, time.Minute, func(*run) error { return nil })
+	script.env = func(dir string) string { return a.envWithMemTables(dir, 128<<10) }
+	return script
+}
+
+func threadsFor(a aim, duration time.Duration, afterFaults func(*run) error) Script {
 	const seconds = 20
 	demands := workloadDemands(seconds)
 	demands.Counters = map[string]int64{splits: seconds, merges: seconds, snapshots: 1, followerReads: 10 * seconds}
@@ -70,8 +83,8 @@ func threadsScript(a aim) Script {
 		r.startReshaping()
 		r.startCrowd()
 		stopDraining := r.startDraining()
-		err := r.dealNamed([]string{"kill", "pause"}, seconds*time.Second)
-		if err := errors.Join(err, r.stopDelays(), stopDraining()); err != nil {
+		err := r.dealNamed([]string{"kill", "pause"}, duration)
+		if err := errors.Join(err, afterFaults(r), stopDraining()); err != nil {
 			return err
 		}
 		log, err := os.ReadFile(filepath.Join(r.cfg.Dir, delayLog))

@@ -73,6 +73,7 @@ func (r *run) checkStatus() (verdict func() error) {
 			wg       sync.WaitGroup
 			claims   = map[string]bool{}
 			mostLive int
+			untold   bool
 		)
 		for _, m := range r.meters[:min(len(r.meters), atOnce)] {
 			wg.Go(func() {
@@ -81,13 +82,14 @@ func (r *run) checkStatus() (verdict func() error) {
 					mu.Lock()
 					defer mu.Unlock()
 					claims[m.url] = now[unavailableRanges] > 0
-					mostLive = max(mostLive, int(now[`seam_cluster_nodes{state="live"}`]))
+					live, told := now[`seam_cluster_nodes{state="live"}`]
+					mostLive, untold = max(mostLive, int(live)), untold || !told
 				}
 			})
 		}
 		_, _, err := r.goClients[0].Count(ctx, []byte(r.prefix), []byte(r.prefix+"~"), client.Snapshot())
 		wg.Wait()
-		if r.cluster != nil { // the network is this run's own, and nothing is excused
+		if !r.cfg.Partitioned || untold { // then nothing is excused
 			mostLive = len(claims)
 		}
 		t.compare(time.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims, mostLive)

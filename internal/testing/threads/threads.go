@@ -25,7 +25,7 @@ var hooked = []string{"internal/kv", "internal/storage"}
 // preludes go at the start of functions. No setting makes an engine so small that a storm's
 // reads often miss its cache, and reach its buffers and tables.
 var preludes = map[string]string{
-	"mvcc/tuning.go:withDefaults": "if threadsDelay.SmallEngine { o.CacheBytes, o.MemTableBytes = 16<<10, 1<<20 }; ",
+	"mvcc/tuning.go:withDefaults": "if threadsDelay.SmallEngine { o.CacheBytes, o.MemTableBytes = 16<<10, threadsDelay.MemTableBytes }; ",
 }
 
 // Overlay writes the hooked copies of a tree into a folder. It returns a file for go build's

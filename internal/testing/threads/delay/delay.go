@@ -6,6 +6,7 @@
 package delay
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -29,6 +30,8 @@ type Plan struct {
 	PerSecond float64
 	// Longest bounds a delay. The shortest is a fiftieth of it.
 	Longest time.Duration
+	// MemTableBytes, unless 0, is the size of a small engine's memtables.
+	MemTableBytes int64
 	// Log is a file that gets a line for each delay. Once the file Stop exists, no more sites are armed.
 	Log, Stop string
 }
@@ -44,6 +47,9 @@ const unseen, idle = 0, -1
 
 // SmallEngine gives half of the processes a tiny cache and tiny memtables.
 var SmallEngine = rand.IntN(2) == 0
+
+// MemTableBytes is their size.
+var MemTableBytes int64 = 1 << 20
 
 var (
 	aimed   *regexp.Regexp
@@ -85,7 +91,7 @@ func init() {
 	if err != nil {
 		log.Fatalf("%s: %v", Variable, err)
 	}
-	aimed = regexp.MustCompile(plan.Sites)
+	aimed, MemTableBytes = regexp.MustCompile(plan.Sites), cmp.Or(plan.MemTableBytes, MemTableBytes)
 	go plan.arm()
 }
 
