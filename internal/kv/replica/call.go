@@ -54,6 +54,12 @@ func (c *Call) Certificate() any {
 	return nil
 }
 
+// unlimited reports whether its responder says that the caller may write every key.
+func (c *Call) unlimited() bool {
+	to, ok := c.To.(interface{ Unlimited() bool })
+	return ok && to.Unlimited()
+}
+
 // Respond answers the call.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag = c.Request.Tag

@@ -26,6 +26,11 @@ const (
 	// follow; but the first to reach longWait bars them for the rest of that time.
 	longWait, longFactor = 250 * time.Millisecond, 4
 
+	// All that is enforced against a caller that may not write every key. One range that is barred or brief spoils a
+	// scan of a hundred, and a fault leaves many so. A caller that could stop the writers anyway is therefore
+	// barred only once they are owed unlimitedOwed, which scans that take their rests do not come to.
+	unlimitedOwed = 3 * maxHold
+
 	// Those figures are for a range whose commits take up to promptCommit.
 	promptCommit = 4 * time.Millisecond
 	// A fence must outlast the slowest commit in its scan's span, and then a round trip.
@@ -76,14 +81,24 @@ type fences struct {
 type fence struct {
 	id    uint64
 	until time.Duration
+	// unlimited is set if its caller may write every key.
+	unlimited bool
+}
+
+// allowedAt is when a caller may next have a fence.
+func (f *fences) allowedAt(unlimited bool) time.Duration {
+	if unlimited {
+		return f.evenAt - unlimitedOwed
+	}
+	return f.barredUntil
 }
 
 // put adds a fence that was asked for at some time. It may be repeated. One that finds no room is
 // not refused, or whoever filled the list would shut out all scans: the others keep the writes out for it.
-func (f *fences) put(id uint64, asked, hold, now time.Duration) {
+func (f *fences) put(id uint64, unlimited bool, asked, hold, now time.Duration) {
 	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id || e.until <= now })
 	if len(f.list) < maxFences {
-		f.list = append(f.list, fence{id, asked + min(hold, maxHold)})
+		f.list = append(f.list, fence{id, asked + min(hold, maxHold), unlimited})
 	}
 }
 
@@ -108,12 +123,13 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	if f.blockedAt == 0 {
 		f.blockedAt = now
 	}
-	for _, e := range f.list {
-		until = max(until, min(e.until, f.blockedAt+maxHold))
-	}
 	brief := f.blockedAt < f.briefUntil
-	if brief {
-		until = min(until, f.blockedAt+commits.hold(longWait))
+	for _, e := range f.list {
+		longest := maxHold
+		if brief && !e.unlimited {
+			longest = min(commits.hold(longWait), maxHold)
+		}
+		until = max(until, min(e.until, f.blockedAt+longest))
 	}
 	if until > now {
 		return until

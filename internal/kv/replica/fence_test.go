@@ -21,7 +21,7 @@ func TestRestIsInProportionToCommits(t *testing.T) {
 			commits.note(c.commit)
 		}
 		now := time.Hour
-		f.put(1, now, maxHold, now)
+		f.put(1, false, now, maxHold, now)
 		f.holdUntil(now, commits)
 		now += c.waited
 		if f.lift(1); f.holdUntil(now, commits) != 0 || f.rest(now) != c.rest {
@@ -36,7 +36,7 @@ func TestFencesThatNeverRestAreBarredHalfTheTime(t *testing.T) {
 		blocked := time.Duration(0)
 		for now := time.Hour; now < time.Hour+time.Minute; now += time.Millisecond {
 			if now >= f.barredUntil && len(f.list) == 0 {
-				f.put(1, now, hold, now)
+				f.put(1, false, now, hold, now)
 			}
 			if f.holdUntil(now, 0) != 0 {
 				blocked += time.Millisecond
@@ -53,7 +53,7 @@ func TestFencesThatNeverRestAreSeldomLong(t *testing.T) {
 	var long, waited time.Duration
 	for now := time.Hour; now < time.Hour+time.Minute; now += time.Millisecond {
 		if now >= f.barredUntil {
-			f.put(1, now, maxHold, now)
+			f.put(1, false, now, maxHold, now)
 		}
 		if f.holdUntil(now, 0) != 0 {
 			waited += time.Millisecond
@@ -65,5 +65,21 @@ func TestFencesThatNeverRestAreSeldomLong(t *testing.T) {
 	}
 	if long == 0 || long > time.Minute/5+maxHold {
 		t.Errorf("long waits took %v of a minute", long)
+	}
+}
+
+func TestUnlimitedCallerTooLeavesWritersHalfTheTime(t *testing.T) {
+	var f fences
+	var blocked time.Duration
+	for now := time.Hour; now < time.Hour+time.Minute; now += time.Millisecond {
+		if now >= f.allowedAt(true) {
+			f.put(1, true, now, maxHold, now)
+		}
+		if f.holdUntil(now, 0) != 0 {
+			blocked += time.Millisecond
+		}
+	}
+	if blocked > time.Minute/2+unlimitedOwed {
+		t.Errorf("writers waited for %v of a minute", blocked)
 	}
 }

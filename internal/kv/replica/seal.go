@@ -43,9 +43,9 @@ func (q *requests) handleLook(c Call) {
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
 		q.park(c, "another scan has fenced it")
-	} else if !r.clock.Due(f.barredUntil) {
+	} else if !r.clock.Due(f.allowedAt(c.unlimited())) {
 		q.park(c, "its writers have waited long for other fences")
-	} else if time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !r.clock.Due(f.briefUntil) {
+	} else if !c.unlimited() && time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !r.clock.Due(f.briefUntil) {
 		// Its attempt would fail here, and make the fences of its other ranges brief for the next.
 		q.park(c, "its fences are brief for now")
 	} else {
@@ -55,13 +55,13 @@ func (q *requests) handleLook(c Call) {
 
 func (q *requests) handleFence(c Call) {
 	r, fix := q.replica, c.Request.Read.Fix
-	if r.host.Now() < r.leading.fences.barredUntil {
+	if r.host.Now() < r.leading.fences.allowedAt(c.unlimited()) {
 		// It goes without. If it waited, so would the writers behind its scan's other fences, whose ranges would be barred in turn.
 		c.Respond(q.bounded(c, &seampb.Response{}))
 		return
 	}
 	hold := q.commits.hold(time.Duration(fix.Hold))
-	r.leading.fences.put(fix.Fence, c.since, hold, r.host.Now())
+	r.leading.fences.put(fix.Fence, c.unlimited(), c.since, hold, r.host.Now())
 	changing := r.raft.HasLoggedChanges() || r.rangeState.Merge != nil || r.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {

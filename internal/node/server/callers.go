@@ -35,6 +35,8 @@ const (
 type caller struct {
 	// share is a hash of its serial number, which it does not choose.
 	share uint16
+	// unlimited is set if it may write every key.
+	unlimited bool
 	// requests is its part of the budget.
 	requests atomic.Int64
 	shedder  rpc.Shedder
@@ -47,8 +49,8 @@ type caller struct {
 	leftAt      time.Time
 }
 
-func newCaller(plan memory.Plan) *caller {
-	c := &caller{holds: rate.NewLimiter(rate.Limit(float64(plan.HoldRation)/rationTime.Seconds()), int(plan.HoldRation))}
+func newCaller(plan memory.Plan, unlimited bool) *caller {
+	c := &caller{unlimited: unlimited, holds: rate.NewLimiter(rate.Limit(float64(plan.HoldRation)/rationTime.Seconds()), int(plan.HoldRation))}
 	for i := range c.turns {
 		c.turns[i] = make(chan struct{}, reportsAtOnce)
 	}
@@ -67,13 +69,13 @@ type callers struct {
 }
 
 // enter counts a connection, until leave.
-func (cs *callers) enter(state *tls.ConnectionState, plan memory.Plan) *caller {
+func (cs *callers) enter(state *tls.ConnectionState, plan memory.Plan, unlimited bool) *caller {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	serial := serialOf(state)
 	c := cs.bySerial[serial]
 	if c == nil {
-		if c = newCaller(plan); serial != "" {
+		if c = newCaller(plan, unlimited); serial != "" {
 			c.share = uint16(xxhash.Sum64String(serial))
 		}
 		cs.bySerial[serial] = c

@@ -61,3 +61,15 @@ func TestFieldThatComesTwiceKeepsNoBuffer(t *testing.T) {
 		t.Errorf("the key is %q, in %d bytes: %v", read.Key, cap(read.Key), err)
 	}
 }
+
+// Most clusters' scans come from such callers, so this decides whether wide ones get through a fault.
+func TestNodeAndCallersWithoutCertificatesAreUnlimited(t *testing.T) {
+	f := newFixture(t, 0)
+	ctx, leave := f.Seat(&net.TCPAddr{}, nil)
+	defer leave()
+	for _, who := range []*caller{f.self, f.callerIn(ctx)} {
+		if !(&ticket{caller: who}).Unlimited() {
+			t.Error("a caller that may write every key is taken to be limited")
+		}
+	}
+}

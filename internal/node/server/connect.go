@@ -78,7 +78,7 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
 	}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
-	who := s.callers.enter(state, s.cfg.Memory)
+	who := s.callers.enter(state, s.cfg.Memory, grant.Unlimited())
 	ctx = rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder)
 	s.metrics.Connections.Add(1)
 	return memory.WithAccount(ctx, account), func() {

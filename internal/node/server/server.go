@@ -124,7 +124,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
-	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(cfg.Memory)
+	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(cfg.Memory, true)
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.closing, s.close = context.WithCancel(context.Background())

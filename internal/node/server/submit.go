@@ -100,6 +100,9 @@ func (t *ticket) Respond(resp *seampb.Response) {
 // Certificate lets the store take turns among callers.
 func (t *ticket) Certificate() any { return t.caller }
 
+// Unlimited lets the scans of a caller that may write every key keep writers waiting more freely.
+func (t *ticket) Unlimited() bool { return t.caller.unlimited }
+
 // Ration lets a caller take a few holds though they have used up their share of memory.
 func (t *ticket) Ration(bytes int) bool { return t.caller.holds.AllowN(time.Now(), bytes) }
 

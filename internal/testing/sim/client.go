@@ -253,6 +253,8 @@ type responder struct {
 	witnessed bool
 }
 
+func (r *responder) Unlimited() bool { return r.call.c.Unlimited }
+
 func (r *responder) Respond(response *seampb.Response) {
 	c, call, node := r.call.c, r.call, r.from.node.Name
 	if !r.from.alive() {

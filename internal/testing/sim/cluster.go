@@ -83,6 +83,9 @@ type Cluster struct {
 	// badDisk is the node whose disk the storms damage, if any.
 	badDisk *Node
 
+	// Unlimited treats the callers as those are whose certificates may write every key, so that their scans fence more freely.
+	Unlimited bool
+
 	Pace  Pace
 	Nodes []*Node
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -25,25 +26,43 @@ func (s slowToSeal) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
 	return s.Cluster.Ask(reads...)
 }
 
-// After a long wait a range's fences are brief for a while. An attempt that one range cuts short is a long wait in the other.
-func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
-	t.Parallel()
-	config := Config{Seed: 1, Still: true, Settings: settings.Default(), Keys: []string{"a", "m"}}
+// startStill starts a cluster that has a range for each key, and in which nothing moves by itself.
+func startStill(keys ...string) *Cluster {
+	config := Config{Seed: 1, Still: true, Settings: settings.Default(), Keys: keys}
 	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 1<<20, 1<<20
 	c := New(config)
-	defer c.Close()
-	c.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte("m")}}, time.Minute, nil)
+	for _, key := range keys[1:] {
+		c.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte(key)}}, time.Minute, nil)
+	}
 	c.RunFor(5 * time.Second)
+	return c
+}
+
+func keepWriting(c *Cluster, keys ...string) {
 	var write func(key string)
 	write = func(key string) {
 		put := &seampb.Write{Key: []byte(key), Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte("1")}}
 		c.Do(&seampb.Request{Write: put}, time.Minute, func(*seampb.Response) { c.After(20*time.Millisecond, func() { write(key) }) })
 	}
-	write("a")
-	write("m")
+	for _, key := range keys {
+		write(key)
+	}
 	c.RunFor(time.Second)
-	stalled := &seampb.Fix{Step: seampb.Fix_FENCE, Fence: 1, Hold: int64(time.Second)}
-	c.Do(&seampb.Request{Read: &seampb.Read{Key: []byte("a"), End: []byte("b"), Shape: seampb.Read_BOUNDS, Fix: stalled}}, time.Minute, nil)
+}
+
+// stall leaves a fence on a key's range, as a scan does when a fault stops it in another.
+func stall(c *Cluster, key string) {
+	fix := &seampb.Fix{Step: seampb.Fix_FENCE, Fence: 1, Hold: int64(time.Second)}
+	c.Do(&seampb.Request{Read: &seampb.Read{Key: []byte(key), End: []byte(key + "0"), Shape: seampb.Read_BOUNDS, Fix: fix}}, time.Minute, nil)
+}
+
+// After a long wait a range's fences are brief for a while. An attempt that one range cuts short is a long wait in the other.
+func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	keepWriting(c, "a", "m")
+	stall(c, "a")
 	c.RunFor(1100 * time.Millisecond)
 
 	done, began := false, c.Now()
@@ -55,5 +74,31 @@ func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
 	})
 	if !c.RunUntil(6*time.Minute, func() bool { return done }) {
 		t.Fatal("the scan did not end: ", c.Err())
+	}
+}
+
+// Each fault stalls some narrow scan. Were those to make their ranges' fences brief, some range's always would be.
+func TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling(t *testing.T) {
+	t.Parallel()
+	names := strings.Fields("a b c d e f g h")
+	c := startStill(names...)
+	defer c.Close()
+	c.Unlimited = true
+	keepWriting(c, names...)
+	for i := range 16 {
+		c.After(time.Duration(i)*2*time.Second, func() { stall(c, names[i%len(names)]) })
+	}
+	c.RunFor(time.Second)
+	for i := range 6 {
+		done := false
+		c.runScanner(4*time.Second, func(via scan.Cluster) {
+			if _, err := scan.Fix(slowToSeal{via, 300 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
+				t.Errorf("scan %d: %v", i, err)
+			}
+			done = true
+		})
+		if !c.RunUntil(time.Minute, func() bool { return done }) {
+			t.Fatal("a scan did not end: ", c.Err())
+		}
 	}
 }
