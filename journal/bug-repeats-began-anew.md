@@ -24,7 +24,7 @@ The run's logs do not show single attempts, so this was found by reading, and th
 
 ## What it cost, and what is left
 
-Where a majority's syncs take over 50 ms, a dead caller holds others up for longer. A repeat through another client begins anew.
+Where a majority's syncs take over 50 ms, a dead caller holds others up for longer. A repeat through another client began anew, which [is fixed too](bug-repeats-from-new-clients.md).
 A call is still answered only if its deadline allows for one whole attempt, which is up to four syncs.
 
 ## A second reader

@@ -320,7 +320,10 @@ type TxnCommand struct {
 	// PREPARE and COMMIT: the highest generation of any range that the coordinator knew before the attempt began.
 	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
 	// COMMIT: that of the transaction's request ID, if it has one.
-	Date          int64 `protobuf:"fixed64,23,opt,name=date,proto3" json:"date,omitempty"`
+	Date int64 `protobuf:"fixed64,23,opt,name=date,proto3" json:"date,omitempty"`
+	// PREPARE and COMMIT: that of the transaction's name, if it has one. A leader knows a repeat by it, whichever
+	// client sends that, and lets it keep its age. No answer depends on it.
+	Fingerprint   uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +459,13 @@ func (x *TxnCommand) GetGeneration() uint64 {
 func (x *TxnCommand) GetDate() int64 {
 	if x != nil {
 		return x.Date
+	}
+	return 0
+}
+
+func (x *TxnCommand) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
 	}
 	return 0
 }
@@ -1417,7 +1427,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xa9\x04\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xcb\x04\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1439,7 +1449,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x16 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04date\x18\x17 \x01(\x10R\x04date\"O\n" +
+	"\x04date\x18\x17 \x01(\x10R\x04date\x12 \n" +
+	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +

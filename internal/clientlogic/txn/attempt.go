@@ -147,8 +147,9 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 	}
 }
 
-// explainName adds what goes with the request ID, if a step has that among its legs (R32).
+// explainName adds what goes with the request ID: little, unless a step has that among its legs (R32).
 func (a *attempt) explainName(step *seampb.TxnCommand) {
+	step.Fingerprint = a.fingerprint
 	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
 		step.Scope, step.Asked = a.scope, a.born-int64(a.began-a.asked)
 	}

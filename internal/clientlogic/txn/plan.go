@@ -33,8 +33,9 @@ type plan struct {
 	stepLegs []*seampb.Leg
 	// empty has the checks of spans that have no keys.
 	empty *seampb.Leg
-	// scope is nil unless it has a request ID.
-	scope *seampb.Scope
+	// scope is nil, and fingerprint 0, unless it has a request ID.
+	scope       *seampb.Scope
+	fingerprint uint64
 	// failures are the steps that decline the transaction if they are reached.
 	failures       []*seampb.Obstacle
 	blocks, checks uint32
@@ -66,7 +67,8 @@ func (p *plan) make(t *seampb.Txn) error {
 	}
 	if p.detach(); named != nil {
 		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
-		named.Name = &seampb.Name{Fingerprint: p.scope.Fingerprint(t.RequestId), Date: t.Date}
+		p.fingerprint = p.scope.Fingerprint(t.RequestId)
+		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date}
 		if p.size += p.scope.SizeVT(); p.size > maxBytes {
 			return invalid("the transaction has %d bytes, as its request ID makes its keys count twice, and the limit is %d", p.size, maxBytes)
 		}

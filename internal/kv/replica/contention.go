@@ -77,6 +77,20 @@ type waiting struct {
 	found      int64
 }
 
+// recallAge gives a step of a named transaction the age that the store has seen it reach. Its repeats
+// may each come from a new client, and would then always be the youngest.
+func (q *requests) recallAge(c *Call) {
+	step, env := c.Request.Write.Txn, q.replica.env
+	if step.GetFingerprint() == 0 {
+		return
+	}
+	now := env.Peers.Now()
+	if since := env.Ages.Recall(step.Fingerprint, now, step.Since < now-int64(usualPatience)); since != 0 && since < step.Since {
+		c.Request = c.Request.CloneVT() // it may have been proposed before
+		c.Request.Write.Txn.Since = since
+	}
+}
+
 // admitStep returns false if it has dealt with a step of a transaction, which is otherwise
 // handled like any write.
 func (q *requests) admitStep(c Call) bool {

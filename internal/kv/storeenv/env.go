@@ -38,6 +38,7 @@ type Env struct {
 	Cluster   func() *placement.Cluster
 	Logger    *slog.Logger
 	Counters  Counters
+	Ages      Ages
 
 	space atomic.Int32
 }

@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 func TestTransactions(t *testing.T) {
@@ -24,4 +28,38 @@ func TestTransactionsReplayExactly(t *testing.T) {
 func TestACommitBornInTheFutureEnds(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, []uint64{FirstTxnSeed + 267}, false)
+}
+
+// The queue for two hot keys is longer than a call may last, so only a transaction that keeps its age can reach its head.
+func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
+	both := func(id string) *seampb.Txn {
+		put := func(key string) *seampb.Step {
+			return &seampb.Step{Kind: seampb.Step_PUT, Key: []byte(key), Value: []byte("1")}
+		}
+		return &seampb.Txn{RequestId: []byte(id), Then: []*seampb.Step{put("a"), put("m")}}
+	}
+	for i := range 40 {
+		rival := c.NewCoordinator(fmt.Sprint("rival", i))
+		var again func(*seampb.Response)
+		again = func(*seampb.Response) { rival.Transact(both(""), time.Minute, again) }
+		again(nil)
+	}
+	c.RunFor(5 * time.Second)
+	for calls := 1; calls <= 30; calls++ {
+		call := c.NewCoordinator(fmt.Sprint("caller", calls)).Transact(both("a1"), time.Second/2, nil)
+		if !c.RunUntil(time.Minute, func() bool { return call.Response != nil }) {
+			t.Fatal("a call did not end: ", c.Err())
+		}
+		if call.Response.Error == nil {
+			if calls == 1 {
+				t.Error("no repeat was needed")
+			}
+			return
+		}
+	}
+	t.Error("thirty calls went unanswered")
 }
