@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 )
@@ -253,10 +254,14 @@ func (q *requests) awaitHolds(c Call) bool {
 // claims returns the keys that a blocked write keeps younger Prepares from. Behind an overdue hold it may wait
 // for as long as a home is away, so it then leaves its other keys to those that can get through.
 func (q *requests) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
+	legs := w.Txn.GetLegs()
+	if w.Txn == nil {
+		legs = []*seampb.Leg{eval.LegOf(w)}
+	}
 	if len(q.replica.leading.contention.overdue) > 0 {
 		eval.Blockers(q.replica.data.Holds.Holds(), w, alone, func(h holds.Hold) bool {
 			if q.isOverdue(h) {
-				stuck = append(stuck, h.Leg)
+				stuck = appendShared(stuck, legs, h.Leg)
 			}
 			return len(stuck) < maxStuck
 		})
@@ -265,10 +270,20 @@ func (q *requests) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
 		slices.SortFunc(stuck, func(a, b *seampb.Leg) int { return bytes.Compare(a.Key, b.Key) })
 		return stuck
 	}
-	if w.Txn == nil {
-		return []*seampb.Leg{eval.LegOf(w)}
+	return legs // if it claimed only those that are held, younger Prepares would keep taking the others
+}
+
+// appendShared appends the keys that some legs have in common with a hold. The rest of a held span may not be their caller's to use.
+func appendShared(shared, legs []*seampb.Leg, held *seampb.Leg) []*seampb.Leg {
+	if !held.IsSpan() {
+		return append(shared, held)
 	}
-	return w.Txn.Legs // if it claimed only those that are held, younger Prepares would keep taking the others
+	for _, l := range legs {
+		if part := l.Clip(keys.Span{Start: held.Key, End: held.End}); part != nil {
+			shared = append(shared, part)
+		}
+	}
+	return shared
 }
 
 func (q *requests) noteConflict(c *Call) {

@@ -80,6 +80,26 @@ func TestWaitingForALostHomeKeepsNobodyFromOtherKeys(t *testing.T) {
 	}
 }
 
+// Readers share a span. A writer of one of its keys must wait for them, but has no say over the rest.
+func TestWaitingForAnOverdueSpanClaimsOnlyOnesOwnKeys(t *testing.T) {
+	c, s := leaderWithKey(t)
+	s.env.Recoverer = noRecovery{}
+	read := func(nonce uint64, home string, leg *seampb.Leg) bool {
+		prepare := prepareAdd(s, nonce, string(leg.Key), home)
+		prepare.Write.Txn.Legs[0] = leg
+		return c.ask(prepare)
+	}
+	if !read(1, "lost", &seampb.Leg{Key: []byte("a"), End: []byte("z")}) {
+		t.Fatal("the hold was refused")
+	}
+	c.run(2 * time.Second)
+	s.Submit([]*seampb.Request{put("guest/1", "0")}, responder(func(*seampb.Response) {}))
+	c.run(100 * time.Millisecond)
+	if began := s.Now(); !read(2, "well", &seampb.Leg{Key: []byte("ledger/1")}) || s.Now()-began > int64(500*time.Millisecond) {
+		t.Error("a reader of another key was kept waiting")
+	}
+}
+
 // A call is sent away after a second, and must have had its turn by then.
 func TestOlderRequestWoundsAReservedAddHoweverPatient(t *testing.T) {
 	c, s := leaderWithKey(t)
