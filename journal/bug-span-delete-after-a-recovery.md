@@ -15,3 +15,9 @@ The mutants are `piece-before-a-recovery` and `piece-of-a-deposed-leader`.
 **The cost.** Such a delete stays unknown for good, even if it was first sent during the outage, and must be made again under a new ID. What its entry does has changed, but nothing that is stored or sent.
 
 **What is left.** An ID with no date cannot be told from a new one, as for a transaction. The runbook now says what that means for a span delete.
+
+## Changed tests
+
+The replay required every span delete to be answered, which a recovery now prevents for some. A dated one whose error blames a recovery is no longer repeated. The run still fails unless a recovery showed the key at which the refused piece
+begins, ended after the call, and showed a time before that piece's, if it was ever answered. The judge allows for the first piece that was never answered to have happened once or not at all. That is looser than a receipt, which a span delete
+cannot leave: in such a run, keys that were lost from the start of that piece, all at once, could pass for it. Runs with no recovery are judged as before.

@@ -201,7 +201,7 @@ func (c caller) archive() {
 	c.giveName(o)
 	pieces, err := c.deleteSpan(o, nil)
 	if err != nil {
-		c.giveUp(o.after(pieces), err)
+		c.leaveUnfinished(o, pieces, err)
 		return
 	}
 	if len(pieces) < 2 || c.now()-o.call > RequestKeep/2 {
@@ -212,7 +212,32 @@ func (c caller) archive() {
 	if again, err := c.deleteSpan(rest, pieces); errors.Is(err, client.ErrInvalid) {
 		c.tally("reuse of a span's ID")
 	} else if err != nil {
-		c.giveUp(rest.after(again), err)
+		c.leaveUnfinished(rest, again, err)
+	}
+}
+
+// refusedPiece is the error of a dated span delete that a recovery has left unknown for good, from some key on.
+type refusedPiece struct {
+	error
+	start []byte
+}
+
+// leaveUnfinished takes a span delete that will not be repeated. That fails the run, unless a recovery
+// has refused a piece, and the judge finds that it showed that piece's key and time.
+func (c caller) leaveUnfinished(o *op, pieces map[string]client.Piece, err error) {
+	refused, ok := errors.AsType[refusedPiece](err)
+	if !ok {
+		c.giveUp(o.after(pieces), err)
+		return
+	}
+	c.tally("span delete left unknown by a recovery")
+	first := o.deleting(refused.start, nil)
+	first.name, first.ts = string(refused.start), pieces[string(refused.start)].Timestamp
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unconfirmed[first] = err
+	if rest := o.after(pieces); string(rest.txn.Then[0].Key) != o.span.end {
+		c.undecided = append(c.undecided, rest)
 	}
 }
 
@@ -229,9 +254,10 @@ func (o *op) after(pieces map[string]client.Piece) *op {
 // Every repeat must find the same ones, and none of those of another delete that had its ID.
 func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]client.Piece, error) {
 	pieces := map[string]client.Piece{}
+	var next []byte
 	each := client.EachPiece(func(p client.Piece) error {
 		was, seen := pieces[string(p.Start)]
-		pieces[string(p.Start)] = p
+		pieces[string(p.Start)], next = p, p.End
 		switch {
 		case seen && (was.Timestamp != p.Timestamp || string(was.End) != string(p.End)):
 			c.fail(checkOnce, "%v\nthe piece from %q was to %q at %d, and then to %q at %d", o, p.Start, was.End, was.Timestamp, p.End, p.Timestamp)
@@ -247,12 +273,15 @@ func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]cl
 	})
 	for successes := 0; successes < 2; {
 		var err error
+		next = []byte(o.span.start)
 		c.within(1+c.upTo(1<<c.IntN(32)), o, func(ctx context.Context) {
 			_, err = c.client().DeleteSpan(ctx, []byte(o.span.start), []byte(o.span.end), append(o.naming(), each)...)
 		})
 		if err == nil {
 			successes++
 			c.pause(300 * time.Millisecond)
+		} else if o.date != 0 && errors.Is(err, client.ErrUnknownOutcome) && checker.BlamesRecovery(err.Error()) {
+			return pieces, refusedPiece{err, next}
 		} else if !mayHappen(err) || c.now()-o.call > RequestKeep || c.ctx.Err() != nil {
 			return pieces, err
 		}
