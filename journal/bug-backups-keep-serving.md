@@ -13,7 +13,7 @@ It missed proof that came in parts, or as gossip: once news had been heard, noth
 A trust is mistaken if the store was heard to get further. Two mistaken stores, or one that was counted beside a voter that was gone or known to be old, are just what would have made the range wait had the news come first.
 Every node that knows of them refuses all requests, until `seam init --force` on any one marks those trusts as forgiven.
 
-Trusts, counts and words only grow, so every order of news gives one verdict. A node keeps the counts of a peer that it keeps out. A single restore is recorded by the other two voters and is never trusted, so restores in turn add up to nothing.
+Trusts, counts and words only grow, so every order of news gives one verdict. A node keeps the counts of a peer that it keeps out. A single restore is recorded by the other two voters and is never taken for sound, so restores in turn add up to nothing.
 No reboot or power cut leaves a disk below a count that was heard. The exit, its use of `FENCED` and the weighing of what a side already knew are gone.
 
 **The tests** are in `internal/node/outdated_test.go` and `membership/outdated_test.go`. The mutants are `outdated-backups-stop`, `trust-is-noted` and `sole-trust`.

@@ -13,8 +13,6 @@ A real node that was off while its copy ran among other copies is shown the same
 
 **What it cost.** The answer to a vetting carries each store's count of syncs.
 
-**What is left.** A node whose own disk is current, and that was off while one peer was restored and another removed, still takes them for copies. Its log says to start it with an empty folder.
-
 Two seeds of the simulator failed beside this (F53). One was a copy that believed no peer. In the other, the simulator's operator named a node whose folder held no store, and panicked; it now passes over such a node.
 
 ## A second reader
@@ -23,13 +21,21 @@ On real processes a disk was restored twice, after a peer was wiped, after both 
 But four storms of random restores, wipes, damage and reboots, one at a time, each [shut a restored disk out](bug-second-restore-shut-out.md). That is fixed.
 By reading, a real node that reboots and meets copies before its own peers takes their side. It sees just what a restored disk sees, so [that cannot be decided](undecidable-disks.md#x12-what-a-node-has-not-heard).
 
-What is left is open. It needs a disk that no peer heard its store get past, and that returns when none of the peers that it knew is still on its own disk. `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins` shows it, as an expected failure.
-
-To believe such peers is not safe in general. In one history A was restored, B and C were replaced by E and F, and E then rebooted. In the other B was replaced by E, and then copies of A and E went on together and removed C by force, while the originals
-of A, C and E are silent. The returning node knows neither E nor F, and is told the same in both. To let in both would break P51, and to keep out both costs one emptied folder.
-The test's own history has no reboot of E, and could be told apart by that. It was left, since the rule that would have to be loosened is the one that keeps recovered backups out.
-A later review tried it: a peer was believed if it brought just one old copy, and no store that the node did not know had ever rebooted. The expected failure then passed, but three cases of `TestVet` let in a
-copy that had declared its originals gone. Nor would the rule have helped once any new node had rebooted. It was dropped.
-
 `TestRestoredDiskBelievesNewPeers` now gives its peer the cluster's credentials, which every real caller has. It is **as strict**.
 The guard for F53 passes over a node that holds no store, which no operator could name, and loosens no check. Its seeds now tell other stories, so they prove nothing.
+
+## A node that was off meanwhile
+
+**How it showed.** A node whose own disk was current returned when none of the peers that it knew was still on its own disk: one had been restored, and the others replaced. It took them for copies, and kept them out.
+
+**The cause.** In one history A was restored, and B and C were replaced by E and F. In the other B was replaced by E, and then copies of A and E went on together and removed C by force. The returning node was told the same in both.
+An attempt to tell them apart by whether E had rebooted let in three forks of `TestVet`, and was dropped.
+
+**The fix.** The two histories now leave different records. Copies that go on by themselves need the word of each, and [a quorum notes that](bug-backups-keep-serving.md). A restored disk is recorded without its word, and notes so once all its ranges have.
+If every old copy that a peer brings has the second note and not the first, they are not held against it (`Record.tookIn`). Their originals are still called. A missing note counts as it did before.
+
+**The tests** are `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins`, which was an expected failure, and six new cases of `TestVet`. The mutant is `needed-copy-is-no-restore`.
+
+**What it cost.** A store's record grows by some 15 bytes at each reboot. A fork that was begun wholly by stores of which a node has never heard [could always pass its vetting](undecidable-disks.md#x12-what-a-node-has-not-heard), and now does so even beside a copy of a spare that it knows.
+
+**What is left.** If the restore met a second fault, so that a quorum did need the disk or its node stopped before it was recorded, the returning node still keeps the others out. It then sees what it would see of a fork, and must be emptied.

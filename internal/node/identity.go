@@ -70,9 +70,9 @@ func (d disks) Witness(store, incarnation, syncs uint64) {
 	}
 }
 
-func (d disks) Trust(store, incarnation, recorded uint64, sole bool) {
+func (d disks) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
 	if l := d.in.links.Load(); l != nil {
-		l.members.Trust(store, incarnation, recorded, sole)
+		l.members.Trust(store, incarnation, recorded, how)
 	}
 }
 

@@ -83,6 +83,32 @@ func TestRestoresOneAtATimeAllRejoin(t *testing.T) {
 	s.expect("new", all[1])
 }
 
+// Of the peers that it knew, one has been restored and the others replaced, so none is an heir.
+func TestNodeThatWasOffDuringARestoreAndRemovalsRejoins(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.settings.NodeDeadAfter = 2 * time.Second
+	all := s.found(4)
+	rest, away := all[:3], all[3]
+	backup := rest[0].backUp()
+	s.put("later", all...)
+	letSyncsBeHeard()
+	s.powerOff(rest[1]) // which has the others save what they have heard
+	s.start(rest[1])
+	s.awaitWhole(all...)
+	letSyncsBeHeard()
+	away.kill()
+	s.awaitWhole(rest...)
+
+	rest[0].replaceDisk(backup)
+	s.start(rest[0])
+	s.awaitWhole(rest...)
+	s.replace(rest[1], rest)
+	s.replace(rest[2], rest)
+	s.start(away)
+	s.awaitWhole(all...)
+}
+
 func (m *machine) lead() {
 	t, kv := m.site.t, m.site.client(m)
 	eventually(t, "a transfer of leadership", func() bool { return kv.TransferLeader(briefly(t), []byte("k"), m.node.StoreID()) == nil })

@@ -155,10 +155,21 @@ type Disks interface {
 	Reached(store, incarnation uint64) uint64
 	// Witness takes in another node's Reached. It is kept only if it shows the store's present disk to be old.
 	Witness(store, incarnation, syncs uint64)
-	// Trust notes that a quorum has rested on an incarnation whose descent from a recorded one is Unproven.
-	// sole is set if another voter is known to have forgotten, so that nothing would make up for this one.
-	Trust(store, incarnation, recorded uint64, sole bool)
+	// Trust notes that a quorum has needed the word of an incarnation, which follows a recorded one.
+	Trust(store, incarnation, recorded uint64, how Reliance)
 }
+
+// Reliance is how a quorum rests on a word that does not count in full.
+type Reliance int
+
+const (
+	// Wary is on a disk that is known to have forgotten, for which the others make up.
+	Wary Reliance = iota
+	// Shared is on one that passes for sound, and for which they could.
+	Shared
+	// Sole is on one for which they could not, since another has forgotten or is gone.
+	Sole
+)
 
 // Verdict is what some words amount to.
 type Verdict int

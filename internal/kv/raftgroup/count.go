@@ -24,18 +24,24 @@ func (g *Group) enough(words []quorum.Word, index uint64) bool {
 
 func (g *Group) unrecorded(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }
 
-// trust reports the disks that a quorum takes for sound, unless it would stand without them. Proof against them may yet come.
+// trust reports the unrecorded disks in a quorum, unless it would stand without them. Proof against them may yet come.
 func (g *Group) trust(words []quorum.Word, index uint64) {
 	if g.env.Disks == nil || g.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough {
 		return
 	}
 	forgetful, _ := g.suspects(words)
-	sole := forgetful|g.goneMembers()&g.members.Voters() != 0
 	for _, w := range words {
-		if g.isVoter(w.Replica) && g.unrecorded(w) && !forgetful.Has(g.members.Position(w.Replica)) {
-			for _, recorded := range g.recordsOf(w.Replica) {
-				g.env.Disks.Trust(g.memberStore(w.Replica), w.Incarnation, recorded, sole)
-			}
+		if !g.isVoter(w.Replica) || !g.unrecorded(w) {
+			continue
+		}
+		how := quorum.Shared
+		if forgetful.Has(g.members.Position(w.Replica)) {
+			how = quorum.Wary
+		} else if forgetful|g.goneMembers()&g.members.Voters() != 0 {
+			how = quorum.Sole
+		}
+		for _, recorded := range g.recordsOf(w.Replica) {
+			g.env.Disks.Trust(g.memberStore(w.Replica), w.Incarnation, recorded, how)
 		}
 	}
 }

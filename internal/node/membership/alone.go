@@ -38,18 +38,21 @@ func (s *Protocol) Doubt(v *View) string {
 
 // Vouch takes an operator's word that the cluster has no stores but those that this process knows.
 func (s *Protocol) Vouch() {
-	s.vouched = true
-	s.Recorded()
+	s.vouched, s.copied = true, false
+	s.roster.position++
 }
 
 // Recorded notes that every range of the store has recorded its incarnation, so that it no
-// longer matters where the folder came from. It reports whether that must be saved.
-func (s *Protocol) Recorded() bool {
-	was := s.copied
-	if s.copied = false; was {
+// longer matters where the folder came from.
+func (s *Protocol) Recorded() {
+	if s.copied {
+		s.copied = false
 		s.roster.position++
 	}
-	return was
+	if left := s.left; left != nil {
+		s.left = nil
+		s.hear(&Record{Store: s.self.Store, Trusts: []*Trust{{Incarnation: left.Incarnation, Syncs: left.Syncs, Kind: Trust_NEEDLESS}}})
+	}
 }
 
 // hospitable is false for a copy that knows no other store. It may be about to yield to its
@@ -84,7 +87,7 @@ func (m *Membership) Vouch() bool {
 func (m *Membership) Recorded() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.protocol.Recorded() {
-		signal(m.unsaved)
-	}
+	before := m.roster.position
+	m.protocol.Recorded()
+	m.followUp(before)
 }

@@ -83,25 +83,33 @@ func (Mark_Kind) EnumDescriptor() ([]byte, []int) {
 type Trust_Kind int32
 
 const (
-	// The other voters could have made up for this one disk.
-	Trust_SHARED Trust_Kind = 0
+	// All its ranges have recorded it, and none is known to have needed its word for that.
+	Trust_NEEDLESS Trust_Kind = 0
+	// One needed its word, and knew it to be old.
+	Trust_WARY Trust_Kind = 1
+	// One took it for sound, though the other voters could have made up for this one disk.
+	Trust_SHARED Trust_Kind = 2
 	// They could not, since one was known to be old, or was gone.
-	Trust_SOLE Trust_Kind = 1
+	Trust_SOLE Trust_Kind = 3
 	// It was mistaken, and an operator has given up what was lost.
-	Trust_FORGIVEN Trust_Kind = 2
+	Trust_FORGIVEN Trust_Kind = 4
 )
 
 // Enum value maps for Trust_Kind.
 var (
 	Trust_Kind_name = map[int32]string{
-		0: "SHARED",
-		1: "SOLE",
-		2: "FORGIVEN",
+		0: "NEEDLESS",
+		1: "WARY",
+		2: "SHARED",
+		3: "SOLE",
+		4: "FORGIVEN",
 	}
 	Trust_Kind_value = map[string]int32{
-		"SHARED":   0,
-		"SOLE":     1,
-		"FORGIVEN": 2,
+		"NEEDLESS": 0,
+		"WARY":     1,
+		"SHARED":   2,
+		"SOLE":     3,
+		"FORGIVEN": 4,
 	}
 )
 
@@ -1127,7 +1135,7 @@ func (x *Record) GetWriteOff() *WriteOff {
 	return nil
 }
 
-// Trust says that a range took a store's disk, with no proof, to hold all of an incarnation.
+// Trust says how far the ranges relied on a store's disk to hold all of an incarnation, as they recorded the next.
 type Trust struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1186,7 +1194,7 @@ func (x *Trust) GetKind() Trust_Kind {
 	if x != nil {
 		return x.Kind
 	}
-	return Trust_SHARED
+	return Trust_NEEDLESS
 }
 
 // Records is the file of known stores.
@@ -1859,16 +1867,18 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12-\n" +
 	"\x04lost\x18\x05 \x03(\v2\x19.seam.membership.v1.EndedR\x04lost\x121\n" +
 	"\x06trusts\x18\x06 \x03(\v2\x19.seam.membership.v1.TrustR\x06trusts\x129\n" +
-	"\twrite_off\x18d \x01(\v2\x1c.seam.membership.v1.WriteOffR\bwriteOff\"\x9f\x01\n" +
+	"\twrite_off\x18d \x01(\v2\x1c.seam.membership.v1.WriteOffR\bwriteOff\"\xb7\x01\n" +
 	"\x05Trust\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\x122\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x1e.seam.membership.v1.Trust.KindR\x04kind\"*\n" +
-	"\x04Kind\x12\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.seam.membership.v1.Trust.KindR\x04kind\"B\n" +
+	"\x04Kind\x12\f\n" +
+	"\bNEEDLESS\x10\x00\x12\b\n" +
+	"\x04WARY\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x00\x12\b\n" +
-	"\x04SOLE\x10\x01\x12\f\n" +
-	"\bFORGIVEN\x10\x02\"\xed\x01\n" +
+	"\x06SHARED\x10\x02\x12\b\n" +
+	"\x04SOLE\x10\x03\x12\f\n" +
+	"\bFORGIVEN\x10\x04\"\xed\x01\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +

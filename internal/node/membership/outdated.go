@@ -14,31 +14,49 @@ import (
 //
 // So a store's record says where its disk ended each time that a quorum rested on it unproved. That only grows, as
 // do the counts of syncs that refute it, and the verdict is worked out afresh from the two. No order of news changes it.
-// A disk that was known to be old, or whose range had a majority without it, was never trusted, and never counts.
+// A disk that was known to be old, or whose range had a majority without it, was not taken for sound, and never counts.
 
-// Trust notes that a range has taken an incarnation to hold all that its store did since a recorded one.
-func (s *Protocol) Trust(store, incarnation, recorded uint64, sole bool) {
+// Trust notes that a quorum has needed the word of an incarnation, which follows a recorded one.
+func (s *Protocol) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
 	t := s.record(store).Tenure
-	since := t.ended(recorded)
-	if t.GetIncarnation() != incarnation || since == nil || t.Accepted || s.Descent(store, incarnation, recorded) != quorum.Unproven {
+	if t.GetIncarnation() != incarnation || incarnation == recorded {
 		return
 	}
 	r, kind := &Record{Store: store}, Trust_SHARED
-	if sole {
+	if how == quorum.Wary || t.Accepted || s.Descent(store, incarnation, recorded) != quorum.Unproven {
+		kind = Trust_WARY
+	} else if how == quorum.Sole {
 		kind = Trust_SOLE
 	}
+	since := max(t.ended(recorded).GetSyncs(), 1)
 	for _, e := range t.Ended {
-		if e.Syncs >= since.Syncs {
+		if e.Syncs >= since {
 			r.Trusts = append(r.Trusts, &Trust{Incarnation: e.Incarnation, Syncs: e.Syncs, Kind: kind})
 		}
 	}
 	s.hear(r)
 }
 
+// tookIn reports whether the side that holds theirs has taken in its copy of a store as one restored disk:
+// its ranges went on without its word. Copies that go on by themselves need the word of each.
+func (r *Record) tookIn(theirs *Record) bool {
+	var parted *Ended
+	for _, e := range theirs.GetTenure().GetEnded() {
+		if e.Syncs > parted.GetSyncs() && (e.Incarnation == r.Tenure.Incarnation || r.Tenure.ended(e.Incarnation) != nil) {
+			parted = e
+		}
+	}
+	needed := func(t *Trust) bool {
+		return t.Kind != Trust_NEEDLESS && t.Syncs <= r.reached(t.Incarnation) && !slices.ContainsFunc(r.Trusts, t.EqualVT)
+	}
+	needless := &Trust{Incarnation: parted.GetIncarnation(), Syncs: parted.GetSyncs(), Kind: Trust_NEEDLESS}
+	return slices.ContainsFunc(theirs.GetTrusts(), needless.EqualVT) && !slices.ContainsFunc(theirs.Trusts, needed)
+}
+
 // mistaken returns the trusts in a store that its counts of syncs refute, and that no operator has forgiven.
 func (r *Record) mistaken() (trusts []*Trust) {
 	for _, t := range r.Trusts {
-		if t.Kind != Trust_FORGIVEN && t.Syncs < r.reached(t.Incarnation) {
+		if (t.Kind == Trust_SHARED || t.Kind == Trust_SOLE) && t.Syncs < r.reached(t.Incarnation) {
 			trusts = append(trusts, t)
 		}
 	}
@@ -95,11 +113,11 @@ func mergeTrusts(a, b []*Trust) []*Trust {
 }
 
 // Trust is the Protocol's. The range is about to go on, so the note is saved with no pause.
-func (m *Membership) Trust(store, incarnation, recorded uint64, sole bool) {
+func (m *Membership) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	before := m.roster.position
-	m.protocol.Trust(store, incarnation, recorded, sole)
+	m.protocol.Trust(store, incarnation, recorded, how)
 	if m.followUp(before) && m.ctx.Err() == nil {
 		m.wg.Go(func() { m.saveIf(func() bool { return m.roster.saved <= before }) }) // if it fails, keepSaved tries again
 	}

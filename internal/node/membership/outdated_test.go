@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
 // Stores 1 to 3 made 100 syncs, and then began new incarnations. The proof of that comes last, in parts.
@@ -26,7 +28,10 @@ func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
 		"restores that were known of":    {syncs: old, known: all, trusted: all},
 		"disks that were accepted":       {syncs: old, trusted: all, accepted: true},
 	} {
-		leader := started(9, 9)
+		leader, how := started(9, 9), quorum.Shared
+		if c.sole {
+			how = quorum.Sole
+		}
 		var news []*Record
 		for i, syncs := range c.syncs {
 			store := uint64(i + 1)
@@ -40,7 +45,7 @@ func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
 				leader.Witness(store, store, 100)
 			}
 			if slices.Contains(c.trusted, store) {
-				leader.Trust(store, restored.self.Incarnation, store, c.sole)
+				leader.Trust(store, restored.self.Incarnation, store, how)
 			}
 			further := &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}
 			news = append(news, leader.record(store), &Record{Store: store, Tenure: original.tenure, Facts: further})
@@ -71,7 +76,7 @@ func TestPeerThatIsKeptOutIsStillHeardToKnowOfOldDisks(t *testing.T) {
 			original := started(store, store)
 			restored := rebooted(original, 99)
 			s.Hear(restored.record(store))
-			s.Trust(store, restored.self.Incarnation, store, false)
+			s.Trust(store, restored.self.Incarnation, store, quorum.Shared)
 			witness.Hear(rebooted(original, 100).record(store))
 		}
 		if gone {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -67,6 +68,8 @@ type Protocol struct {
 	found map[string]uint64
 	// overheard is how far peers had heard each store get (descent.go).
 	overheard map[uint64][]*Ended
+	// left is where the disk ended, if this process began the incarnation, until the ranges have recorded that.
+	left *Ended
 	// copied is Records.Copied, and vouched an operator's word (alone.go).
 	copied, vouched bool
 	// unheard and connected are those of Records.
@@ -142,6 +145,9 @@ func (s *Protocol) inherit(last *Tenure) *Tenure {
 	}
 	if s.tenure.descend(last, syncs); astray {
 		s.tenure.recall(past)
+	}
+	if last != nil && !same && !astray && len(s.tenure.Ended) > 0 {
+		s.left = slices.MaxFunc(s.tenure.Ended, func(a, b *Ended) int { return cmp.Compare(a.Syncs, b.Syncs) })
 	}
 	return last
 }

@@ -48,7 +48,7 @@ func (s *Protocol) blank() bool {
 func (s *Protocol) Endings() (endings []*Record) {
 	for _, r := range s.Records() {
 		reached := &Facts{Incarnation: r.Facts.GetIncarnation(), Usage: &Usage{Syncs: r.Facts.GetUsage().GetSyncs()}}
-		endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure, Facts: reached, Lost: r.Lost})
+		endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure, Facts: reached, Lost: r.Lost, Trusts: r.Trusts})
 	}
 	return endings
 }
@@ -90,6 +90,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	stray := peer.Tenure != nil && !peer.leadsTo(p.Credentials.GetTenure())
 	heir := s.remembers(p) && !stray && !peer.gone()
 	copies, rivals, gone := 0, 0, 0
+	restores := s.kin(p) // is set while every copy is one that the peer's side has merely taken in
 	for _, r := range endings {
 		known := s.record(r.Store)
 		if known.Tenure == nil {
@@ -97,6 +98,8 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		}
 		claim, doubted := Claim{Store: r.Store, Addr: known.Facts.GetAddr()}, false
 		if known.outlived(r.Tenure) && !known.Tenure.ends(r.Tenure) {
+			restores = restores && r.Store != s.self.Store && known.tookIn(r)
+			stray = stray && !(restores && r.Store == p.Store)
 			if r.Store == s.self.Store && !r.Tenure.ends(s.tenure) {
 				rivals++ // which ousts nobody, and is how a restored disk sees its own lost past
 			} else {
@@ -116,6 +119,9 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		case !heir && s.couldKnowAnHeir():
 			return nil, claim.RefutedBy(s.Peer())
 		}
+	}
+	if restores {
+		copies = 0
 	}
 	if !heir && (copies+rivals >= forkCopies || (copies > 0 || stray) && gone > 0 || s.markedApart(endings)) {
 		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
@@ -173,7 +179,7 @@ func (s *Protocol) markedApart(endings []*Record) bool {
 		if by.gone() && theirs[by.Store].GetMark().GetKind() != Mark_GONE {
 			return unheardOf || !known.gone()
 		}
-		return unheardOf && !by.leadsTo(theirs[by.Store].GetTenure())
+		return unheardOf && !by.leadsTo(theirs[by.Store].GetTenure()) && !by.tookIn(theirs[by.Store])
 	})
 }
 

@@ -22,6 +22,14 @@ func TestVet(t *testing.T) {
 	alone := func(store, epoch uint64) *Record {
 		return &Record{Store: store, Tenure: &Tenure{Epoch: epoch, Boot: 1000 + store, Incarnation: 1000 + store}}
 	}
+	trusted := func(r *Record, kind Trust_Kind) *Record {
+		r = r.CloneVT()
+		r.Trusts = append(r.Trusts, &Trust{Incarnation: r.Store, Syncs: r.Tenure.Ended[0].Syncs, Kind: kind})
+		return r
+	}
+	restored := func(store uint64) *Record { return trusted(copied(store), Trust_NEEDLESS) }
+	restoredAgain := restored(2)
+	restoredAgain.Trusts = append(restoredAgain.Trusts, &Trust{Incarnation: 2, Syncs: 100, Kind: Trust_SHARED})
 	sibling := heir(7)
 	joined := &Record{Store: 77, Tenure: &Tenure{Epoch: 1, Boot: 77, Incarnation: 77}}
 
@@ -55,6 +63,12 @@ func TestVet(t *testing.T) {
 		"an heir with an ended one's word":   {endings: []*Record{heir(2), goneBy(3, 7, 7)}},
 		"the word of one gone since":         {endings: []*Record{joined, goneBy(3, 6, 6), gone(6)}},
 		"a recovery from one that is gone":   {endings: []*Record{copied(2), goneBy(6, 2, 1002)}, refused: true},
+		"a restore, and then removals":       {endings: []*Record{restored(2), goneBy(3, 2, 1002), gone(4)}, asked: []uint64{2}},
+		"three restores in turn":             {endings: []*Record{joined, restored(2), restored(3), restored(4)}, asked: []uint64{2, 3, 4}},
+		"a copy whose word was needed":       {endings: []*Record{trusted(copied(2), Trust_SOLE), gone(3)}, refused: true},
+		"though it was known to be old":      {endings: []*Record{trusted(copied(2), Trust_WARY), gone(3)}, refused: true},
+		"or has since been restored again":   {endings: []*Record{restoredAgain, gone(3)}, refused: true},
+		"a spare among copies":               {endings: []*Record{restored(2), copied(3), copied(4)}, refused: true},
 		"a copy of one that took that word":  {endings: []*Record{copied(2), goneBy(6, 2, 2)}, asked: []uint64{2}},
 	} {
 		s := started(1, 1)

@@ -279,8 +279,8 @@ func (d disks) Witness(store, incarnation, syncs uint64) {
 	d.p.member.Witness(store, incarnation, syncs)
 }
 
-func (d disks) Trust(store, incarnation, recorded uint64, sole bool) {
-	d.p.member.Trust(store, incarnation, recorded, sole)
+func (d disks) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
+	d.p.member.Trust(store, incarnation, recorded, how)
 }
 
 // errRefused stands for a node that has said what is wrong with its folder, and exited.
