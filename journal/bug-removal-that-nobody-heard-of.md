@@ -12,8 +12,7 @@ the endpoint called live, though the command had just had answers from the other
 
 **The cost.** Removing a dead node waits while a node that answers has not heard of it, or a live one cannot be reached by the command. `InspectResponse` has one more field.
 
-**What is left.** Neither of these was reproduced.
+**What is left.** This was not reproduced. A store that neither the command nor its endpoint can hear could come to lead a range, and promote the silent store before the news reaches either. The range would lose that one voter, and replace it.
+Only an answer from every store would exclude that, and then two dead nodes could never be removed.
 
-- A store that neither the command nor its endpoint can hear could come to lead a range, and promote the silent store before the news reaches either. The range would lose that one voter, and replace it.
-  Only an answer from every store would exclude that, and then two dead nodes could never be removed.
-- A forced removal that is suspended between its last question and its mark can still miss another.
+That one forced removal could miss another is [fixed separately](bug-suspended-forced-removal.md).
