@@ -139,8 +139,10 @@ func Start(cfg Config) (*Membership, error) {
 			return nil, err
 		}
 	} else {
-		m.protocol.lobby.promise = m.folder().loadPromise()
-		m.protocol.lobby.roundsLeft = noticeRounds
+		promise := m.folder().loadPromise()
+		m.mu.Lock() // hellos are answered already
+		m.protocol.lobby.promise, m.protocol.lobby.roundsLeft = promise, noticeRounds
+		m.mu.Unlock()
 		m.Refresh()
 		m.wg.Go(m.giveNotice)
 		for _, addr := range cfg.Self.Seeds {
