@@ -9,13 +9,17 @@ import (
 // first may be a remnant that its operator has given up. Nothing shows which, so neither stops, and neither takes
 // anything from the other. Both say so, in their logs and their status, for as long as they go on meeting.
 
-// otherClusterShows is how long status tells of a meeting, and how often the log does.
-const otherClusterShows = time.Minute
+const (
+	// otherClusterLasts is how long they must have gone on meeting. A node on the wrong folder has exited by then.
+	otherClusterLasts = 5 * time.Second
+	// otherClusterShows is how long status tells of a meeting, and how often the log does.
+	otherClusterShows = time.Minute
+)
 
-// otherCluster is the last such meeting.
+// otherCluster is the last run of such meetings.
 type otherCluster struct {
-	how             string
-	metAt, loggedAt time.Time
+	how          string
+	metAt, logAt time.Time
 }
 
 func (o *otherCluster) shownAt(now time.Time) string {
@@ -37,8 +41,10 @@ func (m *Membership) noteOtherCluster(p Peer, g *Greeting, format string) {
 		return
 	}
 	now := time.Now()
-	if now.Sub(m.other.loggedAt) > otherClusterShows {
-		m.other.how, m.other.loggedAt = fmt.Sprintf(format, m.self.addr, p.Addr, p.Cluster), now
+	if now.Sub(m.other.metAt) > otherClusterShows {
+		m.other = otherCluster{logAt: now.Add(otherClusterLasts)}
+	} else if now.After(m.other.logAt) {
+		m.other.how, m.other.logAt = fmt.Sprintf(format, m.self.addr, p.Addr, p.Cluster), now.Add(otherClusterShows)
 		m.cfg.Logger.Error(`two clusters have met; if "seam init" was run on wiped nodes, each may have writes that the other lacks: `+
 			`empty no data folder before you have read "Two clusters meet" in docs/operations.md`, "how", m.other.how)
 	}
