@@ -38,6 +38,7 @@ type Group interface {
 	ReachableVoters() []uint64
 	CaughtUp(replica uint64) bool
 	LacksRoom(replica uint64) bool
+	SnapshotIsDue() bool
 	StalledFor(replica uint64) time.Duration
 	ProposeChange(*wire.Change) (index uint64, ok bool)
 	HurryNotices()

@@ -123,6 +123,8 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case step.Repair && state.Reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && ctl.splitCanWait():
 		ctl.ReconcileIn(ctl.clock.Jitter(reconcileInterval / 4))
+	case ctl.splitCanWait() && ctl.group.SnapshotIsDue(): // or that voter would lack the right half next, and so on for good
+		ctl.ReconcileIn(retrySoon / 4)
 	case state.LearnerStore() == 0 && state.Splittable() && ctl.split():
 	case ctl.takeStep(step):
 	case ctl.raiseThresholds():

@@ -78,7 +78,7 @@ func (ctl *Controller) dueToSplit() bool {
 	return ctl.tooLarge() || ctl.splitKeyByHand() != nil
 }
 
-// splitCanWait reports whether the range may stay whole until it has moved.
+// splitCanWait reports whether the range may stay whole until it has moved, or sent a snapshot.
 func (ctl *Controller) splitCanWait() bool {
 	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.data().LiveBytes < ctl.env.Settings.RangeMaxBytes+overgrowth &&
 		ctl.size().Records < placement.MaxLasting(ctl.env.Settings)+overgrowth &&

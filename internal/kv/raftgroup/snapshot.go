@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -12,6 +13,8 @@ const (
 	// voterGrace is how long a voter that lacks the log gets to apply a split or a
 	// freeze by itself, before it is sent a snapshot.
 	voterGrace = 150 * time.Millisecond
+	// dueFor is how long a split may wait for that snapshot.
+	dueFor = 4 * voterGrace
 	// splitGrace is how long it waits for a range that is over the budget to split.
 	splitGrace = 10 * time.Second
 	// The log is held for a snapshot in flight, and until the follower has replayed what was written
@@ -69,6 +72,14 @@ func (g *Group) considerSnapshot(f *follower) {
 		f.offered = true
 		g.owner.OfferSnapshot(f.store)
 	}
+}
+
+// SnapshotIsDue reports whether a leader has just found that a voter needs a snapshot, and none has failed or been installed since.
+func (g *Group) SnapshotIsDue() bool {
+	return slices.ContainsFunc(g.desc().Members, func(m *seampb.Member) bool {
+		f := g.followerOn(m.Store)
+		return f != nil && !m.Learner && f.failures == 0 && f.neededAt != 0 && g.clock.Now() < f.neededAt+dueFor
+	})
 }
 
 func (g *Group) followerOn(store uint64) *follower {

@@ -69,3 +69,32 @@ func TestRepairIsPaced(t *testing.T) {
 		t.Errorf("%d ranges are not repaired, and %d had a learner at once: %v", left, most, c.Err())
 	}
 }
+
+// A snapshot of a range that has split again gives no replica of its right half. So a voter that
+// missed one split of a range that takes appends would never catch up with its end.
+func TestVoterCatchesUpWithARangeThatKeepsSplitting(t *testing.T) {
+	t.Parallel()
+	s := settings.Default()
+	s.NodeMemory, s.RangeMaxBytes, s.RangeMinBytes, s.LogMaxEntries = 8<<20, 8<<10, 2<<10, 8
+	c := New(Config{Seed: 1, Nodes: 3, Workers: 1, Zones: 3, Settings: s, CheckEvery: time.Second})
+	defer c.Close()
+	c.every(15*time.Millisecond, func() {
+		key := fmt.Appendf(nil, "k%020d", c.now)
+		put := &seampb.Write{Key: key, Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: make([]byte, 1000)}}
+		c.Do(&seampb.Request{Write: put}, time.Second, func(*seampb.Response) {})
+	})
+	late := c.Nodes[2]
+	late.Crash(Kill)
+	c.RunFor(2 * time.Second)
+	late.Start()
+	holdsTheEnd := func() bool {
+		return late.Store() != nil && slices.ContainsFunc(late.Store().Replicas(), func(info *seampb.ReplicaInfo) bool {
+			d := info.Route.Range
+			return holdsData(info) && len(d.Start) > 0 && len(d.End) == 0
+		})
+	}
+	c.RunFor(3 * time.Second)
+	if !c.RunUntil(time.Second, holdsTheEnd) {
+		t.Errorf("it has no replica of the last of %d ranges: %v", len(c.Ranges()), c.Err())
+	}
+}
