@@ -11,10 +11,15 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 )
 
+// descriptor has a voter for each letter. One that "+" follows is joining, and one that "-" follows is leaving.
 func descriptor(voters string) *seampb.Descriptor {
 	d := &seampb.Descriptor{Id: 1, Generation: 1}
 	for _, letter := range voters {
-		d.Members = append(d.Members, &seampb.Member{Store: uint64(letter)})
+		if last := len(d.Members) - 1; letter == '+' || letter == '-' {
+			d.Members[last].Joining, d.Members[last].Leaving = letter == '+', letter == '-'
+		} else {
+			d.Members = append(d.Members, &seampb.Member{Store: uint64(letter)})
+		}
 	}
 	return d
 }
@@ -64,6 +69,9 @@ func TestJudge(t *testing.T) {
 		{"refusing live live", "ABC", "3 nodes, 1 led, 0 under, 1 out; UNAVAILABLE: the leader keeps callers waiting, and sends them away"},
 		{"refusing live live", "BAC", "3 nodes, 1 led, 0 under, 0 out"},
 		{"full live live", "ABC", "3 nodes, 1 led, 0 under, 0 out; FULL: most of the replicas are on full disks"},
+		{"live live live live", "ABC-D+", "4 nodes, 1 led, 0 under, 0 out"},
+		{"live live dead live", "ABC-D+", "4 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: C is dead"},
+		{"live live live dead", "ABC-D+", "4 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: D is dead"},
 		{"live live live z", "ABC", "4 nodes, 1 led, 0 under, 0 out; BADLY_SPREAD: replicas share a zone"},
 	} {
 		r, leaders := sketch(c.stores, c.voters), uint32(0)

@@ -144,6 +144,7 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	d, leader := route.Range, cmp.Or(j.nodes[route.Leader], &Node{})
 	var voters []uint64
 	var faults []string
+	var working []*seampb.Member
 	behind := leader.others(seampb.Trouble_BEHIND, d.Id)
 	for _, m := range d.Members {
 		if m.Learner {
@@ -154,9 +155,13 @@ func (j *judge) judgeRange(route *seampb.Route) {
 			faults = append(faults, why)
 		} else if slices.Contains(behind, m.Store) {
 			faults = append(faults, j.node(m.Store).Name()+" is behind, or out of its leader's reach")
+		} else {
+			working = append(working, m)
 		}
 	}
-	short := len(voters)-len(faults) < min(placement.Replication, max(j.usable, len(voters)))
+	// While its voters change, a range needs a majority of the old and of the new, so each must have one to spare.
+	fewest := min(count(working, (*seampb.Member).VotedBefore), count(working, (*seampb.Member).VotesAfter))
+	short := fewest < min(placement.Replication, max(j.usable, len(voters)))
 	if short {
 		j.UnderReplicated++
 	}
@@ -184,6 +189,15 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	}
 	j.Unavailable++
 	j.find(seampb.Finding_UNAVAILABLE, d.Id, strings.Join(faults, "; "))
+}
+
+func count(members []*seampb.Member, votes func(*seampb.Member) bool) (n int) {
+	for _, m := range members {
+		if votes(m) {
+			n++
+		}
+	}
+	return n
 }
 
 func (j *judge) judgeServing(rangeID uint64, leader *Node, voters []uint64, short bool, faults []string) {

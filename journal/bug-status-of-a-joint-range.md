@@ -1,0 +1,22 @@
+# Status called a range whole while it still needed a dead voter's fellows
+
+## How it showed
+
+A node came back as another store, and its ranges began to replace the old one. After 1.6 s, status called no range under-replicated, and every `/readyz` passed. That is what the runbook waits for, so the next node's folder was restored.
+Four ranges then waited for the dead store until an operator should act (P11, P53). Nothing is known to have been lost.
+
+## The cause
+
+While a voter is being replaced, a range has four, and needs a majority of both the old three and the new three. Status counted three that worked among the four. But the old three had only two, and could spare neither.
+
+## The fix
+
+Status counts the old voters and the new apart, and a range is under-replicated if either has too few that work.
+
+## The test
+
+`TestJudge` has three cases of a range whose voters are changing. The two with a dead voter fail without the fix.
+
+## What it cost
+
+A range is called under-replicated for some milliseconds longer. Nothing that is stored or sent has changed.
