@@ -1,6 +1,6 @@
 # A disk that is far past full can be left with no room to compact
 
-**This bug is open** (`no-room-to-compact`). It costs availability, and no data.
+**This bug is [fixed in part](#the-fix-ballast)** (`no-room-to-compact`). It costs availability, and no data.
 
 **How it showed.** `TestFullDiskDoesNotStayOverloaded` failed in CI, and then in 2 of 26 runs on a crowded machine. It usually takes 2 s, and those runs waited a minute, so it is a hang and not slowness.
 A user would see a store whose free space is down to about a quarter of its reserve go on refusing writes, and deletes too, until an operator makes room.
@@ -63,3 +63,28 @@ The two tests that hang only now and then passed 114 and 110 runs, which is too 
 
 So ballast gets a node out once, but not always. Once it is given up, the room is anybody's, and it cannot be made again while the disk is full. To be sure, the tables and both logs would all have to be written into
 files that are never given back. The trial was dropped, as it leaves the expected failure failing, and every store would hold the ballast at all times. It was not run with whole nodes or on a real disk.
+
+## The fix: ballast
+
+The engine now holds room back in files of its own, `state/BALLAST-N`, which are allocated and never written. It gives them all up when a compaction has been refused and room is still short, and as it opens on a disk
+with less than compactions must leave. It makes them again once nearly two reserves are free.
+
+The trial's ballast followed the backlog. This one is there before any: three quarters of the reserve, which on a disk of up to 8 GiB is 12 memtables or more, and so a table for each of 32 sublevels with the logs' share.
+It is at most a quarter of the store's tables, and a store that takes less than a 16th of its disk has none, so that many small nodes on one disk hold nothing back.
+
+A second cause was found by reading. Below the reserve the Raft log made no spare file, and its last file is freed only once a spare has followed it. So every delete that a full disk took made the log grow, for good.
+One small spare is now allowed when the last file is about to grow.
+
+**The tests.** The three that were expected to fail are ordinary tests again, on an engine with ballast. `TestBacklogThatIsLargerThanTheRoomIsCompacted`, `TestDiskWithNoRoomAtAllGetsItsSpaceBack` and
+`TestLogOnAFullDiskDoesNotGrowForEver` fail every time without the fix. The other tests of room run without ballast, as they did. The four with ballast passed 200 runs each on a crowded machine.
+
+**A wrong first version** gave the ballast up only as `Reclaim` began, and hung 4 of 24 runs. `Reclaim` was then waiting inside Pebble, behind the very compaction that was refused. `Tidy` now does it meanwhile.
+
+**Changed tests.** The test of the backlog now waits for up to a minute, as the others do, where it gave up after 5 s to fail soon. It also counts the keys afterwards. Its old form, without ballast, is the expected failure.
+
+**The cost.** A disk holds up to 9% less data, and 768 MiB less at most. A copy of the folder includes the ballast, as zeros.
+
+**What is left.** A store that takes less than three eighths of a small disk, or less than 3 GiB of a large one, has less than the whole ballast. `TestBacklogIsCompactedWithoutBallast` shows that, and is expected to fail.
+Such a disk is mostly full of other files. To cover it, every node would hold back up to as much again as it stores.
+
+A program that takes each byte as it is freed takes the ballast too. No store could get its space back beside that, since whatever a delete frees is taken as well. A file system that compresses or shares blocks may not honor the allocation.

@@ -32,6 +32,15 @@ though it opens. Its Raft log is then sound, so in principle it could go on voti
 Two Raft logs that are damaged at different entries could likewise be mended from each other, if each entry's index and term were kept apart from its data. Both need a new format and new rules for votes, and neither was tried.
 `TestTwoStoresThatCannotOpenLeaveRangesTheirMajority` shows the manifest's case, and is expected to fail.
 
+## What a second look settled
+
+**Two logs that are damaged at different places cannot be mended from each other as they are.** A log is one stream for all of a store's ranges, so a place in one says nothing of a place in the other, and a lost frame may have held anything.
+Take a range that has been idle since. In one history the two frames held nothing of it. In the other each held the same acknowledged entry, which the third voter missed and neither engine had synced. Only records that are kept
+elsewhere could tell these apart, and those would need a write to a second place with every sync. Damage to both places would bring the same case back.
+
+**A second copy of the manifest** would work for the test's single bit, by the trial that mending already makes. It was not built. It would have a store go on by itself on a disk that is known to lose data, and would leave the
+engine's log, the key and the tables with its own records as they are. So that part is still untried, and not impossible.
+
 ## Changed tests
 
 That test damaged a table's first block. Its steps are unchanged in the new test of three nodes, and it now damages the manifest.

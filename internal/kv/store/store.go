@@ -152,7 +152,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail, Damaged: s.noteDamage,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
-		Vouched:  s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,
+		// A smaller store would free too little to matter, and may be one of many on its disk.
+		BallastFrom: cfg.DiskBytes / 16,
+		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,9 @@ type Options struct {
 	MemTableBytes int64
 	// KeepFree is the disk space that compactions leave to the logs and the flushes.
 	KeepFree int64
-	Logger   *slog.Logger
+	// BallastFrom is the size of the tables below which no room is held back for compactions.
+	BallastFrom int64
+	Logger      *slog.Logger
 	// Fatal is called once, from any goroutine, if the disk fails or is found
 	// corrupt. It must not block. From then on every write returns that error.
 	Fatal func(error)

@@ -40,6 +40,7 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	}
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
+	e.recallBallast()
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
 		e.db, err = e.openPebble()
 	}

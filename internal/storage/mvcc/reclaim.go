@@ -81,6 +81,7 @@ func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 // there by itself, and at less cost, since a compaction by hand first forces a flush. But
 // nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
+	e.spendBallast()
 	if err := e.drain(); err != nil {
 		return err
 	}

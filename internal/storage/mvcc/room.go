@@ -21,6 +21,7 @@ import (
 //     for those that others still read.
 //   - A compaction that is refused for want of room is cut in two, until it fits. Pebble
 //     would try it again for ever, ahead of any that Reclaim asks for.
+//   - Some room is held back for when no cut is enough (ballast.go).
 
 // These are multiples of Options.KeepFree, of which a disk that counts as full has under three.
 const (
@@ -37,6 +38,7 @@ type room struct {
 	reclaiming atomic.Int32
 	// refused is the span of the last compaction that found no room.
 	refused atomic.Pointer[removal]
+	ballast ballast
 }
 
 // keepFree is less while Reclaim works, or a disk that deletes have filled further could never
@@ -128,6 +130,7 @@ func (r *room) noteRefused(info pebble.CompactionInfo) {
 		}
 	}
 	r.refused.Store(&span)
+	r.ballast.needed.Store(true)
 }
 
 // cutRefused divides the tables of the last compaction that found no room, and reports whether it could.

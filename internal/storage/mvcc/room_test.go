@@ -3,6 +3,7 @@ package mvcc
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -77,14 +78,18 @@ func putLarge(t *testing.T, e *Engine, every, size int, ts int64) {
 }
 
 // openLeaving returns an engine with 32 MiB in several levels, on a disk with that much free.
-// It is tidied as by a store, though more often.
+// It is tidied as by a store, though more often, and has no ballast.
 func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
+	return openBallastedFrom(t, free, math.MaxInt64)
+}
+
+func openBallastedFrom(t *testing.T, free, ballastFrom int64) (*Engine, *meteredDisk) {
 	if testing.Short() {
 		t.Skip("it rewrites its tables many times, which takes minutes under the race detector")
 	}
 	disk := &meteredDisk{FS: vfs.NewMem()}
 	disk.size.Store(1 << 40)
-	e := must(Open(disk, "db", Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}))
+	e := must(Open(disk, "db", Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree, BallastFrom: ballastFrom}))
 	var tidier sync.WaitGroup
 	tidier.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
@@ -100,6 +105,7 @@ func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
 	for e.db.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
+	e.tendBallast()
 	e.janitor.release()
 	e.db.TestOnlyWaitForCleaning()
 	disk.leave(free)
@@ -168,13 +174,13 @@ func TestFullDiskGetsItsSpaceBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkSpaceComesBack(t, c.free, c.every)
+			e, disk := openLeaving(t, c.free)
+			checkSpaceComesBack(t, e, disk, c.every)
 		})
 	}
 }
 
-func checkSpaceComesBack(t *testing.T, free int64, every int) {
-	e, disk := openLeaving(t, free)
+func checkSpaceComesBack(t *testing.T, e *Engine, disk *meteredDisk, every int) {
 	before, deleted := e.Metrics().TableBytes, (largeKeys+every-1)/every
 	deleteLarge(t, e, every)
 	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before-int64(deleted)*largeValue*3/4 })

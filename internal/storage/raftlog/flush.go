@@ -156,7 +156,7 @@ func pageEnd(offset int64) int64 { return (offset + pageBytes - 1) / pageBytes *
 func (l *Log) segmentFor(f frame) *segment {
 	s := l.segments[len(l.segments)-1]
 	used, n := int64(f.position-s.start), int64(len(f.bytes))
-	full := used+n > s.size && used >= s.size/4*3
+	full := used+n > s.size && s.nearlyFull(f.position)
 	if len(l.spares) > 0 && (full || l.retire) {
 		s, used = l.spares[0], 0
 		s.start, s.grown = f.position, false

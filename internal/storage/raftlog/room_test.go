@@ -77,3 +77,18 @@ func TestFilesStayWithinMaxBytes(t *testing.T) {
 		}
 	}
 }
+
+// A full disk still takes deletes, and each is logged.
+func TestLogOnAFullDiskDoesNotGrowForEver(t *testing.T) {
+	l, err := Open(nearlyFullFS{vfs.NewMem()}, "log", Options{SegmentBytes: 64 << 10, KeepFree: 8 << 20})
+	must(t, err)
+	defer l.Close()
+	for range 200 {
+		add(t, l, 1, 10<<10)
+		l.Range(1).Truncate(math.MaxUint64)
+		must(t, l.Maintain())
+	}
+	if l.Bytes() > 512<<10 {
+		t.Errorf("its files take %d bytes, for %d that are live", l.Bytes(), l.LiveBytes())
+	}
+}

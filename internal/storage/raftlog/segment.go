@@ -30,6 +30,9 @@ type segment struct {
 	grown bool
 }
 
+// nearlyFull reports whether little of the file is left after a position.
+func (s *segment) nearlyFull(position uint64) bool { return int64(position-s.start) >= s.size/4*3 }
+
 func totalSize(segments []*segment) (size int64) {
 	for _, s := range segments {
 		size += s.size

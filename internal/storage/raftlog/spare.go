@@ -45,7 +45,8 @@ func (l *Log) smallestSegment() int64 {
 }
 
 // roomForSpares keeps spares from taking the last blocks of a disk, which would fail
-// whichever file grew next.
+// whichever file grew next. But the last file can be freed only once a spare has followed it,
+// so one is allowed if that file is about to grow, which would take the same room for good.
 func (l *Log) roomForSpares() int64 {
 	if l.opts.KeepFree == 0 {
 		return math.MaxInt64
@@ -56,7 +57,12 @@ func (l *Log) roomForSpares() int64 {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return max(int64(usage.AvailBytes)+totalSize(l.spares)-l.opts.KeepFree, 0) / maxSpareFactor
+	free, last := int64(usage.AvailBytes)+totalSize(l.spares), l.segments[len(l.segments)-1]
+	room := max(free-l.opts.KeepFree, 0) / maxSpareFactor
+	if last.nearlyFull(l.end.Load()) && free >= 2*l.smallestSegment() {
+		return max(room, l.smallestSegment())
+	}
+	return room
 }
 
 // provide brings the spares to the size that the load calls for, reusing freed

@@ -1,0 +1,103 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// However a compaction is cut, level 0 frees nothing until one table of each sublevel has been rewritten.
+// Other files may take that room, and then nothing that the engine can do would bring it back. So it
+// keeps some in files of its own, and gives those up when a compaction is refused.
+
+const (
+	// The whole ballast is twice Options.KeepFree, and comes in ballastPieces.
+	// It is at most one part in tablesPerBallast of the tables.
+	ballastPieces    = 32
+	tablesPerBallast = 4
+)
+
+type ballast struct {
+	mu sync.Mutex
+	// The files are numbered from 0.
+	pieces int
+	// needed is set when a compaction has found no room.
+	needed atomic.Bool
+}
+
+func (e *Engine) ballastPath(piece int) string {
+	return e.disk.PathJoin(e.dir, fmt.Sprint("BALLAST-", piece))
+}
+
+// recallBallast counts what an earlier run has left, and gives it up if opening may need the room.
+func (e *Engine) recallBallast() {
+	if e.opts.KeepFree == 0 {
+		return
+	}
+	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
+	for piece := range ballastPieces {
+		if slices.Contains(names, e.disk.PathBase(e.ballastPath(piece))) {
+			e.room.ballast.pieces = piece + 1
+		}
+	}
+	if e.lacks(1) {
+		e.fitBallast(0)
+	}
+}
+
+// tendBallast keeps it in proportion to the tables.
+func (e *Engine) tendBallast() {
+	if e.opts.KeepFree == 0 || e.err() != nil {
+		return
+	}
+	var tables int64
+	for _, level := range e.db.DebugCurrentVersion().Levels {
+		tables += int64(level.AggregateSize())
+	}
+	if tables < e.opts.BallastFrom {
+		tables = 0
+	}
+	e.fitBallast(int(min(tables/tablesPerBallast/e.ballastPieceBytes(), ballastPieces)))
+}
+
+// spendBallast gives it all up if a compaction has been refused, and room is still short.
+func (e *Engine) spendBallast() {
+	if e.room.ballast.needed.Swap(false) && e.lacks(2) {
+		e.fitBallast(0)
+		e.fs.Backoff.End(false)
+	}
+}
+
+func (e *Engine) ballastPieceBytes() int64 { return max(2*e.opts.KeepFree/ballastPieces, 1) }
+
+// fitBallast adds pieces only while the disk is far from full. One that it cannot make or remove costs only room.
+func (e *Engine) fitBallast(pieces int) {
+	b := &e.room.ballast
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for ; b.pieces > pieces; b.pieces-- {
+		_ = e.disk.Remove(e.ballastPath(b.pieces - 1))
+	}
+	for ; b.pieces < pieces && !e.lacks(pressedBelow+1); b.pieces++ {
+		if path := e.ballastPath(b.pieces); allocate(e.disk, path, e.ballastPieceBytes()) != nil {
+			_ = e.disk.Remove(path)
+			return
+		}
+	}
+}
+
+// allocate makes a file that takes its room, though it is not written.
+func allocate(disk vfs.FS, path string, bytes int64) error {
+	f, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = f.Preallocate(0, bytes); err == nil {
+		_, err = f.WriteAt([]byte{0}, bytes-1)
+	}
+	return errors.Join(err, f.Close())
+}
