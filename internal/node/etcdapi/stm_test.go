@@ -22,55 +22,60 @@ import (
 // compares their revisions.
 func TestSTM(t *testing.T) {
 	t.Parallel()
-	const accounts, opening, callers, each = 6, 100, 6, 25
-	cluster, ctx := startCluster(t), t.Context()
 	for name, level := range map[string]concurrency.Isolation{
 		"snapshot": concurrency.SerializableSnapshot, "serializable": concurrency.Serializable, "repeatable": concurrency.RepeatableReads,
 	} {
-		account := func(i int) string { return fmt.Sprint(name, "/", i) }
-		split(t, cluster, account(1), account(2), account(4))
-		c := dial(t, cluster.Endpoints()...)
-		stm := func(apply func(concurrency.STM)) error {
-			_, err := concurrency.NewSTM(c, func(s concurrency.STM) error { apply(s); return nil },
-				concurrency.WithIsolation(level), concurrency.WithAbortContext(ctx))
-			return err
+		t.Run(name, func(t *testing.T) { transferBySTM(t, name, level) })
+	}
+}
+
+func transferBySTM(t *testing.T, name string, level concurrency.Isolation) {
+	t.Parallel()
+	const accounts, opening, callers, each = 6, 100, 6, 25
+	cluster, ctx := startCluster(t), t.Context()
+	account := func(i int) string { return fmt.Sprint(name, "/", i) }
+	split(t, cluster, account(1), account(2), account(4))
+	c := dial(t, cluster.Endpoints()...)
+	stm := func(apply func(concurrency.STM)) error {
+		_, err := concurrency.NewSTM(c, func(s concurrency.STM) error { apply(s); return nil },
+			concurrency.WithIsolation(level), concurrency.WithAbortContext(ctx))
+		return err
+	}
+	number := func(s concurrency.STM, key string) int {
+		n, _ := strconv.Atoi(s.Get(key))
+		return n
+	}
+	check(t, stm(func(s concurrency.STM) {
+		for i := range accounts {
+			s.Put(account(i), strconv.Itoa(opening))
 		}
-		number := func(s concurrency.STM, key string) int {
-			n, _ := strconv.Atoi(s.Get(key))
-			return n
-		}
-		check(t, stm(func(s concurrency.STM) {
-			for i := range accounts {
-				s.Put(account(i), strconv.Itoa(opening))
-			}
-		}))
-		var all sync.WaitGroup
-		for range callers {
-			all.Go(func() {
-				for range each {
-					pair, sum := rand.Perm(accounts), 0
-					err := errors.Join(stm(func(s concurrency.STM) {
-						from, to := number(s, account(pair[0])), number(s, account(pair[1]))
-						s.Put(account(pair[0]), strconv.Itoa(from-from/2))
-						s.Put(account(pair[1]), strconv.Itoa(to+from/2))
-						s.Put(name+"-count", strconv.Itoa(number(s, name+"-count")+1))
-					}), stm(func(s concurrency.STM) {
-						sum = 0
-						for i := range accounts {
-							sum += number(s, account(i))
-						}
-					}))
-					if err != nil || sum != accounts*opening {
-						t.Errorf("%s: the accounts hold %d: %v", name, sum, err)
-						return
+	}))
+	var all sync.WaitGroup
+	for range callers {
+		all.Go(func() {
+			for range each {
+				pair, sum := rand.Perm(accounts), 0
+				err := errors.Join(stm(func(s concurrency.STM) {
+					from, to := number(s, account(pair[0])), number(s, account(pair[1]))
+					s.Put(account(pair[0]), strconv.Itoa(from-from/2))
+					s.Put(account(pair[1]), strconv.Itoa(to+from/2))
+					s.Put(name+"-count", strconv.Itoa(number(s, name+"-count")+1))
+				}), stm(func(s concurrency.STM) {
+					sum = 0
+					for i := range accounts {
+						sum += number(s, account(i))
 					}
+				}))
+				if err != nil || sum != accounts*opening {
+					t.Errorf("%s: the accounts hold %d: %v", name, sum, err)
+					return
 				}
-			})
-		}
-		all.Wait()
-		if got, err := c.Get(ctx, name+"-count"); err != nil || string(got.Kvs[0].Value) != strconv.Itoa(callers*each) {
-			t.Errorf("%s: after %d transfers the count is %v: %v", name, callers*each, got, err)
-		}
+			}
+		})
+	}
+	all.Wait()
+	if got, err := c.Get(ctx, name+"-count"); err != nil || string(got.Kvs[0].Value) != strconv.Itoa(callers*each) {
+		t.Errorf("%s: after %d transfers the count is %v: %v", name, callers*each, got, err)
 	}
 }
 
