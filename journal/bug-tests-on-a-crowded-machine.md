@@ -73,3 +73,19 @@ Under the race detector `TestProgressWhileFaultsLast` failed the check that stat
 took over 100 ms, so the probe's count of 30 ranges did not end within its 2 s. No answer was wrong in either.
 
 Neither test is changed. CI again plays three storms at once beside the other system tests, and four where they are alone.
+
+## Time that the host takes
+
+The machine is virtual, and its kernel counts the time for which the host kept a processor waiting. That was sampled every four seconds beside two runs on four cores.
+
+| the host took | one fsync | `bank`'s answered transactions a second | the probe's count of every range, under the race detector |
+| --- | --- | --- | --- |
+| 0 to 7% | 1 to 3 ms | 18 to 310, by the fault | 0.8 to 1.1 s |
+| 17 to 45% | 4 to 9 ms | 7 to 34 | mostly 1.5 s or more, and often out of its 2 s |
+
+Each slow stretch of the counts began and ended with the host's. On four cores `bank` made 1,611, 2,533 and 4,397 transfers, of the 1,000 that it needs, and at the pace of its last twelve seconds it would have fallen short.
+So these checks took the host's doing for the system's. They now use a clock that leaves out each second in which the host took over 15% of what the processors wanted, up to a minute in all
+([what changed](changed-fault-tests.md#time-that-the-host-takes)).
+
+None of the failures above was itself reproduced. The backlog's test passed twice, and `TestProgressWhileFaultsLast` and `elastic` passed twice under the race detector, side by side on four cores.
+That the host also caused the backlog's failures is an inference. Crowding from within the machine is not excused, and can still fail any of them, as it can `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn`, which is unchanged.

@@ -892,3 +892,32 @@ Both now have one rule, `checker.MayStayUnknown`. An error that blames a recover
 
 Its outcome is still judged. In a run with recoveries every transfer puts a receipt, by which it must be whole or absent, and the balances are checked with it. Every other request must be answered, as before.
 `TestOnlyWhatARecoveryShowedMayStayUnknown` shows each condition failing. The rule found [a bug](bug-gaps-covered-across-recoveries.md) in its first run.
+
+## Time that the host takes
+
+[Three checks](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes) could fail because the host of a virtual machine took its processors away. No demand, limit or seed changed, and where the kernel reports no such second each is as it was.
+On a host that does take them, each is looser by up to a minute. No second reader has checked this.
+
+| test | in a second that the host takes |
+| --- | --- |
+| `bank` | The storm goes on for a second more, with more faults. Every answer is judged as before. |
+| The check that status tells the truth, in every storm | That second is not one of the eight for which an untruth may last. |
+| `TestClusterGetsOverTheBacklogOfAnOutage`, `TestNearlyEmptyAccountsGetOverOneBurst` | The callers then pause for a second, and the outage or the watch lasts a second more. Each transfer still has 15 s of real time. |
+
+## Loosened tests, made strict again
+
+[The list](admitted.md) has those that are left. No second reader has checked these.
+
+| test | now |
+| --- | --- |
+| `TestCopyIsRefusedThoughItsOriginalHasMoved` | A start must itself be refused. One that is not must have waited its half second and be refused later, and another copy is then tried. |
+| `TestUnreadableTableIsDamagedWhoeverFindsIt` | It opens 500 times under the race detector too. The tables are damaged once, and each try has a copy, which takes a sixteenth of the time. |
+| `TestGrowWithStalerFactsAndSlowSnapshots` | Each of nine seeds is held to 2,700 moves and 240 s, but for seed 7, which has 245 s. The first form held only seed 1. |
+| `record` | It excuses a false alarm only with `--partitioned`, and only if every node that answers gives its count of live peers. |
+| The proxies | They go on after an error of `Accept`, but the run then fails. So it does if they have no descriptor with which to dial. |
+| `disputed` | New. One replica is made wrong and another refilled. The range must be disputed with nobody outvoted, and be whole and right after a delete and a put. |
+| `threads-cramped-engine` | New. It has 150 delays a second and memtables of 128 KiB for a minute, with the demands of 20 s, and the delays go on while recovery is judged. |
+| `overload-etcd-quick` | New. It is `overload-etcd` with no busy loops. |
+
+For the placement model the policy changed: balancing now slows as if each move that is under way had three replicas to bring, not two. Over 16 seeds the most moves fell from 2,733 to 2,485, and the late seeds from three to one.
+The fall in moves held for larger values too. The time did not, since seed 1 took 275 s before, takes 236 s now, and would take 271 s with 3.5. **So that seed meets its bound partly by luck.**

@@ -1,0 +1,69 @@
+# What had been admitted, and how it stands
+
+A reading of this journal at `59bf68e` listed the defects that were admitted but never reproduced (A), the failures that were never explained (U), the fault tests that had been loosened (L),
+and the checks that were stale or blind (C). The missing A numbers became [known bugs](bug-index.md). "Open" means that nothing has been done, unless more is said.
+
+## Admitted defects
+
+| | what | how it stands |
+| --- | --- | --- |
+| A6 | A rival copy was heard through a relay. | [Fixed](bug-relayed-rival.md). |
+| A7 | `range recover` missed a stray copy. | [Fixed](f24-recovery-as-shown.md), and tested with a stand-in for the copy. |
+| A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bug-removal-that-nobody-heard-of.md), and the second [fixed](bug-suspended-forced-removal.md). |
+| A11 | Backups could make a second cluster. | Reproduced. [They now stop](bug-backups-keep-serving.md) once proof reaches them, and serve until then. |
+| A12 | A table's twin passed for sound. | [Fixed](f07-stale-sectors.md). |
+| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | Open. [Five other ways](f58-memory-charged-to-nobody.md) to fill memory were closed, but these three were not attacked. |
+| A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bug-fetches-on-a-slow-disk.md), and [fixed](bug-no-room-for-a-snapshot.md) where another store has room. |
+| A16 | A restored node was ready too soon, or never. | The first is [fixed](bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
+| A17 | A large store's checks were too slow. | [Fixed](bug-checks-of-a-large-store.md). |
+| A18 | A forged Resolve; a node's certificate can panic memberlist; a stranger can close a distant client's handshakes. | The first is [refused where it can be](bug-forged-resolve.md). The other two are open. |
+
+## Unexplained failures
+
+None of these runs was played again with its seed. A later pass of the same scenario explains nothing, and is not counted.
+
+| | what | how it stands |
+| --- | --- | --- |
+| U1 | Five runs with transactions failed on crowded machines, and one report was lost unread. | Open. [Crowded runs since](promise-checks.md) have all been judged. |
+| U2 | A returned node refused recent reads for over 30 s. | Open. |
+| U3 | `zone` called 26 ranges unavailable as an outage healed. | Open. |
+| U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
+| U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Open. |
+| U6 | A count failed for 8 s while status said that all was well. | Open. The failure now gives the probe's error, and the time that the host took. |
+| U7 | One seed of 1,300 made no progress while most nodes stayed slow. | Open. Its number is lost. |
+| U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
+| U9 | The engine's files crept up over an hour. | Open. |
+| U10 | Three things were mended on a guess. | Open. |
+
+## Loosened tests
+
+[The changes](changed-fault-tests.md#loosened-tests-made-strict-again) have the details. The new scenarios are not played by CI.
+
+| | what | how it stands |
+| --- | --- | --- |
+| L1 | `record` excused a false alarm on the nodes' own word. | Strict again. |
+| L2 | `threads-engine` had fewer delays and larger memtables. | `threads-cramped-engine` has the first numbers, and its delays never end. It passed its one run. In the other aims they still end with the faults. |
+| L3 | The witness model's split with a restore is two smaller searches. | Open. |
+| L4 | The placement model bounded medians. | Each seed is bounded again. Eight of nine meet the old 240 s, and one takes 245. |
+| L5 | Storms have an operator declare wiped stores gone. | Not undone. The product needs that word [by design](identity.md), so a storm without it would stop. |
+| L6 | No real process played a dispute. | The scenario `disputed` does. |
+| L7 | The test of a survey of many stores had no successor. | It has one. |
+| L8 | etcd's client is kept from an address that another cluster holds. | Not undone. That client cannot tell clusters apart, which is [a limit](../docs/irreversible-steps.md). |
+| L9 | No simulated original refutes its copy. | Open. Only the tests of `membership` and `node` play that. |
+| L10 | The proxy ignored errors of `Accept`. | Strict again. |
+| L11 | `overload-etcd` has 12 busy loops. | Open. `overload-etcd-quick` has none, and **failed** its one run, on four cores: 1% of the peak was served, but the driver lagged by more than its timeout. That does not show how the nodes would fare. |
+
+## Stale or blind checks
+
+| | what | how it stands |
+| --- | --- | --- |
+| C1 | The mutants had not been run whole. | [They have been](mutants.md). That entry says on which commit. |
+| C2 | The model had no unsynced log. | With one range, [a disk may stall](recovery-model.md#what-the-model-omits). With two, an append is still durable at once. |
+| C3 | No seed mixed the kinds of fault. | `TestMixedBands` plays six mixes. |
+| C4 | Only seeds with a bad disk tear the engine's files. | Open. |
+| C5 | `make threads` never caught two planted races. | Open. They have not been planted again. |
+| C6 | CI plays no `Manual` scenario. | Still so. [The checks of the promises](promise-checks.md) play some, and name them. |
+| C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | Open. |
+| C8 | `damage` mends a table unnoticed, and the check on status counts overload as service. | The scenarios `unmended` and `swamped` cover these. The storms are as they were. |
+| C9 | The faults at 300 and 1,014 nodes predate much of the code. | Open. They have not been run again. |
+| C10 | The last fixes were never attacked, and no storm plants an entry that halts. | Each bug's file says whether a second reader judged it. No storm plants such an entry. |
