@@ -31,8 +31,8 @@ These are runs of `wide` for 40 s with fewer nodes. The clusters of a row ran at
 | a second look after the rest, so that fences meet no stale routes | 20 against 31, as each look waits for other scans' fences |
 | less rest for an old scan, and longer fences for a wide one | 185 against 199, with fewer transfers |
 
-**The tests.** `TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling` shows it in the simulator, where three scans of six ran out of time without the fix. The others are `TestUnlimitedCallerTooLeavesWritersHalfTheTime` and
-`TestNodeAndCallersWithoutCertificatesAreUnlimited`, and the mutant is `unlimited-fences`.
+**The tests.** `TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling` shows it in the simulator, where three scans of six ran out of time without the fix. The others are `TestUnlimitedCallerTooLeavesWritersHalfTheTime`,
+`TestOnlyALimitedCallersFenceIsBriefAfterALongWait` and `TestNodeAndCallersWithoutCertificatesAreUnlimited`. The mutants are `unlimited-fences` and `unlimited-scans`.
 
 **The cost.** While such scans keep stalling, a write can wait for a second again and again, where it was a quarter of that. In the starved runs, from a fifth fewer puts to a tenth more were done.
 

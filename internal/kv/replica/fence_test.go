@@ -83,3 +83,16 @@ func TestUnlimitedCallerTooLeavesWritersHalfTheTime(t *testing.T) {
 		t.Errorf("writers waited for %v of a minute", blocked)
 	}
 }
+
+func TestOnlyALimitedCallersFenceIsBriefAfterALongWait(t *testing.T) {
+	for unlimited, want := range map[bool]time.Duration{false: longWait, true: maxHold} {
+		var f fences
+		now := time.Hour
+		f.put(1, unlimited, now, maxHold, now)
+		f.holdUntil(f.holdUntil(now, 0), 0)
+		now = f.evenAt
+		if f.put(2, unlimited, now, maxHold, now); f.holdUntil(now, 0) != now+want {
+			t.Errorf("unlimited %v: the fence holds for %v; want %v", unlimited, f.holdUntil(now, 0)-now, want)
+		}
+	}
+}
