@@ -7,6 +7,9 @@ The copy is the only way back if the two that agree are wrong after all.
 C gave a digest that differed, and then fell too far behind for the log. Its leader sent it a snapshot while the third digest was late, or while the verdict was logged and not yet applied.
 C was then named as diverged, and what it kept was a copy of the leader's data.
 
+A random search of 250 scripts, each with one wrong value, then found worse. A wrong leader saw one follower's digest differ from its own, and sent the other a snapshot, which spoilt the check.
+Later it overwrote the first too. All three then agreed on the wrong value, and nobody had a copy.
+
 Two more faults lay beside that. A replica that had kept a copy and was then overwritten said that it had one when it went wrong again. And a new leader that needed a diverged voter for its
 majority never sent it a snapshot: it asked for the copy only once it served, so the range stayed down until the third voter was back.
 
@@ -16,18 +19,18 @@ Only an applied verdict held a snapshot back, and the copy was asked for only on
 
 ## The fix
 
-Whatever would send the snapshot asks for the copy, and any leader takes the answer. That holds for a follower that an applied or a logged verdict names, and for one whose digest differs from another in hand.
+Whatever would send the snapshot asks for the copy, and any leader takes the answer. That holds for a follower that an applied or a logged verdict names, and for every follower from when two digests differ until there is a verdict, even if their check is abandoned.
 A replica forgets its copy when it installs a snapshot, and a leader forgets all of them when it begins a check.
 
 To send no snapshot at all while digests differ would have stopped a range for up to a minute when the late replica is dead.
 
 ## Tests
 
-`TestDivergedReplicaIsOverwrittenOnlyOnceItHasKeptACopy`, `TestReplicaThatGoesWrongAgainKeepsAnotherCopy` and `TestDivergedVoterIsCaughtUpByALeaderThatNeedsIt` each fail without the fix.
+`TestDivergedReplicaIsOverwrittenOnlyOnceItHasKeptACopy`, `TestLeaderThatHasSeenADifferenceOverwritesNobodyWithoutACopy`, `TestReplicaThatGoesWrongAgainKeepsAnotherCopy` and `TestDivergedVoterIsCaughtUpByALeaderThatNeedsIt` each fail without the fix.
 
 ## What it cost, and what is left
 
 Such a snapshot waits for the copy. A replica that was overwritten before its verdict keeps a second, needless one. Nothing that is stored or sent has changed.
 
-A snapshot that set out before the difference was known is not called back. And a leader that turns out to be the wrong one may have overwritten a right follower before the last digest came.
-That follower has its copy, and the next check leaves the range disputed or names it.
+A snapshot that set out before the difference was known is not called back. Only the leader knows of a difference that has no verdict, so it is forgotten if another leads, or if the range is merged into its left neighbor.
+A wrong leader that overwrites both followers before any check ends still leaves three replicas that agree. If it had seen a difference, their copies remain.

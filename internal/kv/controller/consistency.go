@@ -34,19 +34,6 @@ type consistencyCheck struct {
 	missed  bool
 }
 
-// contradicts reports whether a store has answered, and another has answered otherwise. The check may be nil.
-func (c *consistencyCheck) contradicts(store uint64) bool {
-	if c == nil || c.answers[store] == nil {
-		return false
-	}
-	for _, other := range c.answers {
-		if other.Sum != c.answers[store].Sum {
-			return true
-		}
-	}
-	return false
-}
-
 // checkConsistency takes a check one step on, and reports whether it proposed a change.
 func (ctl *Controller) checkConsistency() bool {
 	if c := ctl.check; c != nil && (c.missed || c.generation != ctl.desc().Generation || ctl.clock.Now() >= c.until) {
@@ -123,6 +110,9 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 	case answer.Missed:
 		c.missed = true
 	default:
+		for _, other := range c.answers {
+			ctl.sawDifference = ctl.sawDifference || other.Sum != answer.Sum
+		}
 		if c.answers[store] = answer; len(c.answers) == placement.Replication {
 			ctl.ReconcileIn(0)
 		}
@@ -132,6 +122,7 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 // judge reports whether it proposed a change.
 func (ctl *Controller) judge(c *consistencyCheck) bool {
 	ctl.env.Counters.ConsistencyChecks.Add(1)
+	ctl.sawDifference = false
 	verdict := ctl.state().Verdict(c.answers)
 	if verdict.Dispute == wire.Change_CLOSE {
 		for _, store := range ctl.desc().Voters() {
@@ -156,12 +147,12 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 	return true
 }
 
-// MayOverwrite reports whether the leader's data may replace a member's. One that is
-// known to differ is first asked to keep a copy.
+// MayOverwrite reports whether the leader's data may replace a member's. One that is diverged is first
+// asked to keep a copy, and so is any while nothing shows whose digest was the wrong one.
 func (ctl *Controller) MayOverwrite(replica uint64) bool {
 	s := ctl.state()
-	differs := replica == s.Diverged || ctl.check.contradicts(s.Range.Replica(replica).Store)
-	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!differs || ctl.HasKept(replica))
+	inDoubt := replica == s.Diverged || ctl.sawDifference
+	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!inDoubt || ctl.HasKept(replica))
 }
 
 // HasKept asks a member to keep a copy of its data, unless it has.

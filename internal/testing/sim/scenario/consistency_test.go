@@ -180,3 +180,18 @@ func TestDivergedVoterIsCaughtUpByALeaderThatNeedsIt(t *testing.T) {
 		t.Errorf("two voters run, and a read gives %s%s", got, s.Status())
 	}
 }
+
+// A is wrong, and sees only that C differs from it. B's snapshot spoils the check, and C's would leave all three agreeing.
+func TestLeaderThatHasSeenADifferenceOverwritesNobodyWithoutACopy(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt A a", "drop b ^A>B r1 Msg", "run 5s", "fill b e 10", "run 2s")
+	do(t, s, "drop c ^A>C r1 Msg", "release b", "run 3s", "fill b e 10", "run 2s", "release c", "run 5s")
+	for _, n := range s.Nodes[1:] {
+		if stored := do(t, s, "stored "+n.Name+" a"); !strings.HasSuffix(stored, "a=1\n") && len(n.Kept()) == 0 {
+			t.Errorf("%s was right, has no copy, and now %s", n.Name, stored)
+		}
+	}
+}
