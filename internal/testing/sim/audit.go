@@ -25,12 +25,14 @@ type audit struct {
 	c      *Cluster
 	images map[*Node]*image
 	// terms has the term of each entry that a leader has sent, by range, leader's term and index.
-	terms  map[[3]uint64]uint64
+	terms map[[3]uint64]uint64
+	// led has the terms in which a leader has sent any, by range and term.
+	led    map[[2]uint64]bool
 	common int
 }
 
 func newAudit(c *Cluster) *audit {
-	return &audit{c: c, images: map[*Node]*image{}, terms: map[[3]uint64]uint64{}}
+	return &audit{c: c, images: map[*Node]*image{}, terms: map[[3]uint64]uint64{}, led: map[[2]uint64]bool{}}
 }
 
 func (a *audit) image(n *Node) (im *image, err error) {
@@ -50,6 +52,7 @@ func (a *audit) sent(p Packet) {
 	for _, m := range p.Batch.Messages {
 		for i := range m.Entries {
 			a.terms[[3]uint64{m.Range, m.Term, m.Index + 1 + uint64(i)}] = m.EntriesTerm
+			a.led[[2]uint64{m.Range, m.Term}] = true
 		}
 		always := m.Kind == wire.Message_VOTE || m.Kind == wire.Message_VOTE_RESPONSE || m.Control.GetFrozen() != nil
 		if !always && (m.Control != nil || !a.picks(p.From)) {
@@ -85,7 +88,7 @@ func (a *audit) checkMessage(im *image, m *wire.Message) error {
 	meta, vote, upTo := log.Meta(), uint64(0), uint64(0)
 	switch {
 	case m.Kind == wire.Message_VOTE:
-		if vote = m.From; a.c.terms[m.Range][m.Term] == nil { // or the term's leader may have replaced the entries since
+		if vote = m.From; !a.led[[2]uint64{m.Range, m.Term}] { // or the term's leader may have replaced the entries since
 			upTo = m.Index
 		}
 	case m.Kind == wire.Message_VOTE_RESPONSE && !m.Reject:
