@@ -1,9 +1,9 @@
-# Status called a range whole while it still needed a dead voter's fellows
+# Status called a range whole while it was still replacing a dead voter
 
 ## How it showed
 
 A node came back as another store, and its ranges began to replace the old one. After 1.6 s, status called no range under-replicated, and every `/readyz` passed. That is what the runbook waits for, so the next node's folder was restored.
-Four ranges then waited for the dead store until an operator should act (P11, P53). Nothing is known to have been lost.
+Four ranges then waited for the dead store for good, and a forced removal was refused, which leaves `seam range recover` (P11, P53).
 
 ## The cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With ranges of 8 KiB under appends, a node whose folder had been restored was not ready for 12 to 40 s, at six or more of its restarts (P11, P60). It installed ten snapshots a second all that time, each of a new range.
+With ranges of 8 KiB under appends, a node whose folder had been restored was not ready for 12 to 35 s, at several restarts of one run (P11, P60). It installed ten snapshots a second all that time, each of a new range.
 Status called no range under-replicated, since none was behind at two looks. No answer was wrong, but the end of each run of appends had only two replicas.
 
 ## The cause

@@ -266,3 +266,52 @@ So neither transfer happened, in any part. The reads of those two balances durin
 The promises that the list marks "nothing yet" were not checked, nor were the scenarios that the script leaves out, such as `upgrade` and the overload drills.
 The README's known issues were left to their own tests. The seeds of earlier failures were not played again, but `copies`, `mixed`, `slow-syncs` and `forger`, which had shown N10, N11, N13 and N17, passed with new ones.
 No run moves every node to a new address, as N12 did.
+
+## The sixth check
+
+A sixth reader had six cores of a machine whose load average was 35 to 95, and nearly always ran two clusters on them. A commit with + also had the changes that this check had made by then.
+No run showed a lost write or a wrong answer, but for the control that was meant to.
+
+| commit | replay | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| b48ec34 | `mixed` | 536389144 | 19,332 + 22,874 | passed |
+| b48ec34 | `limited` | 417857487 | 12,190 + 11,605 | passed |
+| b48ec34 | `clocks` | 408915782 | 12,437 + 19,331 | passed |
+| b48ec34 | `recover` | 960262499 | 12,457 + 9,888 | passed |
+| b48ec34+ | only the fault `recover`, by [the stricter rule](changed-fault-tests.md#the-replays-recoveries), as are all below | 319788491 | 14,002 + 12,866 | **failed**: N19 |
+| b48ec34+ | `recover`, with the seed of N18 | 163516480 | 13,922 + 10,852 | passed |
+| b48ec34+ | `recover` and `hail`, 5 nodes, odd keys | 226036193 | 13,316 + 12,081 | passed |
+| b48ec34+ | only `recover`, with the fix of N19, twice | 319788491, 742895996 | 14,685 + 28,224; 15,081 + 26,916 | passed |
+| b48ec34+ | `recover` and `hail`, 5 nodes, odd keys, with that fix | 818813304 | 10,723 + 10,551 | passed |
+| fd36f12, before its last rebase | `recover`, `kill`, `replace` and `pause` | 680462512 | 10,027 + 5,225 | passed |
+
+The other runs were of a judge that shares no code with the project, and knows only the commands and the etcd API. Ranges had 8 KiB and logs 8 entries, ranges merged after 1 s, and `node.dead-after` was 1 s to an hour.
+It appended and archived with plain `Put`, nested `Txn` and `DeleteRange`, and judged every row of current, recent and past reads, also by `RangeStream` and in descending order.
+It audited transfers at one revision through different nodes, and repeated `seam add` and `seam transfer` under their request IDs.
+It killed, paused and wiped nodes, and restored copies that were made while they were stopped, paused or running, some from before a wipe. It often struck again while a node was refilling.
+Before it harmed another disk it asked only status and `/readyz`, and no operator helped.
+
+| commit | run | seed | answers | verdict |
+| --- | --- | --- | --- | --- |
+| b48ec34 | P38, as first written | 802252579 | 416 | **failed** by its own mistake: it asked for recent reads from a node whose peers were paused, which may refuse them |
+| b48ec34 | P38, on 3 and on 5 nodes | 331145346, 577666091 | 368; 353 | passed: only the contacted follower counted the reads, and it answered at a revision with all the others paused |
+| b48ec34 | P54, with values of 50 KB and of 3 KB, and ranges of 2 MiB | 581904, 339023277 | | passed: whole folders went from over 250 MiB to under 50 within 20 s, also on a node that missed the delete |
+| b48ec34 | P52 | 267608003 | 93,781 | passed: folders that were due stayed while a peer was paused. They went 115 s after the cluster was whole, as its ranges kept changing. |
+| b48ec34 | 3, 5 and 3 nodes | 563838123, 948782256, 176828884 | 47,816; 36,792; 25,719 | passed |
+| b48ec34+ | 4, 3 and 5 nodes | 138031056, 177224305, 294176200 | 18,153; 23,644; 38,997 | passed |
+| e92a09b | the control: every folder is put back, across a reboot | 802981569 | 3,553 | **failed**, as it must, by lost writes, undone deletes and an ID that applied twice |
+| e92a09b | 3, 4 and 3 nodes, mostly restored | 10018295, 927054488, 297867773 | 67,152; 114,245; 101,718 | every answer was right, but each once waited over 30 s to be whole: N20, which was traced in the third |
+| c8340f4+ | the third again, with the fix of N20 | 297867773 | | **failed**: N21. It was stopped, and its reads were not judged. |
+| fd36f12, before its last rebase | the same, with the fix of N21 too | 297867773 | 61,309 | passed, and no wait to be whole took 5 s |
+| fd36f12 | 5 nodes | 588597542 | 18,825 | passed |
+
+| | bug | cause |
+| --- | --- | --- |
+| N19 | Repeats of transactions that had committed before the time that a recovery showed were left unknown (P34, P49). | [A merged range covered the gaps of different recoveries by one.](bug-gaps-covered-across-recoveries.md) That has since been fixed. |
+| N20 | A restored node was not ready for up to 35 s (P11, P60). | [It chased a range that kept splitting.](bug-voter-chased-a-splitting-range.md) That has since been fixed. |
+| N21 | Status called every range whole, another disk was restored on its word, and four ranges lost their majority (P11, P53). | [It counted a joint range's voters together.](bug-status-of-a-joint-range.md) That has since been fixed. |
+
+At fd36f12, `TestStormOfThreeNodes` failed `sufficient` once, beside the judge's five nodes and other tests on the same six cores. It did 9,507 operations, and one etcd transaction of the two needed.
+With the cores to itself it passed three times, each with about 100,000 operations and over 120 such transactions.
+
+The other four lanes were not run, and the judge cut no link and no power. No replay was added to the `system` tests. Their storms take turns, so it would lengthen them, and replays have failed on starved machines (N11, N17).
