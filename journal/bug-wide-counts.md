@@ -25,6 +25,8 @@ These are runs of `wide` for 40 s with fewer nodes. The clusters of a row ran at
 | 3 of 6, on a quieter machine | 278504798 | 85 of 102 | 120 of 128 |
 | the same | 802316252 | 78 of 103 | 79 of 92 |
 
+With nine nodes alone on those cores, the whole two minutes of seed 278504798 then passed every check, with 131 and 112 counts where it demands 50 of each. Six cores cannot carry 27 nodes, so the full size was not played with this fix when it was made.
+
 | also tried | result |
 | --- | --- |
 | no brief fences, but the bars as they were | 31 counts, against 26 with both and 50 with neither |
