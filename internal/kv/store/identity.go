@@ -9,7 +9,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 10
+const format = 11
 
 var identityKey = []byte("identity")
 

@@ -9,7 +9,7 @@ import (
 // side sends frames whose bodies begin with a Kind.
 const (
 	ClientMagic   = "SEAC"
-	ClientVersion = 4
+	ClientVersion = 5
 )
 
 // A Kind says what the rest of a body is.
