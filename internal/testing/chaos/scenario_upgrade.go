@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "2a97bbd746dc16f8f1c6177611cefe67f6c3cca7"
+const earlierCommit = "5d73f5920929bc63a38f3ecba95932c4745cf8a9"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
