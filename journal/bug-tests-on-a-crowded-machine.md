@@ -87,5 +87,8 @@ Each slow stretch of the counts began and ended with the host's. On four cores `
 So these checks took the host's doing for the system's. They now use a clock that leaves out each second in which the host took over 15% of what the processors wanted, up to a minute in all
 ([what changed](changed-fault-tests.md#time-that-the-host-takes)).
 
-None of the failures above was itself reproduced. The backlog's test passed twice, and `TestProgressWhileFaultsLast` and `elastic` passed twice under the race detector, side by side on four cores.
-That the host also caused the backlog's failures is an inference. Crowding from within the machine is not excused, and can still fail any of them, as it can `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn`, which is unchanged.
+None of those checks' failures was itself reproduced. The backlog's test passed twice, and `TestProgressWhileFaultsLast` and `elastic` passed twice under the race detector, side by side on four cores.
+That the host also caused the backlog's failures is an inference. Crowding from within the machine is not excused, and can still fail any of them.
+
+`TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` did fail again, on four cores that it shared with three clusters under the race detector. Reads at all three nodes ran out of time, and none was refused as overload.
+Alone on those cores it passed three times, and kept two of them busy. Its callers give up and call again by a timer, about 12,000 times a second whatever the process can do, so it needs that much. It is unchanged.
