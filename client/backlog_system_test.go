@@ -15,7 +15,6 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/testing/hostclock"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -39,10 +38,9 @@ func splitAt(t *testing.T, c *client.Client, at ...string) {
 func nthAccount(prefix string, i int) []byte { return fmt.Appendf(nil, "%s/%06d", prefix, i) }
 
 // loadedLedger sends transfers that have a floor and a journal entry, and counts what becomes of them.
-// Each has the client's usual 15 s. Time that the host takes counts neither for its flow nor for its watch.
+// Each has the client's usual 15 s.
 type loadedLedger struct {
 	ctx                          context.Context
-	clock                        *hostclock.Clock
 	clients                      []*client.Client
 	accounts, journals           int
 	sent, paid, declined, failed atomic.Int64
@@ -111,10 +109,9 @@ func (l *loadedLedger) capacity(callers int) int {
 
 // flow sends so many a second until the test ends.
 func (l *loadedLedger) flow(rate int) {
-	l.clock = hostclock.Start(l.ctx)
 	l.open.Go(func() {
-		for began, n := l.clock.Now(), 0; l.ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			for ; n < int(l.clock.Now().Sub(began).Seconds()*float64(rate)); n++ {
+		for began, n := time.Now(), 0; l.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			for ; n < int(time.Since(began).Seconds()*float64(rate)); n++ {
 				l.send(func() {})
 			}
 		}
@@ -125,10 +122,9 @@ func (l *loadedLedger) flow(rate int) {
 func (l *loadedLedger) watch(t *testing.T, what string, seconds int) (failed int64) {
 	for s := 5; s <= seconds; s += 5 {
 		paid, declined, before := l.paid.Load(), l.declined.Load(), l.failed.Load()
-		l.clock.Sleep(5 * time.Second)
+		time.Sleep(5 * time.Second)
 		failed = l.failed.Load() - before
-		t.Logf("%s, to %2d s: %6d paid, %6d declined, %6d failed; the host has taken %v",
-			what, s, l.paid.Load()-paid, l.declined.Load()-declined, failed, l.clock.Lost())
+		t.Logf("%s, to %2d s: %6d paid, %6d declined, %6d failed", what, s, l.paid.Load()-paid, l.declined.Load()-declined, failed)
 	}
 	return failed
 }
@@ -160,7 +156,7 @@ func TestClusterGetsOverTheBacklogOfAnOutage(t *testing.T) {
 	for i := range 3 {
 		cluster.Kill(i)
 	}
-	l.clock.Sleep(5 * time.Second)
+	time.Sleep(5 * time.Second)
 	for i := range 3 {
 		cluster.Restart(i)
 	}

@@ -29,7 +29,7 @@ None of these runs was played again with its seed. A later pass of the same scen
 | U3 | `zone` called 26 ranges unavailable as an outage healed. | Open. |
 | U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
 | U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Open. |
-| U6 | A count failed for 8 s while status said that all was well. | Open. The failure now gives the probe's error, and the time that the host took. |
+| U6 | A count failed for 8 s while status said that all was well. | Open. |
 | U7 | One seed of 1,300 made no progress while most nodes stayed slow. | Open. Its number is lost. |
 | U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
 | U9 | The engine's files crept up over an hour. | Open. |

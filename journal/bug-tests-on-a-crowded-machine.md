@@ -84,11 +84,10 @@ The machine is virtual, and its kernel counts the time for which the host kept a
 | 17 to 45% | 4 to 9 ms | 7 to 34 | mostly 1.5 s or more, and often out of its 2 s |
 
 Each slow stretch of the counts began and ended with the host's. On four cores `bank` made 1,611, 2,533 and 4,397 transfers, of the 1,000 that it needs, and at the pace of its last twelve seconds it would have fallen short.
-So these checks took the host's doing for the system's. They now use a clock that leaves out each second in which the host took over 15% of what the processors wanted, up to a minute in all
-([what changed](changed-fault-tests.md#time-that-the-host-takes)).
+So these checks can take the host's doing for the system's. A clock that left out such seconds was tried (`d414976c`) and taken out again, because it made the tests looser. They are unchanged.
 
 None of those checks' failures was itself reproduced. The backlog's test passed twice, and `TestProgressWhileFaultsLast` and `elastic` passed twice under the race detector, side by side on four cores.
-That the host also caused the backlog's failures is an inference. Crowding from within the machine is not excused, and can still fail any of them.
+That the host also caused the backlog's failures is an inference.
 
 `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` did fail again, on four cores that it shared with three clusters under the race detector. Reads at all three nodes ran out of time, and none was refused as overload.
 Alone on those cores it passed three times, and kept two of them busy. Its callers give up and call again by a timer, about 12,000 times a second whatever the process can do, so it needs that much. It is unchanged.

@@ -893,17 +893,6 @@ Both now have one rule, `checker.MayStayUnknown`. An error that blames a recover
 Its outcome is still judged. In a run with recoveries every transfer puts a receipt, by which it must be whole or absent, and the balances are checked with it. Every other request must be answered, as before.
 `TestOnlyWhatARecoveryShowedMayStayUnknown` shows each condition failing. The rule found [a bug](bug-gaps-covered-across-recoveries.md) in its first run.
 
-## Time that the host takes
-
-[Three checks](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes) could fail because the host of a virtual machine took its processors away. No demand, limit or seed changed, and where the kernel reports no such second each is as it was.
-On a host that does take them, each is looser by up to a minute. No second reader has checked this.
-
-| test | in a second that the host takes |
-| --- | --- |
-| `bank` | The storm goes on for a second more, with more faults. Every answer is judged as before. |
-| The check that status tells the truth, in every storm | That second is not one of the eight for which an untruth may last. |
-| `TestClusterGetsOverTheBacklogOfAnOutage`, `TestNearlyEmptyAccountsGetOverOneBurst` | The callers then pause for a second, and the outage or the watch lasts a second more. Each transfer still has 15 s of real time. |
-
 ## Loosened tests, made strict again
 
 [The list](admitted.md) has those that are left. No second reader has checked these.

@@ -10,7 +10,6 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ledger/transfers"
 	"github.com/seamkv/seam/internal/testing/checker"
-	"github.com/seamkv/seam/internal/testing/hostclock"
 )
 
 var bankFaults = []string{"kill", "kill-majority", "kill-all", "flap", "reboot-all", "pause", "wipe", "restore", "partition", "mute", "tangle", "delay"}
@@ -23,17 +22,10 @@ func bankScript() Script {
 	demands := stormDemands(duration)
 	demands.Successes = map[string]int{"go txn-transfer": 1000, "go txn": 100, "go txn-read": 100, "etcd txn-transfer": 20, "etcd txn": 100, "etcd txn-read": 100}
 	return Script{nodes: 4, settings: settings, demands: demands, play: func(r *run) error {
-		deck, err := deckOf(bankFaults...)
-		if err != nil {
-			return err
-		}
-		clock := hostclock.Start(r.playing)
 		r.workload = &workload{run: r, known: map[string]string{}}
 		r.workload.startTransactions(4, max(r.cfg.Rate, 2000))
 		r.startReshaping()
-		err = r.dealWhile(deck, func() bool { return r.now()-clock.Lost() < duration })
-		r.note("the storm made up for %v that the host took", clock.Lost())
-		return err
+		return r.dealNamed(bankFaults, duration)
 	}}
 }
 

@@ -125,15 +125,11 @@ func workloadDemands(seconds int) checker.Demands {
 // be truncated, and a few for a node to be taken for dead. A quarter of those
 // that hit a process fall on a slow and lossy network.
 func (r *run) deal(deck []fault, duration time.Duration) error {
-	return r.dealWhile(deck, func() bool { return r.now() < duration })
-}
-
-func (r *run) dealWhile(deck []fault, more func() bool) error {
 	rng := r.random(0)
 	between := func(least, most time.Duration) time.Duration {
 		return least + time.Duration(rng.Int64N(int64(most-least)))
 	}
-	for dealt := 0; dealt < len(deck) || more(); dealt++ {
+	for dealt := 0; dealt < len(deck) || r.now() < duration; dealt++ {
 		if dealt%len(deck) == 0 {
 			rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
-	"github.com/seamkv/seam/internal/testing/hostclock"
 )
 
 const (
@@ -34,8 +33,6 @@ type truth struct {
 	comfort map[string]time.Time
 	alarm   time.Time
 	err     error
-	// explained is set once err has what the probe met.
-	explained bool
 }
 
 // claims are whether each node that answered said that some range is unavailable. mostLive is the
@@ -52,7 +49,7 @@ func (t *truth) compare(now time.Time, served bool, claims map[string]bool, most
 		if comfort[node] = t.comfort[node]; comfort[node].IsZero() {
 			comfort[node] = now
 		} else if now.Sub(comfort[node]) > statusLag && t.err == nil {
-			t.err = fmt.Errorf("for %v up to %v, %s said that every range could serve, and a client could not read", statusLag, time.Now().Format(time.TimeOnly), node)
+			t.err = fmt.Errorf("for %v up to %v, %s said that every range could serve, and a client could not read", statusLag, now.Format(time.TimeOnly), node)
 		}
 	}
 	switch t.comfort = comfort; {
@@ -61,23 +58,13 @@ func (t *truth) compare(now time.Time, served bool, claims map[string]bool, most
 	case t.alarm.IsZero():
 		t.alarm = now
 	case now.Sub(t.alarm) > statusLag && t.err == nil:
-		t.err = fmt.Errorf("for %v up to %v, every node said that ranges were unavailable, and a client read them all", statusLag, time.Now().Format(time.TimeOnly))
-	}
-}
-
-// explain adds the latest probe's error to an untruth that has just been found.
-func (t *truth) explain(probe error, lost time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.err != nil && !t.explained {
-		t.err, t.explained = fmt.Errorf("%w (the probe's error was %v; the host has taken %v)", t.err, probe, lost), true
+		t.err = fmt.Errorf("for %v up to %v, every node said that ranges were unavailable, and a client read them all", statusLag, now.Format(time.TimeOnly))
 	}
 }
 
 // checkStatus runs until the script ends. What it returns gives the first untruth so far.
-// Status does not tell of ranges that are merely slow, so time that the host takes does not count.
 func (r *run) checkStatus() (verdict func() error) {
-	t, clock := new(truth), hostclock.Start(r.playing)
+	t := new(truth)
 	r.repeat(probeEvery, func() {
 		ctx, cancel := context.WithTimeout(r.playing, probeTimeout)
 		defer cancel()
@@ -105,8 +92,7 @@ func (r *run) checkStatus() (verdict func() error) {
 		if !r.cfg.Partitioned || untold { // then nothing is excused
 			mostLive = len(claims)
 		}
-		t.compare(clock.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims, mostLive)
-		t.explain(err, clock.Lost())
+		t.compare(time.Now(), err == nil || errors.Is(err, client.ErrOverloaded), claims, mostLive)
 	})
 	return func() error {
 		t.mu.Lock()
