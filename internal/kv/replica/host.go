@@ -60,8 +60,6 @@ type Host interface {
 	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
 	// store calls PinSnapshot, and in the end SnapshotEnded.
 	OfferSnapshot(r *Replica, store uint64)
-	// AskForCustody sends a question, whose answer is given to TakeCustody.
-	AskForCustody(store uint64, question *wire.Custody)
 	// GrantIDs delivers a block of range IDs to the store that asked.
 	GrantIDs(store uint64, grant *wire.IDGrant)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -62,8 +61,6 @@ type custody struct {
 	askedAt time.Duration
 }
 
-const spansInAQuestion = 64
-
 // MayClear reports whether the replica's keys from one on can go, though nothing takes their place. since is when
 // the clearing became due: nothing that was asked earlier counts. If they cannot, it asks who keeps them, and
 // after RemnantPatience sets about saving them, so a later call will succeed. Call it exclusively.
@@ -96,8 +93,9 @@ func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 
 // A doubt is the part of a replica's keys that is in a newer range, which counts this store among its voters.
 type doubt struct {
-	span   keys.Span
-	voters []uint64
+	span    keys.Span
+	rangeID uint64
+	voters  []uint64
 }
 
 // doubts returns the parts of a span that no other voter has been found to keep, since a time.
@@ -112,7 +110,7 @@ func (r *Replica) doubts(span keys.Span, since time.Duration) (doubts []doubt, k
 		answer, answered := r.remnant.answers[string(key)]
 		kept := answered && answer.askedAt >= since && keys.CompareEnds(answer.end, part.End) >= 0
 		if voters := owner.Voters(); !kept && slices.Contains(voters, r.env.Store) {
-			doubts = append(doubts, doubt{part, voters})
+			doubts = append(doubts, doubt{part, owner.Id, voters})
 		}
 		if key = owner.End; keys.CompareEnds(key, span.End) >= 0 {
 			return doubts, true
@@ -124,35 +122,27 @@ func (r *Replica) askForCustody(doubts []doubt) {
 	k := &r.remnant
 	k.askedAt, k.slack = r.host.Now(), 0
 	k.firstAskedAt = cmp.Or(k.firstAskedAt, k.askedAt)
-	spansFor := map[uint64][]*wire.Custody_Span{}
 	for _, d := range doubts {
+		question := &wire.Custody{Range: r.rangeID, Generation: r.desc().Generation, AskedAt: int64(k.askedAt), Start: d.span.Start, End: d.span.End}
 		for _, store := range d.voters {
-			spansFor[store] = append(spansFor[store], &wire.Custody_Span{Start: d.span.Start, End: d.span.End})
-		}
-	}
-	delete(spansFor, r.env.Store)
-	for _, store := range slices.Sorted(maps.Keys(spansFor)) {
-		k.slack = max(k.slack, r.env.Peers.Slack(store))
-		for spans := range slices.Chunk(spansFor[store], spansInAQuestion) {
-			r.host.AskForCustody(store, &wire.Custody{Range: r.rangeID, Generation: r.desc().Generation, AskedAt: int64(k.askedAt), Spans: spans})
+			if store != r.env.Store {
+				k.slack = max(k.slack, r.env.Peers.Slack(store))
+				r.tell(store, d.rangeID, &wire.Control{CustodyQuestion: question})
+			}
 		}
 	}
 }
 
 // TakeCustody takes another voter's answer. Call it on the worker.
 func (r *Replica) TakeCustody(answer *wire.Custody) {
-	k, askedAt := &r.remnant, time.Duration(answer.AskedAt)
-	if !r.state.HasData() || answer.Generation != r.desc().Generation {
+	k, askedAt, start := &r.remnant, time.Duration(answer.AskedAt), string(answer.Start)
+	if !r.state.HasData() || answer.Generation != r.desc().Generation || k.answers[start].askedAt >= askedAt {
 		return
 	}
 	if k.answers == nil {
 		k.answers = map[string]custody{}
 	}
-	for _, span := range answer.Spans {
-		if start := string(span.Start); k.answers[start].askedAt < askedAt {
-			k.answers[start] = custody{span.End, askedAt}
-		}
-	}
+	k.answers[start] = custody{answer.End, askedAt}
 	r.collectIfObsolete()
 }
 

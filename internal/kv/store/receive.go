@@ -70,12 +70,6 @@ func (s *Store) dispatch(b *wire.Batch) {
 	if b.ReadIndexResponse != nil {
 		s.confirmer.TakeAnswer(senderOf(b), b.ReadIndexResponse)
 	}
-	if b.CustodyQuestion != nil {
-		s.answerCustody(senderOf(b), b.CustodyQuestion)
-	}
-	if b.CustodyAnswer != nil {
-		s.takeCustody(b.CustodyAnswer)
-	}
 	if b.Transfer != nil {
 		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
 	}
@@ -138,6 +132,10 @@ func (w *worker) step(from raftgroup.Sender, r *replica.Replica, m *wire.Message
 	switch {
 	case m.Control.GetSurveyQuestion() != nil:
 		w.answerSurvey(from.Store, m.Range, m.Control.SurveyQuestion)
+	case m.Control.GetCustodyQuestion() != nil:
+		w.answerCustody(from, m.Range, m.Control.CustodyQuestion)
+	case m.Control.GetCustodyAnswer() != nil:
+		w.store.takeCustody(m.Control.CustodyAnswer)
 	case r == nil:
 		w.stepAbsent(from, m)
 	case m.Control != nil || m.To == r.ID():

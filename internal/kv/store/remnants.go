@@ -16,23 +16,14 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-func (w *worker) AskForCustody(store uint64, question *wire.Custody) {
-	w.store.send(&wire.Batch{To: store, CustodyQuestion: question})
-}
-
-// answerCustody says of which spans this store's copy makes the asker's remnant needless.
-func (s *Store) answerCustody(from raftgroup.Sender, q *wire.Custody) {
+// answerCustody answers only if this store's copy of the keys makes the asker's remnant needless.
+func (w *worker) answerCustody(from raftgroup.Sender, rangeID uint64, q *wire.Custody) {
+	s := w.store
 	if s.Damaged() || s.Stalled() {
 		return
 	}
-	answer := &wire.Custody{Range: q.Range, Generation: q.Generation, AskedAt: q.AskedAt}
-	for _, span := range q.Spans {
-		if s.supersedes(keys.Span{Start: span.Start, End: span.End}, q.Generation) {
-			answer.Spans = append(answer.Spans, span)
-		}
-	}
-	if len(answer.Spans) > 0 {
-		s.send(&wire.Batch{To: from.Store, ToBoot: from.Boot, CustodyAnswer: answer})
+	if s.supersedes(keys.Span{Start: q.Start, End: q.End}, q.Generation) {
+		w.Answer(from, s.env.Control(rangeID, &wire.Control{CustodyAnswer: q.CloneVT()}))
 	}
 }
 

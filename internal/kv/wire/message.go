@@ -53,5 +53,5 @@ func (m *Message) IsAnswer() bool {
 	case Message_APPEND_RESPONSE, Message_HEARTBEAT_RESPONSE, Message_PRE_VOTE_RESPONSE, Message_VOTE_RESPONSE:
 		return true
 	}
-	return false
+	return m.Control.GetCustodyAnswer() != nil
 }

@@ -111,7 +111,7 @@ func (x Message_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Message_Kind.Descriptor instead.
 func (Message_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type Transfer_Kind int32
@@ -239,8 +239,6 @@ type Batch struct {
 	ReadIndexResponse *ReadIndexResponse `protobuf:"bytes,14,opt,name=read_index_response,json=readIndexResponse,proto3" json:"read_index_response,omitempty"`
 	Transfer          *Transfer          `protobuf:"bytes,15,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	IdGrant           *IDGrant           `protobuf:"bytes,16,opt,name=id_grant,json=idGrant,proto3" json:"id_grant,omitempty"`
-	CustodyQuestion   *Custody           `protobuf:"bytes,120,opt,name=custody_question,json=custodyQuestion,proto3" json:"custody_question,omitempty"`
-	CustodyAnswer     *Custody           `protobuf:"bytes,121,opt,name=custody_answer,json=custodyAnswer,proto3" json:"custody_answer,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -527,91 +525,6 @@ func (x *Batch) GetIdGrant() *IDGrant {
 	return nil
 }
 
-func (x *Batch) GetCustodyQuestion() *Custody {
-	if x != nil {
-		return x.CustodyQuestion
-	}
-	return nil
-}
-
-func (x *Batch) GetCustodyAnswer() *Custody {
-	if x != nil {
-		return x.CustodyAnswer
-	}
-	return nil
-}
-
-// Custody asks, for a replica that is about to clear some keys, of which of them the receiver has a sound
-// copy from a higher generation (R16). The answer is the same, less the spans of which it has none.
-type Custody struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These three are the asker's. The time is a reading of its monotonic clock.
-	Range         uint64          `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	Generation    uint64          `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	AskedAt       int64           `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
-	Spans         []*Custody_Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Custody) Reset() {
-	*x = Custody{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Custody) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Custody) ProtoMessage() {}
-
-func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
-func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Custody) GetRange() uint64 {
-	if x != nil {
-		return x.Range
-	}
-	return 0
-}
-
-func (x *Custody) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *Custody) GetAskedAt() int64 {
-	if x != nil {
-		return x.AskedAt
-	}
-	return 0
-}
-
-func (x *Custody) GetSpans() []*Custody_Span {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
 // Pace is a store's report on its speed, as package peers describes it. Times are in nanoseconds.
 type Pace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +541,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +553,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +566,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Pace) GetRoundTrip() int64 {
@@ -733,7 +646,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +658,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +671,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Message) GetKind() Message_Kind {
@@ -921,7 +834,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +846,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +859,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Introduction) GetStart() []byte {
@@ -1000,15 +913,18 @@ type Control struct {
 	// From the leader: every replica gave this digest.
 	DigestAgreed *Digest `protobuf:"bytes,60,opt,name=digest_agreed,json=digestAgreed,proto3" json:"digest_agreed,omitempty"`
 	// From the leader to the diverged replica with this ID, and its answer once the copy is durable.
-	KeepCopy      uint64 `protobuf:"varint,61,opt,name=keep_copy,json=keepCopy,proto3" json:"keep_copy,omitempty"`
-	CopyKept      uint64 `protobuf:"varint,62,opt,name=copy_kept,json=copyKept,proto3" json:"copy_kept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepCopy uint64 `protobuf:"varint,61,opt,name=keep_copy,json=keepCopy,proto3" json:"keep_copy,omitempty"`
+	CopyKept uint64 `protobuf:"varint,62,opt,name=copy_kept,json=copyKept,proto3" json:"copy_kept,omitempty"`
+	// From a voter's store that has no replica yet to another, and its answer to the process that asked.
+	CustodyQuestion *Custody `protobuf:"bytes,63,opt,name=custody_question,json=custodyQuestion,proto3" json:"custody_question,omitempty"`
+	CustodyAnswer   *Custody `protobuf:"bytes,64,opt,name=custody_answer,json=custodyAnswer,proto3" json:"custody_answer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +936,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +949,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Control) GetOrigin() uint64 {
@@ -1162,6 +1078,20 @@ func (x *Control) GetCopyKept() uint64 {
 	return 0
 }
 
+func (x *Control) GetCustodyQuestion() *Custody {
+	if x != nil {
+		return x.CustodyQuestion
+	}
+	return nil
+}
+
+func (x *Control) GetCustodyAnswer() *Custody {
+	if x != nil {
+		return x.CustodyAnswer
+	}
+	return nil
+}
+
 // Digest is a hash of all of a range's replicated state, as of a check's entry in its log.
 type Digest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1109,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1121,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1134,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1262,7 +1192,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1204,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1217,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -1361,7 +1291,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1303,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1316,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -1415,6 +1345,85 @@ func (x *Survey) GetRoster() uint64 {
 		return x.Roster
 	}
 	return 0
+}
+
+// Custody asks, for a replica that is about to clear some of a newer range's keys, whether the receiver has a
+// sound copy of them from a higher generation (R16). If it has, it answers with the same.
+type Custody struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three are the asker's. The time is a reading of its monotonic clock.
+	Range         uint64 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	AskedAt       int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Start         []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Custody) Reset() {
+	*x = Custody{}
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Custody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Custody) ProtoMessage() {}
+
+func (x *Custody) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
+func (*Custody) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Custody) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Custody) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Custody) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Custody) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Custody) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 // ReadIndexRequest asks whether the sender still leads some ranges (R2).
@@ -1820,64 +1829,11 @@ func (x *IDGrant) GetLimit() uint64 {
 	return 0
 }
 
-type Custody_Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Custody_Span) Reset() {
-	*x = Custody_Span{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Custody_Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Custody_Span) ProtoMessage() {}
-
-func (x *Custody_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Custody_Span.ProtoReflect.Descriptor instead.
-func (*Custody_Span) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1, 0}
-}
-
-func (x *Custody_Span) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Custody_Span) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
 var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x8f\n" +
-	"\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x8f\t\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1922,19 +1878,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
 	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\x12@\n" +
-	"\x10custody_question\x18x \x01(\v2\x15.seam.wire.v1.CustodyR\x0fcustodyQuestion\x12<\n" +
-	"\x0ecustody_answer\x18y \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\"\xbc\x01\n" +
-	"\aCustody\x12\x14\n" +
-	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x19\n" +
-	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x120\n" +
-	"\x05spans\x18\x04 \x03(\v2\x1a.seam.wire.v1.Custody.SpanR\x05spans\x1a.\n" +
-	"\x04Span\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"y\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"y\n" +
 	"\x04Pace\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x01 \x01(\x03R\troundTrip\x12\x18\n" +
@@ -1989,7 +1933,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alearner\x18\x1e \x01(\bR\alearner\"\xfd\x06\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\xfd\a\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
@@ -2010,7 +1954,9 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\x129\n" +
 	"\rdigest_agreed\x18< \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAgreed\x12\x1b\n" +
 	"\tkeep_copy\x18= \x01(\x04R\bkeepCopy\x12\x1b\n" +
-	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\"\x7f\n" +
+	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\x12@\n" +
+	"\x10custody_question\x18? \x01(\v2\x15.seam.wire.v1.CustodyR\x0fcustodyQuestion\x12<\n" +
+	"\x0ecustody_answer\x18@ \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\"\x7f\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
@@ -2032,7 +1978,15 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +
 	"\x05range\x18\x03 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
-	"\x06roster\x18\x04 \x01(\x06R\x06roster\"@\n" +
+	"\x06roster\x18\x04 \x01(\x06R\x06roster\"\x82\x01\n" +
+	"\aCustody\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\fR\x03end\"@\n" +
 	"\x10ReadIndexRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06claims\x18\x02 \x03(\x04R\x06claims\"A\n" +
@@ -2090,70 +2044,68 @@ func file_internal_kv_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
 	(*Batch)(nil),             // 2: seam.wire.v1.Batch
-	(*Custody)(nil),           // 3: seam.wire.v1.Custody
-	(*Pace)(nil),              // 4: seam.wire.v1.Pace
-	(*Message)(nil),           // 5: seam.wire.v1.Message
-	(*Introduction)(nil),      // 6: seam.wire.v1.Introduction
-	(*Control)(nil),           // 7: seam.wire.v1.Control
-	(*Digest)(nil),            // 8: seam.wire.v1.Digest
-	(*MergeTerms)(nil),        // 9: seam.wire.v1.MergeTerms
-	(*Survey)(nil),            // 10: seam.wire.v1.Survey
+	(*Pace)(nil),              // 3: seam.wire.v1.Pace
+	(*Message)(nil),           // 4: seam.wire.v1.Message
+	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
+	(*Control)(nil),           // 6: seam.wire.v1.Control
+	(*Digest)(nil),            // 7: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
+	(*Survey)(nil),            // 9: seam.wire.v1.Survey
+	(*Custody)(nil),           // 10: seam.wire.v1.Custody
 	(*ReadIndexRequest)(nil),  // 11: seam.wire.v1.ReadIndexRequest
 	(*ReadIndexResponse)(nil), // 12: seam.wire.v1.ReadIndexResponse
 	(*Transfer)(nil),          // 13: seam.wire.v1.Transfer
 	(*SnapshotHeader)(nil),    // 14: seam.wire.v1.SnapshotHeader
 	(*IDGrant)(nil),           // 15: seam.wire.v1.IDGrant
-	(*Custody_Span)(nil),      // 16: seam.wire.v1.Custody.Span
-	(*Reach)(nil),             // 17: seam.wire.v1.Reach
-	(*seampb.Route)(nil),      // 18: seam.v1.Route
-	(*Attempt)(nil),           // 19: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 20: seam.v1.Descriptor
-	(*RangeState)(nil),        // 21: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 22: seam.wire.v1.Progress
+	(*Reach)(nil),             // 16: seam.wire.v1.Reach
+	(*seampb.Route)(nil),      // 17: seam.v1.Route
+	(*Attempt)(nil),           // 18: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 19: seam.v1.Descriptor
+	(*RangeState)(nil),        // 20: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 21: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
-	4,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
-	5,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
+	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
+	4,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
 	11, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
 	12, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
 	13, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
 	15, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
-	3,  // 6: seam.wire.v1.Batch.custody_question:type_name -> seam.wire.v1.Custody
-	3,  // 7: seam.wire.v1.Batch.custody_answer:type_name -> seam.wire.v1.Custody
-	16, // 8: seam.wire.v1.Custody.spans:type_name -> seam.wire.v1.Custody.Span
-	0,  // 9: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
-	6,  // 10: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
-	7,  // 11: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	17, // 12: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
-	18, // 13: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	10, // 14: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	10, // 15: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	9,  // 16: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	9,  // 17: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	19, // 18: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	19, // 19: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	19, // 20: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	19, // 21: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	19, // 22: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	8,  // 23: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	8,  // 24: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	8,  // 25: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	18, // 26: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	20, // 27: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 28: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	14, // 29: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	21, // 30: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	22, // 31: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	0,  // 6: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
+	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
+	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
+	16, // 9: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
+	17, // 10: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	9,  // 11: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	9,  // 12: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	8,  // 13: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	8,  // 14: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	18, // 15: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	18, // 16: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	18, // 17: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	18, // 18: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	18, // 19: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	7,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	7,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	7,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	10, // 23: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
+	10, // 24: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
+	17, // 25: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	19, // 26: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 27: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	14, // 28: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	20, // 29: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	21, // 30: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }
@@ -2168,7 +2120,7 @@ func file_internal_kv_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_peer_proto_rawDesc), len(file_internal_kv_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,10 +29,6 @@ func (p Packet) String() string {
 		text = "readindex" + fields(b.ReadIndexRequest)
 	case b.ReadIndexResponse != nil:
 		text = "readindex-answer" + fields(b.ReadIndexResponse)
-	case b.CustodyQuestion != nil:
-		text = "custody" + fields(b.CustodyQuestion, "range")
-	case b.CustodyAnswer != nil:
-		text = "custody-answer" + fields(b.CustodyAnswer, "range")
 	case b.IdGrant != nil:
 		text = "ids" + fields(b.IdGrant, "boot")
 	}

@@ -184,7 +184,6 @@ func (c *Cluster) applyRules(whole Packet) Packet {
 func header(b *wire.Batch) *wire.Batch {
 	h := b.CloneVT()
 	h.Messages, h.ReadIndexRequest, h.ReadIndexResponse, h.Transfer, h.IdGrant = nil, nil, nil, nil, nil
-	h.CustodyQuestion, h.CustodyAnswer = nil, nil
 	return h
 }
 
@@ -192,7 +191,6 @@ func merge(into, part *wire.Batch) {
 	into.Messages = append(into.Messages, part.Messages...)
 	into.ReadIndexRequest, into.ReadIndexResponse = cmp.Or(into.ReadIndexRequest, part.ReadIndexRequest), cmp.Or(into.ReadIndexResponse, part.ReadIndexResponse)
 	into.Transfer, into.IdGrant = cmp.Or(into.Transfer, part.Transfer), cmp.Or(into.IdGrant, part.IdGrant)
-	into.CustodyQuestion, into.CustodyAnswer = cmp.Or(into.CustodyQuestion, part.CustodyQuestion), cmp.Or(into.CustodyAnswer, part.CustodyAnswer)
 }
 
 func (p Packet) parts() (parts []Packet) {
@@ -211,8 +209,6 @@ func (p Packet) parts() (parts []Packet) {
 	add(b.ReadIndexResponse != nil, &wire.Batch{ReadIndexResponse: b.ReadIndexResponse})
 	add(b.Transfer != nil, &wire.Batch{Transfer: b.Transfer})
 	add(b.IdGrant != nil, &wire.Batch{IdGrant: b.IdGrant})
-	add(b.CustodyQuestion != nil, &wire.Batch{CustodyQuestion: b.CustodyQuestion})
-	add(b.CustodyAnswer != nil, &wire.Batch{CustodyAnswer: b.CustodyAnswer})
 	return parts
 }
 
