@@ -133,6 +133,18 @@ func (s *Set) On(l *seampb.Leg) iter.Seq[Hold] {
 	}
 }
 
+// SpanComparisons is what a hold on a span counts as. It costs more than one on a key, and every leg meets it.
+const SpanComparisons = 16
+
+// Comparisons returns how many holds On may look at for a leg.
+func (s *Set) Comparisons(l *seampb.Leg) int64 {
+	if s == nil {
+		return 0
+	}
+	first, limit := s.around(l)
+	return int64(limit - first + SpanComparisons*len(s.spans))
+}
+
 // Everything is a leg that has every key.
 var Everything = &seampb.Leg{End: []byte{}}
 

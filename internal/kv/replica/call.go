@@ -31,6 +31,8 @@ type Call struct {
 	sealDue bool
 	// rationed is set once a step has been taken from its caller's ration of holds.
 	rationed bool
+	// counted is set once it is part of its caller's work on holds.
+	counted bool
 	// blameless is set once it has had a wait that callers can bring about in a sound range.
 	blameless bool
 	// waiting is set once it has had to wait for a transaction.

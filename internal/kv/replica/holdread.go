@@ -52,6 +52,9 @@ func (q *requests) passHolds(c Call, now int64) {
 		r.host.Resubmit(c)
 		return
 	}
+	if !q.admitWork(&c) {
+		return
+	}
 	q.noteConflict(&c)
 	if w := c.waiting; w.generation != v.RangeState.Range.Generation {
 		w.generation, w.found = v.RangeState.Range.Generation, v.Closed

@@ -36,6 +36,7 @@ type requests struct {
 	retries []Call
 	// parked calls wait for something to change, or for their timeout.
 	parked []Call
+	work   holdWork
 
 	// At advanceAskedAt, a follower asked its leader to raise the closed timestamp to advanceAsked.
 	advanceAsked   int64

@@ -49,7 +49,7 @@ func (q *requests) handleWrite(c Call) {
 	case w.Replay && w.Born > max(now+peers.Margin, r.data.Closed) && !r.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
-	case w.Txn != nil && !q.admitStep(c):
+	case !q.admitWork(&c), w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case deletesSpan(w) && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):

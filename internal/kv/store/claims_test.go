@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // A holder is a caller with a certificate of its own.
@@ -30,8 +32,12 @@ func (h *holder) prepare(since int64, keys ...string) {
 	for i, key := range keys {
 		step.Legs = append(step.Legs, &seampb.Leg{Key: []byte(key), Index: uint32(i), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}})
 	}
+	h.send(step)
+}
+
+func (h *holder) send(step *seampb.TxnCommand) {
 	h.nonce++
-	h.s.Submit([]*seampb.Request{{Write: &seampb.Write{Key: step.Home, Nonce: h.nonce, Born: h.s.Now(), Mutation: &seampb.Mutation{}, Txn: step}}}, h)
+	h.s.Submit([]*seampb.Request{{Write: &seampb.Write{Key: step.Legs[0].Key, Nonce: h.nonce, Born: h.s.Now(), Mutation: &seampb.Mutation{}, Txn: step}}}, h)
 }
 
 func twoHolders(t *testing.T) (guest, honest *holder) {
@@ -75,5 +81,60 @@ func TestClaimedAgeTakesNoOthersPlaceInLine(t *testing.T) {
 	honest.prepare(began+2, "n")
 	if wait(); honest.prepared != 1 {
 		t.Errorf("%d transactions hold keys, where the youngest should wait", honest.prepared)
+	}
+}
+
+// Each Prepare is small, and takes as many holds as one may. All come before the first is applied.
+func TestBurstOfPreparesCannotPassTheLimitsOnHolds(t *testing.T) {
+	t.Parallel()
+	const legs = 129
+	for name, c := range map[string]struct {
+		home []byte
+		most int
+	}{"a short home": {[]byte("g"), 8 << 10}, "a long home": {bytes.Repeat([]byte("g"), keys.MaxKeySize), 2 << 10}} {
+		guest, honest := twoHolders(t)
+		for range 150 {
+			step := &seampb.TxnCommand{Home: c.home}
+			for i := range uint32(legs) {
+				step.Legs = append(step.Legs, &seampb.Leg{Key: []byte{'g', byte(i)}, Index: i})
+			}
+			guest.send(step)
+		}
+		honest.prepare(honest.s.Now(), "m")
+		if guest.c.run(50 * time.Millisecond); guest.prepared == 0 || guest.prepared*legs > c.most || honest.prepared != 1 {
+			t.Errorf("with %s, one caller took %d holds, and the other %d", name, guest.prepared*legs, honest.prepared)
+		}
+		before := guest.prepared
+		guest.prepare(guest.s.Now(), "g/later")
+		if guest.c.run(50 * time.Millisecond); guest.prepared == before {
+			t.Errorf("with %s, the caller is still refused after its burst", name)
+		}
+	}
+}
+
+// Each leg is compared with all the spans that are held.
+func TestCallsThatMeetManyHoldsAreBoundedByCertificate(t *testing.T) {
+	t.Parallel()
+	guest, honest := twoHolders(t)
+	for range 10 {
+		step := &seampb.TxnCommand{Home: []byte("g"), Patience: int64(time.Minute)}
+		for i := range uint32(128) {
+			step.Legs = append(step.Legs, &seampb.Leg{Key: []byte("g"), End: []byte("h"), Index: i})
+		}
+		guest.send(step)
+	}
+	guest.c.run(50 * time.Millisecond)
+	guest.prepared = 0
+	const sent = 100
+	for range sent {
+		step := &seampb.TxnCommand{Kind: seampb.TxnCommand_AWAIT}
+		for i := range uint32(128) {
+			step.Legs = append(step.Legs, &seampb.Leg{Key: []byte{'g', byte(i)}, Index: i})
+		}
+		guest.send(step)
+	}
+	honest.prepare(honest.s.Now(), "m")
+	if guest.c.run(50 * time.Millisecond); guest.prepared == 0 || guest.prepared == sent || honest.prepared != 1 {
+		t.Errorf("%d of the %d costly steps were served, and %d of the other caller's", guest.prepared, sent, honest.prepared)
 	}
 }
