@@ -148,9 +148,25 @@ func messageSize(in []byte) (int, *status.Status) {
 	}
 }
 
+type decodersKey struct{}
+
+// WithDecoders returns the context of a connection that decodes no more large messages at once than turns has room for,
+// together with all that share it. A pool counts a dropped connection's bytes as free, so it cannot bound those.
+func WithDecoders(ctx context.Context, turns chan struct{}) context.Context {
+	return context.WithValue(ctx, decodersKey{}, turns)
+}
+
 // decode counts the message, and its handler, until the call's next message or its end.
 func (call *Call) decode(data []byte, message any) error {
 	c := call.c
+	if turns, ok := c.ctx.Value(decodersKey{}).(chan struct{}); ok && len(data) > smallMessage {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-call.Done():
+			return status.FromContextError(call.Err()).Err()
+		}
+	}
 	weight, err := c.s.codec.Weigh(data, message)
 	if err == nil {
 		c.mu.Lock()

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"testing"
@@ -78,5 +79,24 @@ func TestHostileClientsShutNobodyOut(t *testing.T) {
 				return f.pool.Used() <= testLimit
 			})
 		})
+	}
+}
+
+func TestLargeMessagesWaitForTheirCallersDecoders(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	cc := f.client()
+	f.decoders <- struct{}{}
+	if _, err := invoke(t.Context(), cc, "Echo", []byte("small")); err != nil {
+		t.Errorf("a small message had to wait: %v", err)
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := invoke(brief, cc, "Echo", noise(2*smallMessage)); err == nil {
+		t.Error("a large message was decoded out of turn")
+	}
+	<-f.decoders
+	if _, err := invoke(t.Context(), cc, "Echo", noise(2*smallMessage)); err != nil {
+		t.Errorf("a large message got no turn: %v", err)
 	}
 }

@@ -49,12 +49,13 @@ func (c rawCodec) Unmarshal(data mem.BufferSlice, m any) error {
 type fixture struct {
 	testing.TB
 	*Server
-	pool    *memory.Pool
-	held    chan *Call
-	stalled chan struct{}
-	drain   context.CancelFunc
-	serve   func(net.Conn)
-	served  sync.WaitGroup
+	pool     *memory.Pool
+	held     chan *Call
+	stalled  chan struct{}
+	decoders chan struct{}
+	drain    context.CancelFunc
+	serve    func(net.Conn)
+	served   sync.WaitGroup
 }
 
 type testInline struct {
@@ -110,6 +111,7 @@ func echoStream(_ any, stream grpc.ServerStream) (err error) {
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, Server: NewServer(rawCodec{}), pool: memory.NewPool(testLimit, 1000), held: make(chan *Call, 2*maxStreams), stalled: make(chan struct{})}
+	f.decoders = make(chan struct{}, 1)
 	desc := &grpc.ServiceDesc{ServiceName: "t", Streams: []grpc.StreamDesc{{StreamName: "Stream", Handler: echoStream}}}
 	for _, name := range strings.Fields("Echo Inline Fail Large Hold Stall") {
 		desc.Methods = append(desc.Methods, grpc.MethodDesc{MethodName: name, Handler: echo})
@@ -123,7 +125,7 @@ func newFixture(t testing.TB) *fixture {
 		account := f.pool.Open("client", false, drop, time.Now())
 		f.served.Go(func() {
 			defer account.Close()
-			c := newConn(memory.WithAccount(ctx, account), f.Server, nc)
+			c := newConn(WithDecoders(memory.WithAccount(ctx, account), f.decoders), f.Server, nc)
 			c.serve(drain, "")
 			expectSettled(t, c)
 		})

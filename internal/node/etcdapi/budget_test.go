@@ -1,8 +1,12 @@
 package etcdapi
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/internal/base/memory"
 )
@@ -22,5 +26,14 @@ func TestOnlyLargeResponsesAreRefusedAndOnlyBecauseOfOthers(t *testing.T) {
 	small.release()
 	if large.release(); pool.Used() != 0 {
 		t.Errorf("%d bytes are still counted", pool.Used())
+	}
+}
+
+// A handler is charged for its request's parts, and an inline call only for its bytes.
+func TestTxnOfManyPartsIsLeftToAHandler(t *testing.T) {
+	inner := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{Key: []byte("k")}}, 100)}
+	request, _ := proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}})
+	if (inline{s: new(kvServer)}).Start(nil, "Txn", request) {
+		t.Error("it was started inline")
 	}
 }

@@ -15,6 +15,8 @@ const (
 	inlineBytes = 16 << 10
 	// inlineRanges bounds how many copies of a value are encoded on one of the store's workers.
 	inlineRanges = 4
+	// inlineParts bounds the compares and operations of a Txn, as an inline call is charged only for its bytes.
+	inlineParts = 16
 )
 
 // A step is a call that takes one operation on one key.
@@ -68,7 +70,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		}
 	case "Txn":
 		r, t := new(pb.TxnRequest), &txn{budget: in.s.budget}
-		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges {
+		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges || t.parts > inlineParts {
 			break
 		}
 		if t.writes && t.ranges > 0 { // it may have to run twice

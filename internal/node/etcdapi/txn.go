@@ -37,6 +37,7 @@ type txn struct {
 	writes     bool
 	needsValue bool // the response depends on the previous value
 	compares   bool // so it is never answered from the past
+	parts      int  // compares and operations, at any depth
 	ranges     int
 	stale      int // how many of the ranges are serializable
 	// past holds the answers to the ranges that name a revision. History does not
@@ -200,6 +201,7 @@ func (t *txn) survey(r *pb.TxnRequest, budget int) error {
 	if budget -= max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure())); budget < 0 {
 		return rpctypes.ErrGRPCTooManyOps
 	}
+	t.parts += len(r.GetCompare()) + len(r.GetSuccess()) + len(r.GetFailure())
 	for _, c := range r.GetCompare() {
 		if err := t.name(c.GetKey(), c.GetRangeEnd()); err != nil {
 			return err

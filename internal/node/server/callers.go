@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type caller struct {
 	requests atomic.Int64
 	shedder  rpc.Shedder
 	turns    [reports]chan struct{}
+	// decoders has a place for each of its large gRPC messages that is being decoded.
+	decoders chan struct{}
 	// holds is what it may still add to transactions' holds that have used up their share.
 	holds *rate.Limiter
 
@@ -51,6 +54,7 @@ type caller struct {
 
 func newCaller(plan memory.Plan, unlimited bool) *caller {
 	c := &caller{unlimited: unlimited, holds: rate.NewLimiter(rate.Limit(float64(plan.HoldRation)/rationTime.Seconds()), int(plan.HoldRation))}
+	c.decoders = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	for i := range c.turns {
 		c.turns[i] = make(chan struct{}, reportsAtOnce)
 	}

@@ -6,8 +6,12 @@ import (
 	"crypto/x509"
 	"math/big"
 	"net"
+	"slices"
 	"testing"
 	"time"
+	"unsafe"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
@@ -71,5 +75,15 @@ func TestNodeAndCallersWithoutCertificatesAreUnlimited(t *testing.T) {
 		if !(&ticket{caller: who}).Unlimited() {
 			t.Error("a caller that may write every key is taken to be limited")
 		}
+	}
+}
+
+// It would be charged for its bytes, and keep thirty times as many for as long as it waits.
+func TestSmallNestedRequestIsWeighedByItsParts(t *testing.T) {
+	const compares = 2000
+	inner := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{Key: []byte("k")}}, compares)}
+	data, _ := codec{}.Append(nil, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}})
+	if weight, err := (codec{}).Weigh(data, new(pb.TxnRequest)); err != nil || weight < compares*int64(unsafe.Sizeof(pb.Compare{})) {
+		t.Errorf("%d compares in %d bytes weigh %d: %v", compares, len(data), weight, err)
 	}
 }

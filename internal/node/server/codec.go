@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 // codec uses the generated code of Seam's messages, and reflection for others.
@@ -50,8 +52,10 @@ func (codec) Decode(data []byte, v any) error {
 const maxSurplus = 128
 
 // Two bytes can encode a message that takes two hundred, and the generated decoders recurse without
-// limit. So a request is measured before it is decoded. A small one cannot nest deeply, and only its top is.
+// limit. So a request is measured before it is decoded. Of a tiny one only the top is, and so of a batch
+// that is too small to nest deeply, whose requests are each charged their footprint before they wait.
 const (
+	tiny      = 256
 	shallow   = 16 << 10
 	partBytes = 192
 	maxParts  = 128 << 10
@@ -61,7 +65,7 @@ const (
 var errMisshapen = errors.New("the request is malformed, has too many parts, or is nested too deeply")
 
 func (codec) Weigh(data []byte, v any) (int64, error) {
-	if len(data) <= shallow {
+	if _, batch := v.(*seampb.RequestBatch); len(data) <= tiny || batch && len(data) <= shallow {
 		return int64(2*len(data) + countFields(data)*partBytes), nil
 	}
 	parts := 0

@@ -79,7 +79,7 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 	}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
 	who := s.callers.enter(state, s.cfg.Memory, grant.Unlimited())
-	ctx = rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder)
+	ctx = rpc.WithDecoders(rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder), who.decoders)
 	s.metrics.Connections.Add(1)
 	return memory.WithAccount(ctx, account), func() {
 		drop()
