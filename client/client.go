@@ -80,6 +80,8 @@ type Config struct {
 	Detour func(addr string) Dialer
 	// Share is too. It says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
 	Share func(context.Context) uint16
+	// Limited is too. It says whether that caller may not write every key, so that other nodes ration its scans.
+	Limited func(context.Context) bool
 }
 
 // Local is a shortcut to the node that a client runs in.

@@ -24,6 +24,9 @@ type scanner struct {
 }
 
 func (s scanner) newRead(ctx context.Context, read *seampb.Read) *call {
+	if limited := s.c.config.Limited; limited != nil && read.Fix != nil {
+		read.Fix.Limited = limited(s.ctx)
+	}
 	k := s.c.newRead(ctx, read, s.target)
 	k.covering = s.covering && read.Fresh
 	if s.coveredAt {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -371,5 +372,18 @@ func TestScanFromFollowersDoesNotMoveTheRoutes(t *testing.T) {
 	}
 	if after := c.routes.Span(keys.Span{}, 0); !slices.Equal(before, after) {
 		t.Errorf("the routes were %v, and are %v", before, after)
+	}
+}
+
+func TestScanSaysWhenItIsForALimitedCaller(t *testing.T) {
+	t.Parallel()
+	f := filled(t, fakeKeys/2)
+	c := f.warm(Config{Limited: func(context.Context) bool { return true }})
+	if _, _, err := c.Count(t.Context(), nil, nil); err != nil {
+		t.Fatal(err)
+	}
+	steps := slices.DeleteFunc(f.sightings(), func(s sighting) bool { return s.req.Read.GetFix() == nil })
+	if len(steps) == 0 || slices.ContainsFunc(steps, func(s sighting) bool { return !s.req.Read.Fix.Limited }) {
+		t.Errorf("not all of its %d steps say so", len(steps))
 	}
 }

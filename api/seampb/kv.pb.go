@@ -1244,7 +1244,9 @@ type Fix struct {
 	// SEAL: the timestamp that the range gave at the step before.
 	Since int64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
 	// FENCE: the cluster's clock when the scan's first attempt began, which is its age.
-	Began         int64 `protobuf:"fixed64,5,opt,name=began,proto3" json:"began,omitempty"`
+	Began int64 `protobuf:"fixed64,5,opt,name=began,proto3" json:"began,omitempty"`
+	// A node asks on behalf of a caller that may not write every key, and is to be rationed as that would be.
+	Limited       bool `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *Fix) GetBegan() int64 {
 		return x.Began
 	}
 	return 0
+}
+
+func (x *Fix) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
 }
 
 // RangeOp asks the leader of the key's range to change or describe it. Each is
@@ -2786,13 +2795,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06DIGEST\x10\x04\x12\n" +
 	"\n" +
-	"\x06BOUNDS\x10\x05\"\xa9\x01\n" +
+	"\x06BOUNDS\x10\x05\"\xc3\x01\n" +
 	"\x03Fix\x12%\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x11.seam.v1.Fix.StepR\x04step\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x12\n" +
 	"\x04hold\x18\x03 \x01(\x03R\x04hold\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x10R\x05since\x12\x14\n" +
-	"\x05began\x18\x05 \x01(\x10R\x05began\"%\n" +
+	"\x05began\x18\x05 \x01(\x10R\x05began\x12\x18\n" +
+	"\alimited\x18\x06 \x01(\bR\alimited\"%\n" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +

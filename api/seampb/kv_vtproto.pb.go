@@ -293,6 +293,7 @@ func (m *Fix) CloneVT() *Fix {
 	r.Hold = m.Hold
 	r.Since = m.Since
 	r.Began = m.Began
+	r.Limited = m.Limited
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1128,6 +1129,9 @@ func (this *Fix) EqualVT(that *Fix) bool {
 		return false
 	}
 	if this.Began != that.Began {
+		return false
+	}
+	if this.Limited != that.Limited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2584,6 +2588,16 @@ func (m *Fix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Limited {
+		i--
+		if m.Limited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Began != 0 {
 		i -= 8
@@ -4229,6 +4243,9 @@ func (m *Fix) SizeVT() (n int) {
 	}
 	if m.Began != 0 {
 		n += 9
+	}
+	if m.Limited {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6699,6 +6716,26 @@ func (m *Fix) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Began = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Limited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11988,6 +12025,26 @@ func (m *Fix) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Began = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Limited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

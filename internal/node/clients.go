@@ -34,7 +34,7 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
-		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn,
+		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn,
 		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
 	})
 	return err

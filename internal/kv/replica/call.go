@@ -56,10 +56,10 @@ func (c *Call) Certificate() any {
 	return nil
 }
 
-// unlimited reports whether its responder says that the caller may write every key.
+// unlimited reports whether a scan's step is from a caller that may write every key, and on behalf of no other.
 func (c *Call) unlimited() bool {
 	to, ok := c.To.(interface{ Unlimited() bool })
-	return ok && to.Unlimited()
+	return ok && to.Unlimited() && !c.Request.Read.Fix.Limited
 }
 
 // Respond answers the call.

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 func TestRestIsInProportionToCommits(t *testing.T) {
@@ -93,6 +95,19 @@ func TestOnlyALimitedCallersFenceIsBriefAfterALongWait(t *testing.T) {
 		now = f.evenAt
 		if f.put(2, unlimited, now, maxHold, now); f.holdUntil(now, 0) != now+want {
 			t.Errorf("unlimited %v: the fence holds for %v; want %v", unlimited, f.holdUntil(now, 0)-now, want)
+		}
+	}
+}
+
+type unlimitedCaller struct{ nobody }
+
+func (unlimitedCaller) Unlimited() bool { return true }
+
+func TestNodeLendsNoFreedomToALimitedCallersScan(t *testing.T) {
+	for _, limited := range []bool{false, true} {
+		c := Call{Request: &seampb.Request{Read: &seampb.Read{Fix: &seampb.Fix{Limited: limited}}}, To: unlimitedCaller{}}
+		if c.unlimited() == limited {
+			t.Errorf("limited is %v, and so is unlimited", limited)
 		}
 	}
 }

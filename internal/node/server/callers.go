@@ -141,6 +141,9 @@ func (s *Server) callerIn(ctx context.Context) *caller {
 // ShareIn tells apart the callers for whom the node's own client works.
 func (s *Server) ShareIn(ctx context.Context) uint16 { return s.callerIn(ctx).share }
 
+// LimitedIn reports whether that caller may not write every key.
+func (s *Server) LimitedIn(ctx context.Context) bool { return !s.callerIn(ctx).unlimited }
+
 // awaitTurn waits until the caller may have a report built.
 func (s *Server) awaitTurn(ctx context.Context, r report) (done func(), _ error) {
 	turns := s.callerIn(ctx).turns[r]
