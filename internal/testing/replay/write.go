@@ -201,7 +201,7 @@ func (c caller) archive() {
 	c.giveName(o)
 	pieces, err := c.deleteSpan(o, nil)
 	if err != nil {
-		c.leaveUnfinished(o, pieces, err)
+		c.leaveUnfinished(o, o.call, pieces, err)
 		return
 	}
 	if len(pieces) < 2 || c.now()-o.call > RequestKeep/2 {
@@ -212,7 +212,7 @@ func (c caller) archive() {
 	if again, err := c.deleteSpan(rest, pieces); errors.Is(err, client.ErrInvalid) {
 		c.tally("reuse of a span's ID")
 	} else if err != nil {
-		c.leaveUnfinished(rest, again, err)
+		c.leaveUnfinished(rest, o.call, again, err)
 	}
 }
 
@@ -223,8 +223,8 @@ type refusedPiece struct {
 }
 
 // leaveUnfinished takes a span delete that will not be repeated. That fails the run, unless a recovery
-// has refused a piece, and the judge finds that it showed that piece's key and time.
-func (c caller) leaveUnfinished(o *op, pieces map[string]client.Piece, err error) {
+// has refused a piece, and the judge finds that it showed that piece's key and time. named is when its ID was first used.
+func (c caller) leaveUnfinished(o *op, named time.Duration, pieces map[string]client.Piece, err error) {
 	refused, ok := errors.AsType[refusedPiece](err)
 	if !ok {
 		c.giveUp(o.after(pieces), err)
@@ -232,7 +232,7 @@ func (c caller) leaveUnfinished(o *op, pieces map[string]client.Piece, err error
 	}
 	c.tally("span delete left unknown by a recovery")
 	first := o.deleting(refused.start, nil)
-	first.name, first.ts = string(refused.start), pieces[string(refused.start)].Timestamp
+	first.name, first.call, first.ts = string(refused.start), named, pieces[string(refused.start)].Timestamp
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unconfirmed[first] = err
