@@ -28,3 +28,11 @@ A range that has more than fit still doubts transactions that it need not, as [t
 ## Changed tests
 
 `TestMergedRangeLacksWhatAnyOfItsPartsLost` has keys of 1 KiB in place of one byte, so that its gaps still do not fit. It asks what it did.
+
+## A second reader
+
+This was read, and nothing was found. Covering only widens a gap's keys, times and generation, so it can cost an answer but cannot confirm a loss. The sort is stable and works on a copy, so replicas agree, and nothing that saves gaps bounds their number.
+The older test has longer keys, so that it still reaches the covering, and demands the same.
+
+`MayStayUnknown` is stricter than what it replaced in the replay, which excused any transaction from before a recovery whatever its keys. The storm now stops repeating an error that blames a recovery, but only in a run that has one,
+and it holds each to the keys and times that were shown, and the outcome to a receipt.

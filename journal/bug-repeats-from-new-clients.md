@@ -24,3 +24,8 @@ that it is part of may last until a hold's patience ends. A caller that floods a
 
 The expected failure of the same name ran two coordinators against scripted answers, with no store, and demanded that the second send the first one's age. No new client can know that by itself.
 The test now runs in the simulator, and demands what the age is for: that the repeat gets through.
+
+## A second reader
+
+This was read, and nothing was found. A limited client gains no priority: it could always claim any age, which counts only on keys that it may write. With another's fingerprint it can only make that transaction older.
+The notes are bounded, though not by certificate. The new test demands more than the old, since the repeat must get through.

@@ -21,3 +21,10 @@ The mutants are `piece-before-a-recovery` and `piece-of-a-deposed-leader`.
 The replay required every span delete to be answered, which a recovery now prevents for some. A dated one whose error blames a recovery is no longer repeated. The run still fails unless a recovery showed the key at which the refused piece
 begins, ended after the call, and showed a time before that piece's, if it was ever answered. The judge allows for the first piece that was never answered to have happened once or not at all. That is looser than a receipt, which a span delete
 cannot leave: in such a run, keys that were lost from the start of that piece, all at once, could pass for it. Runs with no recovery are judged as before.
+
+## A second reader
+
+The rule was read against merges and splits on either side of the loss, covered gaps, a reused ID, and followers, which have no response to look at but change nothing in either case. No second deletion was found. No new case was run.
+
+The replay's check is looser by just what is said above, and only after a refusal that a recovery accounts for. No stricter one can hold, since the caller is told that the outcome is unknown.
+It could raise a false alarm, though. The delete that reuses an ID has the first one's date, and may be refused though it was called after the recovery ended. It is now judged by the first use of its ID.

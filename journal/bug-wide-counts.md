@@ -39,8 +39,18 @@ With nine nodes alone on those cores, the whole two minutes of seed 278504798 th
 **The cost.** While such scans keep stalling, a write can wait for a second again and again, where it was a quarter of that. In the starved runs, from a fifth fewer puts to a tenth more were done.
 
 **What is left.** Most attempts that still failed on starved cores took longer than the second for which any fence holds. The wide scans of a certificate that only reads, or has a prefix, fare as before.
-A node scans for its etcd callers under its own certificate, so a limited one is rationed only in the ranges that this node leads. It cannot choose how long those fences last, and they take their rests.
+That is the known issue `limited-wide-scans`, and `TestLimitedCallersSlowWideScansGetThroughToo` is its expected failure. No fix was built. A range cannot tell such a scan that a fault has stalled from
+one that stalls on purpose. Bars that are kept for each certificate would still hit a caller whose own scans were stalled.
 
 ## Changed tests
 
 The expected failure `TestCurrentCountsOfManyRangesGetThroughAStorm` only played the full `wide`, with 27 processes, which `scripts/promises.sh` still does. It is gone, and the scenario is unchanged.
+
+## A second reader
+
+No scan can be wrong by this change. A fence that is refused or cut short only makes the seal more likely to fail, and the seal is as it was. Writers cannot starve: all that wait go when a block ends, which is within a second, and they keep half of the time.
+
+A limited client did gain something. A node scans for its etcd callers under its own certificate, so at other nodes their fences were the free kind, and a limited writer can slow its own scan with holds on its own keys. This was found by reading, and not played.
+The node now says so in each step (`Fix.limited`, a new field). The tests are `TestScanSaysWhenItIsForALimitedCaller` and `TestNodeLendsNoFreedomToALimitedCallersScan`.
+
+The deleted expected failure is replaced by a simulated test of the same cause. The full `wide` on 27 nodes was not played for this reading.

@@ -80,10 +80,14 @@ func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
 // Each fault stalls some narrow scan. Were those to make their ranges' fences brief, some range's always would be.
 func TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling(t *testing.T) {
 	t.Parallel()
+	scanWidelyAmongStalls(t, true)
+}
+
+func scanWidelyAmongStalls(t *testing.T, unlimited bool) {
 	names := strings.Fields("a b c d e f g h")
 	c := startStill(names...)
 	defer c.Close()
-	c.Unlimited = true
+	c.Unlimited = unlimited
 	keepWriting(c, names...)
 	for i := range 16 {
 		c.After(time.Duration(i)*2*time.Second, func() { stall(c, names[i%len(names)]) })
