@@ -20,8 +20,9 @@ const (
 	checkRate     = 4 << 20
 	checkRound    = time.Hour
 	checkMinBytes = 128 << 10
-	// checkTimeout is how long the replicas have to answer.
+	// checkTimeout is how long the replicas have to answer, and tieTimeout how long the third has once two differ.
 	checkTimeout = time.Minute
+	tieTimeout   = 10 * time.Second
 )
 
 // consistencyCheck is a question that the leader has open.
@@ -32,18 +33,22 @@ type consistencyCheck struct {
 	// answers are by store.
 	answers map[uint64]*wire.Digest
 	missed  bool
+	// differs is set if they show a difference that the log does not know of. The check then ends in a verdict.
+	differs bool
 }
 
 // checkConsistency takes a check one step on, and reports whether it proposed a change.
 func (ctl *Controller) checkConsistency() bool {
-	if c := ctl.check; c != nil && (c.missed || c.generation != ctl.desc().Generation || ctl.clock.Now() >= c.until) {
-		ctl.abandonCheck()
-	}
 	c := ctl.check
 	if c == nil {
 		return ctl.beginCheck()
 	}
-	if silent := ctl.unanswered(); len(silent) > 0 {
+	overdue := c.missed || ctl.clock.Now() >= c.until
+	if c.generation != ctl.desc().Generation || overdue && !c.differs {
+		ctl.abandonCheck()
+		return ctl.beginCheck()
+	}
+	if silent := ctl.unanswered(); len(silent) > 0 && !overdue {
 		for _, store := range silent {
 			ctl.tell(store, ctl.desc().Id, &wire.Control{DigestQuestion: &wire.Digest{Index: c.index}})
 		}
@@ -52,6 +57,9 @@ func (ctl *Controller) checkConsistency() bool {
 	ctl.check, ctl.checkingSince = nil, 0
 	return ctl.judge(c)
 }
+
+// owesVerdict reports whether the open check has shown a difference. Any change to the range would spoil it.
+func (ctl *Controller) owesVerdict() bool { return ctl.check != nil && ctl.check.differs }
 
 func (ctl *Controller) unanswered() []uint64 {
 	return slices.DeleteFunc(ctl.desc().Voters(), func(store uint64) bool { return ctl.check.answers[store] != nil })
@@ -111,7 +119,9 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 		c.missed = true
 	default:
 		for _, other := range c.answers {
-			ctl.sawDifference = ctl.sawDifference || other.Sum != answer.Sum
+			if other.Sum != answer.Sum && !ctl.state().Disputed {
+				ctl.sawDifference, c.differs, c.until = true, true, min(c.until, ctl.clock.Now()+tieTimeout)
+			}
 		}
 		if c.answers[store] = answer; len(c.answers) == placement.Replication {
 			ctl.ReconcileIn(0)
@@ -122,7 +132,7 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 // judge reports whether it proposed a change.
 func (ctl *Controller) judge(c *consistencyCheck) bool {
 	ctl.env.Counters.ConsistencyChecks.Add(1)
-	ctl.sawDifference = false
+	ctl.sawDifference = len(c.answers) < placement.Replication
 	verdict := ctl.state().Verdict(c.answers)
 	if verdict.Dispute == wire.Change_CLOSE {
 		for _, store := range ctl.desc().Voters() {

@@ -151,7 +151,7 @@ type Controller struct {
 	check       *consistencyCheck
 	// checkingSince is when the first of the checks began that have not ended, or 0.
 	checkingSince time.Duration
-	// sawDifference is set from two digests that differ until a verdict, even if their check is abandoned.
+	// sawDifference is set from two digests that differ until a verdict on all three, even if their check is abandoned.
 	sawDifference bool
 	// keptBy are the replicas that have kept a copy of their data since the last check or verdict.
 	keptBy []uint64

@@ -115,6 +115,8 @@ func (ctl *Controller) beginChange() (idle bool) {
 		step = placement.Step{}
 	}
 	switch {
+	case ctl.owesVerdict():
+		ctl.checkConsistency()
 	case !step.Repair && ctl.yieldsToScans():
 	case step.Action == placement.AddLearner && ctl.SplitsFirst():
 		ctl.split()

@@ -47,18 +47,20 @@ func (s State) Party(replica uint64) *wire.Party {
 }
 
 // Verdict returns what follows from the digests of the range's three members, which are by store.
+// Two that differ are enough for a dispute. The third member is then no party.
 func (s State) Verdict(digests map[uint64]*wire.Digest) *wire.Change {
 	members, parties := s.Range.Members, s.unheard()
 	for i, m := range members {
 		own, a, b := digests[m.Store], digests[members[(i+1)%len(members)].Store], digests[members[(i+2)%len(members)].Store]
 		switch {
-		case len(parties) > 0, a.Sum != b.Sum:
+		case len(digests) < len(members), len(parties) > 0, a.Sum != b.Sum:
 		case own.Sum == a.Sum:
 			return s.ending(0)
 		case independent(a, b):
 			return s.ending(m.Replica)
 		}
 	}
+	members = slices.DeleteFunc(slices.Clone(members), func(m *seampb.Member) bool { return digests[m.Store] == nil })
 	for _, m := range members {
 		first := slices.IndexFunc(members, func(o *seampb.Member) bool { return digests[o.Store].Sum == digests[m.Store].Sum })
 		parties = append(parties, &wire.Party{Replica: m.Replica, Store: m.Store, Opinion: members[first].Replica, Kept: s.Party(m.Replica).GetKept()})

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
@@ -181,17 +183,66 @@ func TestDivergedVoterIsCaughtUpByALeaderThatNeedsIt(t *testing.T) {
 	}
 }
 
-// A is wrong, and sees only that C differs from it. B's snapshot spoils the check, and C's would leave all three agreeing.
-func TestLeaderThatHasSeenADifferenceOverwritesNobodyWithoutACopy(t *testing.T) {
-	t.Parallel()
+// startWithATie has one of A and C go wrong. A leads, and sees that they differ. B hears nothing, and gives no digest.
+func startWithATie(t *testing.T, wrong string) *Script {
 	config := Config()
 	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
 	s := start(t, config)
-	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt A a", "drop b ^A>B r1 Msg", "run 5s", "fill b e 10", "run 2s")
-	do(t, s, "drop c ^A>C r1 Msg", "release b", "run 3s", "fill b e 10", "run 2s", "release c", "run 5s")
-	for _, n := range s.Nodes[1:] {
-		if stored := do(t, s, "stored "+n.Name+" a"); !strings.HasSuffix(stored, "a=1\n") && len(n.Kept()) == 0 {
-			t.Errorf("%s was right, has no copy, and now %s", n.Name, stored)
-		}
+	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt "+wrong+" a", "drop b ^A>B r1 Msg", "run 5s")
+	return s
+}
+
+// offerPuts leaves an absent replica too far behind for the log, unless the range refuses them.
+func offerPuts(s *Script) {
+	for range 40 {
+		put := &seampb.Write{Key: []byte("b"), Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT}}
+		s.Do(&seampb.Request{Write: put}, time.Second, func(*seampb.Response) {})
+		s.RunFor(50 * time.Millisecond)
+	}
+	s.RunFor(2 * time.Second)
+}
+
+// B's snapshot spoils the check, and C's would leave all three agreeing.
+func TestLeaderThatHasSeenADifferenceOverwritesNobodyWithoutACopy(t *testing.T) {
+	t.Parallel()
+	s := startWithATie(t, "A")
+	do(t, s, "fill b e 10", "run 2s", "drop c ^A>C r1 Msg", "release b", "run 3s")
+	offerPuts(s)
+	do(t, s, "release c", "run 5s")
+	if len(s.Nodes[1].Kept()) == 0 {
+		t.Errorf("B was right, has no copy, and now %s", do(t, s, "stored B a"))
+	}
+	if got := do(t, s, "stored C a"); got != "C stores a=1\n" {
+		t.Errorf("C had the only right value, and now %s%s", got, s.Status())
+	}
+	expectUndecided(t, s)
+}
+
+func TestDifferenceBetweenTwoIsLoggedBeforeItCanBeForgotten(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][]string{
+		"the leader restarts": {"run 10s", "crash A kill", "start A"},
+		"the range moves":     {"join", "leave B"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithATie(t, "A")
+			do(t, s, "crash B kill")
+			do(t, s, steps...)
+			do(t, s, "drop digests digest_answer", "run 15s")
+			expectUndecided(t, s)
+		})
+	}
+}
+
+func TestThirdReplicaEndsTheDisputeOfTheOtherTwo(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []string{"A", "C"} {
+		t.Run(wrong, func(t *testing.T) {
+			s := startWithATie(t, wrong)
+			do(t, s, "until ^A r1 .*disputed", "release b", "until-no disputed", "run 10s", "settle")
+			if got := do(t, s, "get a", "stored "+wrong+" a"); got != "a=1\n"+wrong+" stores a=1\n" {
+				t.Errorf("the range was not repaired: %s%s", got, s.Status())
+			}
+		})
 	}
 }
