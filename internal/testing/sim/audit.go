@@ -26,13 +26,13 @@ type audit struct {
 	images map[*Node]*image
 	// terms has the term of each entry that a leader has sent, by range, leader's term and index.
 	terms map[[3]uint64]uint64
-	// led has the terms in which a leader has sent any, by range and term.
-	led    map[[2]uint64]bool
+	// led has the stores that a leader has written to, by range, term and store.
+	led    map[[3]uint64]bool
 	common int
 }
 
 func newAudit(c *Cluster) *audit {
-	return &audit{c: c, images: map[*Node]*image{}, terms: map[[3]uint64]uint64{}, led: map[[2]uint64]bool{}}
+	return &audit{c: c, images: map[*Node]*image{}, terms: map[[3]uint64]uint64{}, led: map[[3]uint64]bool{}}
 }
 
 func (a *audit) image(n *Node) (im *image, err error) {
@@ -52,7 +52,9 @@ func (a *audit) sent(p Packet) {
 	for _, m := range p.Batch.Messages {
 		for i := range m.Entries {
 			a.terms[[3]uint64{m.Range, m.Term, m.Index + 1 + uint64(i)}] = m.EntriesTerm
-			a.led[[2]uint64{m.Range, m.Term}] = true
+		}
+		if m.Kind == wire.Message_APPEND {
+			a.led[[3]uint64{m.Range, m.Term, p.Batch.To}] = true
 		}
 		always := m.Kind == wire.Message_VOTE || m.Kind == wire.Message_VOTE_RESPONSE || m.Control.GetFrozen() != nil
 		if !always && (m.Control != nil || !a.picks(p.From)) {
@@ -61,7 +63,7 @@ func (a *audit) sent(p Packet) {
 		a.c.counts.note(audited)
 		im, err := a.image(p.From)
 		if err == nil {
-			err = a.checkMessage(im, m)
+			err = a.checkMessage(im, p.Batch.From, m)
 		}
 		if err != nil {
 			a.c.Failf("%s sends %s, but on its disk %w", p.From.Name, a.c.Named(describeMessage(m)), err)
@@ -70,7 +72,7 @@ func (a *audit) sent(p Packet) {
 	}
 }
 
-func (a *audit) checkMessage(im *image, m *wire.Message) error {
+func (a *audit) checkMessage(im *image, store uint64, m *wire.Message) error {
 	if attempt := m.Control.GetFrozen(); attempt != nil {
 		// A report may have waited for a round, in which the range moved on.
 		if !im.frozen(attempt) && im.tombstones[attempt.Right] == nil && im.states[attempt.Right].GetRange().GetGeneration() <= attempt.Generation {
@@ -88,7 +90,7 @@ func (a *audit) checkMessage(im *image, m *wire.Message) error {
 	meta, vote, upTo := log.Meta(), uint64(0), uint64(0)
 	switch {
 	case m.Kind == wire.Message_VOTE:
-		if vote = m.From; !a.led[[2]uint64{m.Range, m.Term}] { // or the term's leader may have replaced the entries since
+		if vote = m.From; !a.led[[3]uint64{m.Range, m.Term, store}] { // or the term's leader may have replaced the entries since
 			upTo = m.Index
 		}
 	case m.Kind == wire.Message_VOTE_RESPONSE && !m.Reject:
