@@ -10,3 +10,10 @@ That is harmless: A had given up its campaign, and the term had its leader. The 
 ## Changed tests
 
 The audit's exception now holds in young clusters, and under an operator's mistakes, as it did in all others. There it is slightly narrower than before, since a leader must have sent entries, and not just a heartbeat.
+
+## A second reader
+
+The alarm was false. The trace shows that C won term 9 with B's vote, and sent A its entry 123 twice before A's request left. A request for votes in a term that has a leader can elect nobody.
+
+The change was looser than it had to be under an operator's mistakes, where a leader of another cluster with the same range and term would have excused a request. The audit now excuses one only if
+the term's leader has sent an append to that very store, which is stricter than it ever was. The seed still passes, and the four mutants of R34 are caught.

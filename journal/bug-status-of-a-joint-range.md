@@ -20,3 +20,7 @@ Status counts the old voters and the new apart, and a range is under-replicated 
 ## What it cost
 
 A range is called under-replicated for some milliseconds longer. Nothing that is stored or sent has changed.
+
+## A second reader
+
+By reading, it holds, also for a range that grows from one or two voters. Outside a change of voters the count is what it was. The test gained cases and lost none.

@@ -21,3 +21,8 @@ A split by size waits while a voter's snapshot is due. The voter then applies th
 ## What it cost, and what is left
 
 Such a split comes later. Nothing that is stored or sent has changed. A snapshot that takes over 450 ms to begin can still be overtaken, and status still does not tell of a voter that is behind in one short-lived range after another.
+
+## A second reader
+
+It holds with a write every 3, 8 and 30 ms, with keys that fall as well as rise, and with a restored disk: the voter had the busy range at each of 180 looks. The wait is bounded for each snapshot, and a split by hand does not wait.
+By reading, a voter whose round trip is longer than the time between splits is not known to need a snapshot until too late. That was not reproduced. No test was changed.

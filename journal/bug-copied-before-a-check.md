@@ -1,0 +1,25 @@
+# A wrong leader is copied over both followers before any check
+
+This is open, as the known issue `copied-before-a-check`.
+
+## How it shows
+
+Bad memory changes a value on the leader. Both followers are then moved to other stores, or fall behind and get snapshots. All three now agree, every later check passes, and reads return the wrong value.
+One of 250 random scripts with a wrong value ended so. `TestWrongLeaderIsFoundOutThoughItsFollowersMove` shows it with no outage at all, by removing two nodes.
+
+## The cause
+
+A snapshot is taken on its sender's word. A check follows it, but comes after the next move, waits for its turn at 4 MB a second, and needs three healthy voters.
+Only [a difference that has been seen](bug-difference-without-a-verdict.md) holds anything back.
+
+## No rule covers every case
+
+Let C be away from entry i, and B from some later time. When C returns the log from i has gone, and the range needs C for its majority. Then B returns, and the log that it lacks has gone too.
+Take a key that was written after B left, or one that the leader has lost and may have deleted and collected. There is another history, with other requests and no fault, in which all three stores hold exactly what they
+hold in this one. A rule that refuses the snapshots here refuses them there, and so stops a range that has a healthy majority. Only a log that is never truncated could tell the two apart. That part is a limit in the README.
+
+## Two rules would cover the rest
+
+1. **Check before copying.** While two voters are up to date, compare them before a snapshot is sent or a learner is added. That covers moves, and restarts in turn.
+2. **Compare while installing.** A live key of a snapshot that was last written before the receiver's own closed timestamp must be on the receiver too, and the same. That needs no common entry, and covers
+   outages that overlap, for the keys that did not change. It must leave out keys that were held and ranges that were rebuilt, and it needs a new refusal that opens a dispute. A false alarm would stop a healthy range until an operator came. It was not built.
