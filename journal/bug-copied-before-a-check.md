@@ -14,11 +14,11 @@ Only [a difference that has been seen](bug-difference-without-a-verdict.md) hold
 
 ## No rule covers every case
 
-Let C be away from entry i, and B from some later time. When C returns the log from i has gone, and the range needs C for its majority. Then B returns, and the log that it lacks has gone too.
-Take a key that was written after B left, or one that the leader has lost and may have deleted and collected. There is another history, with other requests and no fault, in which all three stores hold exactly what they
-hold in this one. A rule that refuses the snapshots here refuses them there, and so stops a range that has a healthy majority. Only a log that is never truncated could tell the two apart. That part is a limit in the README.
+A and B take some adds to a counter while C is away. B goes down, and A's counter goes wrong. C returns, and the range needs it for its majority, so A refills it. They take more adds, until the log that B lacks has gone. Then B returns.
+There is another history, with no fault and with one add of a different amount, in which all three stores now hold the same as in this one. A rule that refuses either snapshot here refuses it there, and so stops a range that has a
+healthy majority, or leaves it short for good. Only a log that is never truncated could tell the two apart. That part is a limit in the README.
 
-## Two rules would cover the rest
+## Two rules would cover most of the rest
 
 1. **Check before copying.** While two voters are up to date, compare them before a snapshot is sent or a learner is added. That covers moves, and restarts in turn.
 2. **Compare while installing.** A live key of a snapshot that was last written before the receiver's own closed timestamp must be on the receiver too, and the same. That needs no common entry, and covers

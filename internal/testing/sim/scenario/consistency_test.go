@@ -222,7 +222,7 @@ func TestDifferenceBetweenTwoIsLoggedBeforeItCanBeForgotten(t *testing.T) {
 	t.Parallel()
 	for name, steps := range map[string][]string{
 		"the leader restarts": {"run 10s", "crash A kill", "start A"},
-		"the range moves":     {"join", "leave B"},
+		"the range splits":    {"split 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startWithATie(t, "A")
