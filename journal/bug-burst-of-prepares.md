@@ -8,9 +8,10 @@ Each leg is compared with every hold on its keys and every held span, so the wor
 
 **The fix.** A replica counts, for each certificate, the comparisons that its waiting calls may take, with the holds that they are about to add (`replica/holdwork.go`). Beyond a fraction of a second's worth, that caller is refused as overload, and the others are served.
 
-**The tests** are `TestBurstOfPreparesCannotPassTheLimitsOnHolds` and `TestCallsThatMeetManyHoldsAreBoundedByCertificate`. Under the same attack, another client's put took 31 ms, and 460 ms if the legs were spans.
+**The tests** are `TestBurstOfPreparesCannotPassTheLimitsOnHolds`, `TestCallsThatMeetManyHoldsAreBoundedByCertificate` and `TestWaitingReadsCountAgainstTheHoldsThatTheirCallerAdds`. Under the same attack, another client's put took 31 ms, and 460 ms if the legs were spans.
 
 **The cost.** One certificate can have about 5,000 legs of Prepares on their way in one range, and fewer beside many Commits or on a key that many hold. While a range has holds, each write takes one more search of them. Nothing stored or sent has changed.
 
-**What is left.** Such a client still makes its range slow. Commits that each read 2 MiB kept another client's put in the same range waiting for over four seconds, though memory stayed within the plan.
+**What is left.** Such a client still takes most of a worker for as long as it goes on, since the processor is not shared fairly. On two crowded cores, another client's put waited for seconds beside thousands of its waiting scans, beside a flood of
+malformed batches, or beside Commits that each read 2 MiB. Memory stayed within the plan.
 The etcd callers of one node count as one certificate at another.

@@ -46,13 +46,13 @@ func (v *View) avoidHolds(c *Call, at, now int64) (int64, bool) {
 
 // passHolds takes a read that only holds can keep from the gate.
 func (q *requests) passHolds(c Call, now int64) {
+	if !q.admitWork(&c) {
+		return
+	}
 	r, read := q.replica, c.Request.Read
 	v := r.View()
 	if _, ok := r.timestampFor(v, &c, c.index, now); ok {
 		r.host.Resubmit(c)
-		return
-	}
-	if !q.admitWork(&c) {
 		return
 	}
 	q.noteConflict(&c)

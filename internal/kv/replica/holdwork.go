@@ -37,20 +37,21 @@ type workAhead struct {
 func (w workAhead) isTooMuch() bool { return w.compared+w.legs*w.newHolds >= maxComparisons }
 
 func (w *workAhead) add(set *holds.Set, request *seampb.Request) {
-	switch step := request.Write.GetTxn(); {
-	case request.Read != nil:
-		w.compared += set.Comparisons(legOf(request.Read))
-	case step == nil:
-		w.compared += set.Comparisons(eval.LegOf(request.Write))
-	default:
-		for _, l := range step.Legs {
-			if w.legs, w.compared = w.legs+1, w.compared+set.Comparisons(l); step.Kind != seampb.TxnCommand_PREPARE {
-				continue
-			}
-			w.compared += int64(set.Len() / movesPerComparison)
-			if w.newHolds += int64(1 + len(step.Home)/homeBytes); l.IsSpan() {
-				w.newHolds += holds.SpanComparisons
-			}
+	step := request.Write.GetTxn()
+	legs := step.GetLegs()
+	if request.Read != nil {
+		legs = []*seampb.Leg{legOf(request.Read)}
+	} else if step == nil {
+		legs = []*seampb.Leg{eval.LegOf(request.Write)}
+	}
+	for _, l := range legs {
+		w.legs, w.compared = w.legs+1, w.compared+set.Comparisons(l)
+		if step == nil || step.Kind != seampb.TxnCommand_PREPARE {
+			continue
+		}
+		w.compared += int64(set.Len() / movesPerComparison)
+		if w.newHolds += int64(1 + len(step.Home)/homeBytes); l.IsSpan() {
+			w.newHolds += holds.SpanComparisons
 		}
 	}
 }

@@ -138,3 +138,26 @@ func TestCallsThatMeetManyHoldsAreBoundedByCertificate(t *testing.T) {
 		t.Errorf("%d of the %d costly steps were served, and %d of the other caller's", guest.prepared, sent, honest.prepared)
 	}
 }
+
+// They cost little when they come, and are looked at again after every entry.
+func TestWaitingReadsCountAgainstTheHoldsThatTheirCallerAdds(t *testing.T) {
+	t.Parallel()
+	guest, _ := twoHolders(t)
+	guest.prepare(1, "g")
+	guest.c.run(10 * time.Millisecond)
+	for range 12_000 {
+		guest.s.Submit([]*seampb.Request{{Read: &seampb.Read{Key: []byte("g"), End: []byte("h"), Shape: seampb.Read_SCAN}}}, guest)
+	}
+	guest.c.run(5 * time.Millisecond)
+	guest.prepared = 0
+	for range 40 {
+		step := &seampb.TxnCommand{Home: []byte("g"), Since: 1}
+		for i := range uint32(128) {
+			step.Legs = append(step.Legs, &seampb.Leg{Key: []byte{'i', byte(i)}, Index: i})
+		}
+		guest.send(step)
+	}
+	if guest.c.run(5 * time.Millisecond); guest.prepared == 0 || guest.prepared > 30 {
+		t.Errorf("%d of 40 Prepares were taken", guest.prepared)
+	}
+}
