@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -269,4 +270,21 @@ func TestLimitedCertificateCannotFinishAnothersTransaction(t *testing.T) {
 	if must(t, err); string(got.Value) != "old" {
 		t.Errorf("a key outside the prefix became %q", got.Value)
 	}
+}
+
+// A command speaks gRPC, and so does a node's console.
+func TestCommandLeavesARevokedNode(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	holder, config := s.issue(certs.Admin)
+	command := admin.New(s.Endpoints(), config)
+	defer command.Close()
+	inspect := func() bool {
+		_, err := command.Inspect(t.Context(), s.Endpoints()[2], &seampb.InspectRequest{})
+		return err == nil
+	}
+	eventually(t, "the node to answer", inspect)
+	_, err := certs.Revoke(holder, filepath.Join(s.odd, "node.crt"))
+	must(t, err)
+	eventually(t, "the command to leave the node", func() bool { return !inspect() })
 }

@@ -63,7 +63,7 @@ type pool struct {
 func New(endpoints []string, config *tls.Config) *Client {
 	c := &Client{pool: &pool{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}}
 	if config != nil {
-		c.creds = credentials.NewTLS(config)
+		c.creds = watchful{credentials.NewTLS(config), config.VerifyConnection}
 	}
 	return c
 }
