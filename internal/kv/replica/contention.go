@@ -200,18 +200,23 @@ func (q *requests) proposeFinishing() {
 }
 
 // holdLast puts Prepares behind the other writes, oldest first, if any has waited. Otherwise the first
-// Prepare of those that are let go together would block the rest all over again.
+// Prepare of those that are let go together would block the rest all over again. Equal ages go by
+// nonce, as in wound, or the rest would have the first recovered as soon as it held the key.
 func holdLast(calls []Call) {
 	if !slices.ContainsFunc(calls, func(c Call) bool { return c.waiting != nil }) {
 		return
 	}
-	rank := func(c Call) int64 {
-		if step := c.Request.Write.Txn; step != nil && step.Kind == seampb.TxnCommand_PREPARE {
-			return step.Since
+	rank := func(c Call) (since int64, nonce uint64) {
+		if w := c.Request.Write; w.Txn != nil && w.Txn.Kind == seampb.TxnCommand_PREPARE {
+			return w.Txn.Since, w.Nonce
 		}
-		return math.MinInt64
+		return math.MinInt64, 0
 	}
-	slices.SortStableFunc(calls, func(a, b Call) int { return cmp.Compare(rank(a), rank(b)) })
+	slices.SortStableFunc(calls, func(a, b Call) int {
+		aSince, aNonce := rank(a)
+		bSince, bNonce := rank(b)
+		return cmp.Or(cmp.Compare(aSince, bSince), cmp.Compare(aNonce, bNonce))
+	})
 }
 
 // applied completes the response to a step.

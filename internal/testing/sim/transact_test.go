@@ -30,27 +30,28 @@ func TestACommitBornInTheFutureEnds(t *testing.T) {
 	runSeeds(t, []uint64{FirstTxnSeed + 267}, false)
 }
 
+func putBoth(id string) *seampb.Txn {
+	put := func(key string) *seampb.Step {
+		return &seampb.Step{Kind: seampb.Step_PUT, Key: []byte(key), Value: []byte("1")}
+	}
+	return &seampb.Txn{RequestId: []byte(id), Then: []*seampb.Step{put("a"), put("m")}}
+}
+
 // The queue for two hot keys is longer than a call may last, so only a transaction that keeps its age can reach its head.
 func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
-	both := func(id string) *seampb.Txn {
-		put := func(key string) *seampb.Step {
-			return &seampb.Step{Kind: seampb.Step_PUT, Key: []byte(key), Value: []byte("1")}
-		}
-		return &seampb.Txn{RequestId: []byte(id), Then: []*seampb.Step{put("a"), put("m")}}
-	}
 	for i := range 40 {
 		rival := c.NewCoordinator(fmt.Sprint("rival", i))
 		var again func(*seampb.Response)
-		again = func(*seampb.Response) { rival.Transact(both(""), time.Minute, again) }
+		again = func(*seampb.Response) { rival.Transact(putBoth(""), time.Minute, again) }
 		again(nil)
 	}
 	c.RunFor(5 * time.Second)
 	for calls := 1; calls <= 30; calls++ {
-		call := c.NewCoordinator(fmt.Sprint("caller", calls)).Transact(both("a1"), time.Second/2, nil)
+		call := c.NewCoordinator(fmt.Sprint("caller", calls)).Transact(putBoth("a1"), time.Second/2, nil)
 		if !c.RunUntil(time.Minute, func() bool { return call.Response != nil }) {
 			t.Fatal("a call did not end: ", c.Err())
 		}
@@ -62,4 +63,25 @@ func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
 		}
 	}
 	t.Error("thirty calls went unanswered")
+}
+
+// Callers share an age if they read a coarse clock, or are told when to be born. Unless the range gives a key to the
+// one that it would not have recovered for the others' sake, they bar each other's attempts.
+func TestTransactionsOfOneAgeDoNotBarEachOther(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
+	const callers = 40
+	committed := 0
+	for i := range callers {
+		c.NewCoordinator(fmt.Sprint("caller", i)).Transact(putBoth(""), 20*time.Second, func(r *seampb.Response) {
+			if r.Error == nil {
+				committed++
+			}
+		})
+	}
+	if !c.RunUntil(time.Minute, func() bool { return committed == callers }) {
+		t.Errorf("%d of %d committed: %v", committed, callers, c.Err())
+	}
 }
