@@ -7,7 +7,7 @@ So among equal ages the key went to one that nearly all the others could bar, an
 The barred transaction came back with the same age and a new nonce, so only about one attempt in forty committed.
 
 Ages are nanoseconds, so real callers seldom tie. They can where the clock is coarse, or where a range that is ahead of the clock tells them all when to be born.
-Callers that began a millisecond apart never showed it.
+Callers that began a millisecond apart never showed it, and nor did real nodes behind proxies that delayed all traffic by 20 ms: 2, 40 and 200 callers each committed 116 or 117 in 25 s.
 
 **The fix.** `holdLast` breaks ties by nonce too. It orders only the writes within a proposal, which may come in any order, and changes nothing that decides an attempt. The same run now commits 121.
 One such transaction takes about 200 ms there, since its key is held for three commits in a row.
