@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"math"
@@ -129,7 +130,7 @@ func (c *Client) newScan(ctx context.Context, start, end []byte, options []ReadO
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
 	s := &scan.Scan{
-		Cluster: scanner{c, ctx, o.target, o.covering, o.coveredAt}, Span: span, Shape: seampb.Read_SCAN,
+		Cluster: scanner{c: c, ctx: ctx, target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN,
 		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging,
 	}
 	if o.keysOnly {
@@ -146,7 +147,8 @@ type Span struct{ Start, End []byte }
 
 // Instant returns a timestamp that describes the spans as they all were at one
 // instant during the call. Reads of them [AtConfirmed] it are together one
-// linearizable read. It costs what a current scan does, less the data.
+// linearizable read. It costs what a current scan does, less the data. If all the spans
+// are empty, it asks only the range where the first is, and waits for no transaction.
 func (c *Client) Instant(ctx context.Context, spans ...Span) (int64, error) {
 	return c.instant(ctx, spans, false)
 }
@@ -167,8 +169,13 @@ func (c *Client) instant(ctx context.Context, spans []Span, covering bool) (int6
 			checked = append(checked, span)
 		}
 	}
-	if len(checked) == 0 {
-		checked = append(checked, keys.Only([]byte{0})) // the timestamp must still be a real one
+	via := scanner{c: c, ctx: ctx, target: target{leader: true}, covering: covering}
+	if len(checked) == 0 { // the timestamp must still be a real one
+		key := []byte{0}
+		if len(spans) > 0 {
+			key = bytes.Clone(spans[0].Start[:min(len(spans[0].Start), MaxKeySize)])
+		}
+		checked, via.passesHolds = append(checked, keys.Only(key)), true
 	}
-	return scan.Fix(scanner{c: c, ctx: ctx, target: target{leader: true}, covering: covering}, covering, checked...)
+	return scan.Fix(via, covering, checked...)
 }

@@ -21,12 +21,15 @@ type scanner struct {
 	covering bool
 	// coveredAt makes the reads at a timestamp insist that it covers them.
 	coveredAt bool
+	// passesHolds is for a timestamp that need describe no key, and so waits for no transaction.
+	passesHolds bool
 }
 
 func (s scanner) newRead(ctx context.Context, read *seampb.Read) *call {
 	if limited := s.c.config.Limited; limited != nil && read.Fix != nil {
 		read.Fix.Limited = limited(s.ctx)
 	}
+	read.Describe = read.Describe || s.passesHolds
 	k := s.c.newRead(ctx, read, s.target)
 	k.covering = s.covering && read.Fresh
 	if s.coveredAt {

@@ -2,6 +2,7 @@ package etcdapi_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -73,6 +74,10 @@ func (n cutOff) ask(ctx context.Context, req *seampb.Request) *seampb.Response {
 func startCutOff(t *testing.T, lostBefore string, splits ...string) *clientv3.Client {
 	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1})
 	split(t, cluster, splits...)
+	return serveAsCutOff(t, cluster, lostBefore)
+}
+
+func serveAsCutOff(t *testing.T, cluster *testcluster.Cluster, lostBefore string) *clientv3.Client {
 	c, err := client.New(client.Config{Local: cutOff{addr: cluster.Endpoints()[0], kv: seampb.NewKVClient(cluster.Conn(0)), lostBefore: lostBefore}})
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
@@ -230,5 +235,49 @@ func TestRevisionsNextToAProvisionalOneMeanTheSame(t *testing.T) {
 	}
 	if since, err := c.Get(ctx, "a", clientv3.WithFromKey(), clientv3.WithMinModRev(revision+1)); err != nil || len(since.Kvs) != 2 {
 		t.Errorf("two keys have changed since, and not %v: %v", since, err)
+	}
+}
+
+// A key stays held for as long as its transaction's home is lost, but its past is settled.
+func TestTxnThatReadsOnlyThePastWaitsForNoHold(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1}), t.Context()
+	split(t, cluster, "m")
+	node := cutOff{kv: seampb.NewKVClient(cluster.Conn(0))}
+	// passes reports whether a Txn is answered before a hold on the key has been recovered.
+	passes := func(c *clientv3.Client, key string, others []string) bool {
+		old, err := c.Put(ctx, key, "old")
+		check(t, err)
+		now := time.Now().UnixNano()
+		prepare := &seampb.Write{Key: []byte(key), Nonce: uint64(now), Born: now, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: seampb.TxnCommand_PREPARE}}
+		prepare.Txn.Legs = []*seampb.Leg{{Key: prepare.Key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
+		prepare.Txn.Home, prepare.Txn.Since, prepare.Txn.Patience = []byte("z"), 1, int64(time.Minute)
+		if vote := node.ask(ctx, &seampb.Request{Write: prepare}); vote.Txn.GetOutcome() == nil {
+			t.Fatalf("the vote was %v", vote)
+		}
+		elsewhere, err := c.Put(ctx, "z", "")
+		check(t, err)
+		var reads []clientv3.Op
+		for _, key := range append([]string{key}, others...) {
+			reads = append(reads, clientv3.OpGet(key, clientv3.WithRev(old.Header.Revision)))
+		}
+		resp, err := c.Txn(ctx).Then(reads...).Commit()
+		check(t, err)
+		if got := resp.Responses[0].GetResponseRange().Kvs; len(got) != 1 || string(got[0].Value) != "old" || resp.Header.Revision < elsewhere.Header.Revision {
+			t.Errorf("after a write at %d, got %v", elsewhere.Header.Revision, resp)
+		}
+		list := &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: prepare.Key, Boundary: []byte(key + "\x00")}
+		return len(node.ask(ctx, &seampb.Request{RangeOp: list}).Holds) > 0
+	}
+	for name, c := range map[string]*clientv3.Client{"covering": dial(t, cluster.Endpoints()[0]), "provisional": serveAsCutOff(t, cluster, "")} {
+		for _, others := range [][]string{nil, {"z"}} {
+			passed := false
+			for try := 0; try < 3 && !passed; try++ { // a hold lasts for 5 s, and the machine may stall
+				passed = passes(c, fmt.Sprint("a/", name, others, try), others)
+			}
+			if !passed {
+				t.Errorf("for a %s revision, a Txn of %d keys waited for the hold", name, 1+len(others))
+			}
+		}
 	}
 }

@@ -34,8 +34,8 @@ func (s *kvServer) readTxn(ctx context.Context, r *pb.TxnRequest) (_ *pb.TxnResp
 	if gatherSpans(r, named); len(named) > maxTxnSpans {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
-	if key := firstRead(r); len(named) == 0 && key != nil { // it reads only the past, and must need no other range for its revision
-		named[namedSpan{}] = spanOf(key, nil)
+	if key := firstRead(r); len(named) == 0 && key != nil { // it reads only the past, and its revision must need no other range, nor any key
+		named[namedSpan{}] = client.Span{Start: key, End: key}
 	}
 	t := readTxn{s: s, held: claimFor(ctx)}
 	defer t.held.release()

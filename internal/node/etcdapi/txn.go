@@ -63,7 +63,7 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if err := t.survey(r, maxTxnOps); err != nil {
 		return nil, err
 	}
-	if t.key == nil || t.several && !t.writes {
+	if t.key == nil || t.several && !t.writes || t.readsOnlyThePast() && !t.serializable() {
 		return s.readTxn(ctx, r)
 	}
 	for {
@@ -139,7 +139,7 @@ func (s *kvServer) runTxn(ctx context.Context, t txn, r *pb.TxnRequest) (*pb.Txn
 	if err != nil {
 		return nil, err
 	}
-	if t.serializable() && len(t.past) == t.ranges && latest > 0 { // nothing depends on the key's present state
+	if t.serializable() && t.readsOnlyThePast() && latest > 0 { // nothing depends on the key's present state
 		return st.respond(ctx, client.Result{Timestamp: latest}, nil)
 	}
 	if err := held.resize(t.bytes + st.bytes); err != nil {
@@ -195,6 +195,9 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 func (t *txn) serializable() bool {
 	return !t.writes && !t.compares && t.ranges > 0 && t.stale == t.ranges
 }
+
+// readsOnlyThePast reports whether nothing but its revision depends on the present.
+func (t *txn) readsOnlyThePast() bool { return !t.writes && !t.compares && len(t.past) == t.ranges }
 
 // survey checks a transaction, and notes what it needs.
 func (t *txn) survey(r *pb.TxnRequest, budget int) error {
