@@ -323,7 +323,10 @@ type TxnCommand struct {
 	Date int64 `protobuf:"fixed64,23,opt,name=date,proto3" json:"date,omitempty"`
 	// PREPARE and COMMIT: that of the transaction's name, if it has one. A leader knows a repeat by it, whichever
 	// client sends that, and lets it keep its age. No answer depends on it.
-	Fingerprint   uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// PREPARE: unless it is 0, when its caller will have too little time left to be sure of finishing. From
+	// then on a leader takes it for the youngest. No answer depends on it.
+	YieldsAt      int64 `protobuf:"fixed64,25,opt,name=yields_at,json=yieldsAt,proto3" json:"yields_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +469,13 @@ func (x *TxnCommand) GetDate() int64 {
 func (x *TxnCommand) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *TxnCommand) GetYieldsAt() int64 {
+	if x != nil {
+		return x.YieldsAt
 	}
 	return 0
 }
@@ -1427,7 +1437,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xcb\x04\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xe8\x04\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1450,7 +1460,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"generation\x18\x16 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04date\x18\x17 \x01(\x10R\x04date\x12 \n" +
-	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\"O\n" +
+	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1b\n" +
+	"\tyields_at\x18\x19 \x01(\x10R\byieldsAt\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +

@@ -37,6 +37,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Generation = m.Generation
 	r.Date = m.Date
 	r.Fingerprint = m.Fingerprint
+	r.YieldsAt = m.YieldsAt
 	if rhs := m.Legs; rhs != nil {
 		tmpContainer := make([]*Leg, len(rhs))
 		for k, v := range rhs {
@@ -510,6 +511,9 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 		return false
 	}
 	if this.Fingerprint != that.Fingerprint {
+		return false
+	}
+	if this.YieldsAt != that.YieldsAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1046,6 +1050,14 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.YieldsAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.YieldsAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.Fingerprint != 0 {
 		i -= 8
@@ -2145,6 +2157,9 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 10
 	}
+	if m.YieldsAt != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2888,6 +2903,16 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldsAt", wireType)
+			}
+			m.YieldsAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.YieldsAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -5404,6 +5429,16 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldsAt", wireType)
+			}
+			m.YieldsAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.YieldsAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -12,7 +12,11 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-const maxPause = 50 * time.Millisecond
+const (
+	maxPause = 50 * time.Millisecond
+	// A transaction gives up its place in any queue for the second half of its caller's time, or for the last maxReserve.
+	maxReserve = 2 * time.Second
+)
 
 var errForgotten = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
 
@@ -49,6 +53,7 @@ type attempt struct {
 	generation uint64
 	// These are as the transaction had them when the attempt began.
 	since     int64
+	yieldsAt  int64
 	patience  time.Duration
 	home      []byte
 	insists   bool
@@ -82,6 +87,11 @@ func (t *transaction) attempt() {
 		t.since = a.born
 	}
 	a.since, a.patience, a.awaited = t.since, max(t.patience, t.co.pace.patience()), 1
+	if timed, ok := t.caller.Caller.(Timed); ok && len(a.held) > 0 {
+		deadline := timed.Deadline()
+		reserve := min((deadline-t.asked)/2, maxReserve)
+		a.yieldsAt = a.born + int64(min(deadline-a.began, 24*time.Hour)-reserve) // a later one might overflow
+	}
 	a.prepare(a.held)
 	a.answered(nil)
 }
@@ -136,6 +146,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
 		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists, w.Txn.Generation = part, a.home, a.since, a.insists, a.generation
+		w.Txn.YieldsAt = a.yieldsAt
 		a.explainName(w.Txn)
 		if a.patience > usualPatience {
 			w.Txn.Patience = int64(a.patience)

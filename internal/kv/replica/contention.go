@@ -92,6 +92,23 @@ func (q *requests) recallAge(c *Call) {
 	}
 }
 
+// yield makes a Prepare the youngest once its caller is nearly out of time, and reports whether it is. Otherwise a queue that is
+// longer than its callers wait would give each key to one that is about to leave, or has left, and none would commit.
+func (q *requests) yield(c *Call) bool {
+	step := c.Request.Write.Txn
+	if step.GetYieldsAt() == 0 || q.replica.env.Peers.Now() < step.YieldsAt {
+		return false
+	}
+	if step.Since != math.MaxInt64 {
+		c.Request = c.Request.CloneVT() // it may have been proposed before
+		c.Request.Write.Txn.Since = math.MaxInt64
+	}
+	if c.waiting != nil {
+		c.waiting.since = math.MaxInt64
+	}
+	return true
+}
+
 // admitStep returns false if it has dealt with a step of a transaction, which is otherwise
 // handled like any write.
 func (q *requests) admitStep(c Call) bool {

@@ -40,7 +40,9 @@ type answers struct {
 
 func (q *requests) handleWrite(c Call) {
 	r := q.replica
-	q.recallAge(&c)
+	if !q.yield(&c) {
+		q.recallAge(&c)
+	}
 	w := c.Request.Write
 	r.ration(&c)
 	switch now, sure := r.env.Peers.Time(); {

@@ -197,6 +197,8 @@ func (t *txnCall) giveUpAttempts() {
 	}
 }
 
+func (t *txnCall) Deadline() time.Duration { return t.deadline }
+
 func (t *txnCall) Expired() error {
 	if t.c.now >= t.deadline {
 		return errOver

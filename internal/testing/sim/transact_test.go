@@ -85,3 +85,25 @@ func TestTransactionsOfOneAgeDoNotBarEachOther(t *testing.T) {
 		t.Errorf("%d of %d committed: %v", committed, callers, c.Err())
 	}
 }
+
+// The keys are asked for twice as often as they can be had, so the oldest that waits is always about to run out of time.
+func TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
+	const callers, limit = 300, 3 * time.Second
+	inTime := 0
+	for i := range callers {
+		began := c.Now()
+		c.NewCoordinator(fmt.Sprint("caller", i)).Transact(putBoth(""), limit, func(r *seampb.Response) {
+			if r.Error == nil && c.Now() <= began+limit && i >= callers/2 {
+				inTime++
+			}
+		})
+		c.RunFor(100 * time.Millisecond)
+	}
+	if inTime < callers/20 {
+		t.Errorf("%d of the last %d ended in time: %v", inTime, callers/2, c.Err())
+	}
+}

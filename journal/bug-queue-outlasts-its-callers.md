@@ -1,0 +1,26 @@
+# A queue that outlasted its callers let none of them commit
+
+**How it showed.** Three real nodes stood behind proxies that delayed all traffic, and transactions wrote the same two keys at a steady rate. Once the queue was longer than the callers'
+deadline, nothing committed. After one burst it could stay so at a rate that had been carried before. It cost time and no data.
+
+| delay | offered each second | deadline | commits each second, before | after |
+| --- | --- | --- | --- | --- |
+| 20 ms | 10 | 3 s | 0 | 4.7, which is all that the keys can carry |
+| 3 ms | 100 | 2 s | 0 | 26 |
+| 3 ms | 15, after a burst of 300 | 0.5 s | 0, for all the 25 s that it was watched | 15 |
+
+**The cause.** The oldest goes first (R33), and in such a queue the oldest is about to give up, or already has: its Prepare waits at the leader for up to a second more.
+It got the key, and sent no Commit or no Resolve. The key then stayed held until its patience ran out, which takes several times as long as a transaction. So the queue grew at a load that it had carried.
+
+**The fix.** A Prepare says when half of its caller's time will be gone, or all but 2 s if that is later. From then on the leader takes it for the youngest (`yield`).
+It still waits, and gets the key if nobody else wants it. Only the order of those that wait changes, and no answer depends on that.
+
+| also considered | why not |
+| --- | --- |
+| Drop a waiting Prepare when its attempt's abort arrives. | The next oldest is also about to give up, perhaps between its Commit and its Resolve. |
+| Refuse a Prepare that is nearly out of time. | It would also fail the end of a burst, which could have finished. |
+
+**The test** is `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers`. Of the last 150 transactions, 55 end in time, and none does without the fix.
+
+**The cost.** `TxnCommand` has a new field, so a Prepare takes ten bytes more, also in the log. A transaction can be overtaken near its deadline. It may by then hold other keys at its true age,
+and a deadlock that it is part of lasts until that hold's patience ends.
