@@ -15,12 +15,18 @@ It got the key, and sent no Commit or no Resolve. The key then stayed held until
 **The fix.** A Prepare says when half of its caller's time will be gone, or all but 2 s if that is later. From then on the leader takes it for the youngest (`yield`).
 It still waits, and gets the key if nobody else wants it. Only the order of those that wait changes, and no answer depends on that.
 
+A caller that cancels gives no such warning, but it does abort its attempt. So a leader also remembers the aborts that it is sent, up to 4,096 and until nothing waits, and answers a waiting Prepare
+of one as barred. A coordinator that lacks a vote has sent no Commit, so it may always begin again. With that, the last row also recovers for callers that cancel.
+
 | also considered | why not |
 | --- | --- |
-| Drop a waiting Prepare when its attempt's abort arrives. | The next oldest is also about to give up, perhaps between its Commit and its Resolve. |
+| Only drop the Prepares of aborted attempts. | The next oldest is also about to give up. In the first two rows it gave less than one commit a second. |
 | Refuse a Prepare that is nearly out of time. | It would also fail the end of a burst, which could have finished. |
 
-**The test** is `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers`. Of the last 150 transactions, 55 end in time, and none does without the fix.
+**The tests** are `TestWaitingPrepareOfAnAbortedAttemptTakesNoHold` and `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers`. Of the latter's last 150 transactions, 55 end in time, and none does without the fix.
 
 **The cost.** `TxnCommand` has a new field, so a Prepare takes ten bytes more, also in the log. A transaction can be overtaken near its deadline. It may by then hold other keys at its true age,
 and a deadlock that it is part of lasts until that hold's patience ends.
+
+**What is left** is the known issue `hot-keys-without-deadlines`. If callers leave with no deadline, hardly any commits for as long as the overload lasts, since nothing says which of them will stay.
+A client could learn how long its callers wait, but one early cancel would then cost the others their ages. That was not built.

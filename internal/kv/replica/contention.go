@@ -38,6 +38,8 @@ const (
 	// A Close that is answered before it is proposed is in no budget, so they must be few and small.
 	maxEarlyCloses, earlyCloseBytes = 32, 32 << 10
 
+	// maxAborted is how many aborted attempts a leader remembers, before it begins anew.
+	maxAborted = 4096
 	// maxStuck bounds the overdue holds whose keys one request claims.
 	maxStuck = 8
 	// A home is lost if lostHolds of its attempts' holds have outlasted their patience by lostAfter.
@@ -57,6 +59,8 @@ type contention struct {
 	claims claims
 	// asked is when the recovery of each attempt's holds was last asked for.
 	asked map[holds.ID]time.Duration
+	// aborted are attempts that have lately been given up, and may have left a Prepare waiting.
+	aborted map[holds.ID]bool
 	// overdue counts, for each home range, the holds whose recovery has long gone unanswered.
 	overdue map[uint64]int
 	// recoveryIsLate is set while some hold is still there though its recovery has had its time.
@@ -127,6 +131,8 @@ func (q *requests) admitStep(c Call) bool {
 	case latest > limit:
 		r.clock.WakeIn(followerTimeout)
 		q.parkBlameless(c, "a timestamp or a date of the transaction is ahead of the clock")
+	case step.Kind == seampb.TxnCommand_PREPARE && c.waiting != nil && r.leading.contention.aborted[holds.IDOf(w)]:
+		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BARRED}}) // nobody would resolve its holds
 	case step.Finishes() && r.leading.Transferring():
 		q.park(c, "leadership is being transferred")
 	case step.Finishes() && len(q.writes) < 2*maxWaiting:
@@ -169,6 +175,8 @@ func (q *requests) finish(c Call) {
 		request := c.Request.CloneVT()
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{}})
 		c.Request, c.To, delay = request, nobody{}, closeDelay
+	case step.Kind == seampb.TxnCommand_RESOLVE && step.Outcome == nil:
+		r.leading.contention.noteAbort(holds.IDOf(c.Request.Write))
 	case step.Lazy && len(q.parked) == 0:
 		delay = resolveDelay
 	}
@@ -181,6 +189,13 @@ func (q *requests) finish(c Call) {
 		r.clock.WakeAt(until)
 	}
 	q.writes = append(q.writes, c)
+}
+
+func (n *contention) noteAbort(id holds.ID) {
+	if n.aborted == nil || len(n.aborted) == maxAborted {
+		n.aborted = map[holds.ID]bool{}
+	}
+	n.aborted[id] = true
 }
 
 // hurry proposes the steps that were waiting for an entry to ride in.
@@ -383,6 +398,9 @@ func (q *requests) sweepHolds() {
 		return
 	}
 	n, now := &r.leading.contention, r.host.Now()
+	if len(q.parked)+len(q.writes)+len(q.proposed)+len(q.retries) == 0 {
+		n.aborted = nil
+	}
 	if n.overdue, n.recoveryIsLate = nil, false; table == nil {
 		return
 	}

@@ -86,17 +86,25 @@ func TestTransactionsOfOneAgeDoNotBarEachOther(t *testing.T) {
 	}
 }
 
-// The keys are asked for twice as often as they can be had, so the oldest that waits is always about to run out of time.
 func TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers(t *testing.T) {
 	t.Parallel()
+	overfillQueue(t, true)
+}
+
+// overfillQueue asks for two keys twice as often as they can be had, so the oldest caller that waits is always about to leave.
+func overfillQueue(t *testing.T, withDeadlines bool) {
 	c := startStill("a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
 	const callers, limit = 300, 3 * time.Second
 	inTime := 0
 	for i := range callers {
-		began := c.Now()
-		c.NewCoordinator(fmt.Sprint("caller", i)).Transact(putBoth(""), limit, func(r *seampb.Response) {
+		began, caller, deadline := c.Now(), c.NewCoordinator(fmt.Sprint("caller", i)), limit
+		if !withDeadlines {
+			deadline = time.Minute
+			c.After(limit, caller.Kill)
+		}
+		caller.Transact(putBoth(""), deadline, func(r *seampb.Response) {
 			if r.Error == nil && c.Now() <= began+limit && i >= callers/2 {
 				inTime++
 			}
@@ -105,5 +113,31 @@ func TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers(t *testing.
 	}
 	if inTime < callers/20 {
 		t.Errorf("%d of the last %d ended in time: %v", inTime, callers/2, c.Err())
+	}
+}
+
+// A caller that cancels aborts its attempt. If its Prepare took the key afterwards, the others would wait out its patience.
+func TestWaitingPrepareOfAnAbortedAttemptTakesNoHold(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	born := c.Clock()
+	send := func(kind seampb.TxnCommand_Kind, nonce uint64) *Call {
+		w := &seampb.Write{Key: []byte("m"), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: kind}}
+		if kind == seampb.TxnCommand_PREPARE {
+			w.Txn.Legs = []*seampb.Leg{{Key: w.Key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
+			w.Txn.Home, w.Txn.Since, w.Txn.Patience = []byte("a"), born+int64(nonce), int64(time.Second)
+		}
+		call := c.Do(&seampb.Request{Write: w}, time.Minute, nil)
+		c.RunFor(20 * time.Millisecond)
+		return call
+	}
+	const holder, aborted, next = 1, 2, 3
+	send(seampb.TxnCommand_PREPARE, holder).Wait()
+	left, stayed := send(seampb.TxnCommand_PREPARE, aborted), send(seampb.TxnCommand_PREPARE, next)
+	send(seampb.TxnCommand_RESOLVE, aborted).Wait()
+	send(seampb.TxnCommand_RESOLVE, holder).Wait()
+	if left.Wait().Txn.GetOutcome() != nil || stayed.Wait().Txn.GetOutcome() == nil {
+		t.Errorf("the aborted attempt got %v, and the next %v", left.Response, stayed.Response)
 	}
 }
