@@ -23,3 +23,7 @@ healthy majority, or leaves it short for good. Only a log that is never truncate
 1. **Check before copying.** While two voters are up to date, compare them before a snapshot is sent or a learner is added. That covers moves, and restarts in turn.
 2. **Compare while installing.** A live key of a snapshot that was last written before the receiver's own closed timestamp must be on the receiver too, and the same. That needs no common entry, and covers
    outages that overlap, for the keys that did not change. It must leave out keys that were held and ranges that were rebuilt, and it needs a new refusal that opens a dispute. A false alarm would stop a healthy range until an operator came. It was not built.
+
+The first was tried for moves: a range was checked, ahead of its turn, before each learner was added. That named the wrong leader in the test, and so found [another bug](bug-diverged-leader-with-no-successor.md).
+But nine tests then failed, most of them since a range was no longer repaired or moved. A voter that is paused, or has no room for its snapshot, gives no digest, and is just the one that must be replaced. So the rule needs a check by two
+replicas, and a bounded wait. It also adds three digests to every move, including those that a merge needs. It is the next thing to try.

@@ -40,11 +40,14 @@ func (c *Cluster) leadersApart(from, to *store) bool {
 	return gap > tolerance || gap > 1.5 && min(above, below) > 0 && max(above, below) > tolerance/2
 }
 
-// ready reports whether s, a voter, could take over at once.
-func (p *plan) ready(s *store) bool {
+// able reports whether s, a voter, could take over at once.
+func (p *plan) able(s *store) bool {
 	m, _ := p.member(s)
-	return s.ID != p.r.Leader && m.Reachable && m.CaughtUp && !s.Draining && !p.doomed(s)
+	return s.ID != p.r.Leader && m.Reachable && m.CaughtUp && s.Status != Gone
 }
+
+// ready reports whether it could also stay on.
+func (p *plan) ready(s *store) bool { return p.able(s) && !s.Draining && !p.doomed(s) }
 
 func (p *plan) readyWithRoom(s *store) bool { return p.ready(s) && !s.Full }
 
@@ -85,10 +88,14 @@ func (p *plan) leaveSlowStore() Step {
 }
 
 // transferLeadership transfers leadership to any voter that is ready for it. A full one
-// would only pass it on, so any with room goes first, however slow.
+// would only pass it on, so any with room goes first, however slow. A leader whose data is wrong
+// serves nothing and refills nobody, so even a voter that is on its way out is better.
 func (p *plan) transferLeadership(reason string) Step {
 	if slices.ContainsFunc(p.voters, p.readyWithRoom) {
 		return p.transferAmong(reason, p.readyWithRoom)
+	}
+	if own, _ := p.member(p.leader); own.Diverged && !slices.ContainsFunc(p.voters, p.ready) {
+		return p.transferAmong(reason, p.able)
 	}
 	return p.transferAmong(reason, p.ready)
 }

@@ -246,3 +246,18 @@ func TestThirdReplicaEndsTheDisputeOfTheOtherTwo(t *testing.T) {
 		})
 	}
 }
+
+func TestDivergedLeaderHandsOverToAVoterThatIsOnItsWayOut(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []string{"drain", "leave"} {
+		t.Run(verb, func(t *testing.T) {
+			config := Config()
+			config.Settings.RangeCheckEvery = 2 * time.Second
+			s := start(t, config)
+			do(t, s, "put a 1", "transfer a A", "run 10s", verb+" B", verb+" C", "run 2s", "corrupt A a", "run 20s")
+			if got := do(t, s, "get a", "stored A a"); got != "a=1\nA stores a=1\n" {
+				t.Errorf("two voters are right, and the range was not repaired: %s%s", got, s.Status())
+			}
+		})
+	}
+}
