@@ -25,7 +25,6 @@ A store's record, in `PEERS` and in gossip, grows by some 15 bytes for each powe
 
 - The backups serve until the proof reaches them. Until then they look like a power cut.
 - If the originals were copied while they were off, and rebooted too, the two lines part at the same count. A copy that is run on purpose then has the same disks and messages as its originals, so neither side may stop.
-- The note of a trust is saved and spread at once, but the range does not wait for that. A leader that dies within those few milliseconds, having committed the record, takes the note with it.
 
 ## Changed tests
 
@@ -34,3 +33,13 @@ A store's record, in `PEERS` and in gossip, grows by some 15 bytes for each powe
 - `TestBackupsStopServingOnceTheyAreShownToBeOld` required an exit, and a folder that would not start. It requires a refusal, also after a power cut with the witness away, and the old data after a word.
 - The two expected failures wait for the refusal where they slept. The first required the partial witness and the backups to become whole, which was the wrong answer's first half; all four must now refuse.
 - `TestOnlyBackupsThatPassedForSoundAreOutdated` follows the new rule, and tries twenty orders of news. Two backups are now outdated, and so is a sound disk that runs with them.
+
+## A second reader
+
+A leader could take the only note of a trust with it. That is [fixed](bug-trust-dies-with-its-leader.md).
+
+No honest fault was found that makes a cluster refuse. A count is told only after its sync, so no reboot leaves a disk below one. `TestSingleRestoresAndPowerCutsNeedNoOperator` restores each voter in turn, with the proof held back, and then cuts the power.
+The notes are never dropped. There is at most one for each incarnation and point of restore, so they grow as the line in a tenure does, which has room for some 30,000 reboots.
+
+The four changed tests are **as strict**, but for one thing: an exit also ruled out writes, and the refusal was tried only with a read. `expectRefusal` now tries both.
+`TestRestoresInTurnDoNotStopACluster` puts two disks back together, which the runbook forbids, so it may require a refusal. The test above is the one for restores that are really in turn.

@@ -8,6 +8,13 @@
 
 The file's other earlier versions were read through. One of an earlier history or lineage does not match the store, which is set aside. One that lacks an invitation leaves the node behind, and it stops. Neither answers.
 
-**The test** is `TestFounderWhoseClusterFileGoesBackFoundsNothingAgain`, and the mutant is `founded-once`. **It cost** nothing.
+**The test** is `TestFounderWhoseClusterFileGoesBackFoundsNothingAgain`. **It cost** nothing.
 
-**What is left.** If `PEERS` is lost at the same time, the folder looks like that of an interrupted founding.
+## A second reader
+
+With `PEERS` lost as well, the founder still made the first range again, and so did a new store in its folder. Both answered "not found".
+
+The file now names the founder from its first version, and the store notes that it has made the first range, in the batch that makes it. Only that store may finish a founding, and only while it has not made the range, or is still alone with it.
+Otherwise the mark is dropped, and the node looks for its cluster as one that has lost `PEERS`. The test has both cases, and the mutants are `founded-once` and `founded-by-one-store`.
+
+It cost a field in the store's identity. A founding that is interrupted, and whose store is then lost too, is no longer finished: its folder must be emptied.

@@ -16,3 +16,7 @@ Restores that really are one at a time no longer count at all, however late the 
 **The tests** are `TestOneLaterBackupDoesNotStopARestoredCluster` and `TestRestoresInTurnDoNotStopACluster`, which were expected failures. They required only that no node exit. They now also require the refusal, and the latest write after one word.
 
 **What it cost.** Such a cluster still waits for an operator once.
+
+## A second reader
+
+Both tests were read against their former versions, and are stricter. [The review of the rule](bug-backups-keep-serving.md#a-second-reader) has the rest.

@@ -9,3 +9,7 @@
 **The test** is `TestNodeRestoredToBeforeItHadAReplicaIsNotReadyUntilItIsRecorded`, and the mutant is `empty-copy-may-be-a-voter`.
 
 **What it cost.** A spare that reboots is ready only once it has heard where all the ranges are.
+
+## A second reader
+
+The fix was read, and nothing was found. A copy always runs in a later incarnation, unless it was made with its memory. No existing test was changed.

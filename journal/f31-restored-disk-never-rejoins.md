@@ -32,10 +32,15 @@ The guard for F53 passes over a node that holds no store, which no operator coul
 An attempt to tell them apart by whether E had rebooted let in three forks of `TestVet`, and was dropped.
 
 **The fix.** The two histories now leave different records. Copies that go on by themselves need the word of each, and [a quorum notes that](bug-backups-keep-serving.md). A restored disk is recorded without its word, and notes so once all its ranges have.
-If every old copy that a peer brings has the second note and not the first, they are not held against it (`Record.tookIn`). Their originals are still called. A missing note counts as it did before.
+If every old copy that a peer brings has the second note, and no store has a new note of the first kind, they are not held against it (`Record.tookIn`, `Protocol.reliedOnAny`). Their originals are still called. A missing note counts as it did before.
 
 **The tests** are `TestNodeThatWasOffDuringARestoreAndRemovalsRejoins`, which was an expected failure, and six new cases of `TestVet`. The mutant is `needed-copy-is-no-restore`.
 
-**What it cost.** A store's record grows by some 15 bytes at each reboot. A fork that was begun wholly by stores of which a node has never heard [could always pass its vetting](undecidable-disks.md#x12-what-a-node-has-not-heard), and now does so even beside a copy of a spare that it knows.
+**What it cost.** A store's record grows by some 15 bytes at each reboot.
 
-**What is left.** If the restore met a second fault, so that a quorum did need the disk or its node stopped before it was recorded, the returning node still keeps the others out. It then sees what it would see of a fork, and must be emptied.
+**What is left.** If some quorum needed an unrecorded disk while the node was away, as in a power cut, or if the restored disk has yet to be recorded, the returning node still keeps the others out, and must be emptied.
+It sees just what it would see of a fork, so [that cannot be decided](undecidable-disks.md#x12-what-a-node-has-not-heard).
+
+### A second reader
+
+The first version of this fix [let in two kinds of fork](bug-spare-vouches-for-a-fork.md) that had been kept out. Both are kept out again.

@@ -42,6 +42,8 @@ away, then the clone and the third have the same memory, disks and messages in b
 
 - **Impossible:** a copy that passes for an heir. In one history a store stops, and reboots. In the other it stops and is copied, and the copy starts while the original runs out of this node's hearing. To believe neither would keep out every rebooted node, against P11.
 - **Impossible:** a rebooted node that meets copies first. In one history its disk is a backup, and its peers have since been restored one at a time. In the other its disk is the original, and the peers are copies that ran with a copy of it. To refuse both is [F31](f31-restored-disk-never-rejoins.md).
+- **Impossible:** a restore and a power cut, both while the node was away. In one history a spare S that it knows is restored, a store is removed, and D, E and F lose power. In the other, backups of D, E and F are started together beside a backup of S, and remove that store.
+  The node never heard D, E and F get further, and is told the same in both. It keeps them out, since to join the second would deny acknowledged writes. The same holds if a quorum needed the restored disk itself, or if that disk has yet to be recorded.
 - **Fixed:** a damaged backup has its silent original declared gone only once no range names that store, so no write is lost ([F21](f21-damaged-store-without-its-successors.md)).
 - **Impossible:** two replicas that are wrong alike, when the third is damaged before a check. They agree, and the third cannot be read, just as if both were right. Only never deleting a damaged store would keep its evidence, and the disk would then fill.
 

@@ -70,10 +70,9 @@ func (d disks) Witness(store, incarnation, syncs uint64) {
 	}
 }
 
-func (d disks) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
-	if l := d.in.links.Load(); l != nil {
-		l.members.Trust(store, incarnation, recorded, how)
-	}
+func (d disks) Trust(store, incarnation, recorded uint64, how quorum.Reliance) bool {
+	l := d.in.links.Load()
+	return l != nil && l.members.Trust(store, incarnation, recorded, how)
 }
 
 // explainDoubt turns a store's wait for itself, or for old disks, into words, for the log and for gossip.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"os"
 	"slices"
 	"strings"
@@ -56,13 +57,20 @@ func awaitOutdated(t *testing.T, n *node.Node) {
 	})
 }
 
-// expectRefusal waits until some machines are outdated, and fails the test if they then answer a read.
+// expectRefusal waits until some machines are outdated, and fails the test if they then answer a read or take a write.
 func (s *site) expectRefusal(machines ...*machine) {
 	s.t.Helper()
 	for _, m := range machines {
 		awaitOutdated(s.t, m.node)
 	}
 	s.expectOnly("no answer", time.Second, machines...)
+	kv := s.client(machines...)
+	defer kv.Close()
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second/2)
+	defer cancel()
+	if _, err := kv.Put(ctx, []byte("other"), nil); err == nil {
+		s.t.Fatal("an outdated node took a write")
+	}
 }
 
 // Nothing tells the three from a power cut until they meet the fourth, which has heard them all get further.
@@ -167,6 +175,40 @@ func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
 	s.expect("new", voters...)
 }
 
+// Each voter is restored while the other two are recorded, and only the witness has heard it get further.
+func TestSingleRestoresAndPowerCutsNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, _ := stoppedWithWitnesses(t, 1)
+	witness, all := witnesses[0], slices.Concat(voters, witnesses)
+	s.isolate(witness)
+	s.start(all...)
+	for _, m := range voters {
+		s.awaitWhole(voters...)
+		m.kill()
+		backup := m.copyFolder()
+		s.setCuts(func(a, b *machine, lane transport.Lane) bool {
+			return a == witness && b != m || a == m && b != witness && lane == transport.Lane_NEWS
+		})
+		s.start(m)
+		s.put("later", voters...)
+		witness.hearGoOn(m)
+		m.replaceDisk(backup)
+		s.isolate(witness)
+		s.start(m)
+	}
+	s.awaitWhole(voters...)
+	s.isolate()
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	s.powerOff(all...)
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.expect("new", all...)
+	if refusals := s.warned("taken for sound"); refusals != "" {
+		t.Error(refusals)
+	}
+}
+
 // The cluster was put back whole, on purpose, and has taken writes since. One node is then restored from the line that was given up.
 func TestOneLaterBackupDoesNotStopARestoredCluster(t *testing.T) {
 	t.Parallel()
@@ -207,4 +249,29 @@ func TestDiskThatWasTrustedBesideAnOldOneStopsTheClusterOnceItIsShownToBeOld(t *
 	s.awaitWhole(voters...)
 	s.isolate()
 	s.expectRefusal(voters...)
+}
+
+// Whoever counted the backups' words dies for good, and no news has left it.
+func TestBackupsStopServingThoughTheLeaderThatTrustedThemIsLost(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
+	witness := witnesses[0]
+	s.start(append(voters, witness)...)
+	s.put("new", voters...)
+	witness.hearGoOn(voters...)
+
+	s.setCuts(func(a, _ *machine, lane transport.Lane) bool { return a == witness || lane == transport.Lane_NEWS })
+	for i, m := range voters {
+		m.replaceDisk(backups[i])
+	}
+	s.start(voters...)
+	eventually(t, "every voter to be recorded", func() bool {
+		return !slices.ContainsFunc(voters, func(m *machine) bool { return m.node.Ready() != nil })
+	})
+	answer, err := s.operator(voters[0]).Inspect(t.Context(), voters[0].addr, new(seampb.InspectRequest))
+	must(t, err)
+	lost := max(slices.Index(storesOf(voters...), answer.Replicas[0].Route.Leader), 0)
+	voters[lost].kill()
+	s.isolate()
+	s.expectRefusal(slices.Delete(voters, lost, lost+1)...)
 }

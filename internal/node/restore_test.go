@@ -296,6 +296,15 @@ func TestKnownNodeBringsNoWordFromCopies(t *testing.T) {
 // The founder writes CLUSTER more than once, and the earlier versions say that the first range has yet to be made.
 func TestFounderWhoseClusterFileGoesBackFoundsNothingAgain(t *testing.T) {
 	t.Parallel()
+	for name, lost := range map[string][]string{"alone": nil, "without its peers": {"PEERS"}, "or its store": {"PEERS", "store"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkEarlierClusterFile(t, lost)
+		})
+	}
+}
+
+func checkEarlierClusterFile(t *testing.T, lost []string) {
 	s := newSite(t)
 	s.gated, s.settings.NodeDeadAfter = true, 2*time.Second
 	all := s.add(3)
@@ -325,6 +334,9 @@ func TestFounderWhoseClusterFileGoesBackFoundsNothingAgain(t *testing.T) {
 
 	founder.kill()
 	must(t, os.WriteFile(file, <-versions, 0o600))
+	for _, name := range lost {
+		must(t, os.RemoveAll(filepath.Join(founder.dir, name)))
+	}
 	s.isolate(founder)
 	s.start(founder)
 	s.expectOnly("new", 2*time.Second, founder)

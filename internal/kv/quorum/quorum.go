@@ -156,7 +156,8 @@ type Disks interface {
 	// Witness takes in another node's Reached. It is kept only if it shows the store's present disk to be old.
 	Witness(store, incarnation, syncs uint64)
 	// Trust notes that a quorum has needed the word of an incarnation, which follows a recorded one.
-	Trust(store, incarnation, recorded uint64, how Reliance)
+	// It reports whether the note would outlast this node. Until then it must be called again.
+	Trust(store, incarnation, recorded uint64, how Reliance) bool
 }
 
 // Reliance is how a quorum rests on a word that does not count in full.

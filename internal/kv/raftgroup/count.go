@@ -2,10 +2,14 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
+
+// trustRetry is how often a leader asks whether the notes of its trust are safe.
+const trustRetry = 20 * time.Millisecond
 
 // enough reports whether words (votes or acknowledgements) that cover an index are a quorum (R19).
 func (g *Group) enough(words []quorum.Word, index uint64) bool {
@@ -16,20 +20,24 @@ func (g *Group) enough(words []quorum.Word, index uint64) bool {
 	}
 	verdict := g.members.Count(words, index, gone)
 	enough := verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
-	if enough && doubtful {
-		g.trust(words, index)
+	if enough && doubtful && !g.trust(words, index) && g.leader != nil { // an election cannot be relied on until it commits
+		g.leader.recountAt = g.clock.Now() + trustRetry
+		g.clock.WakeAt(g.leader.recountAt)
+		return false
 	}
 	return enough
 }
 
 func (g *Group) unrecorded(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }
 
-// trust reports the unrecorded disks in a quorum, unless it would stand without them. Proof against them may yet come.
-func (g *Group) trust(words []quorum.Word, index uint64) {
+// trust notes the unrecorded disks in a quorum, unless it would stand without them. Proof against them may yet come.
+// It reports whether those notes are safe.
+func (g *Group) trust(words []quorum.Word, index uint64) bool {
 	if g.env.Disks == nil || g.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough {
-		return
+		return true
 	}
 	forgetful, _ := g.suspects(words)
+	safe := true
 	for _, w := range words {
 		if !g.isVoter(w.Replica) || !g.unrecorded(w) {
 			continue
@@ -41,9 +49,10 @@ func (g *Group) trust(words []quorum.Word, index uint64) {
 			how = quorum.Sole
 		}
 		for _, recorded := range g.recordsOf(w.Replica) {
-			g.env.Disks.Trust(g.memberStore(w.Replica), w.Incarnation, recorded, how)
+			safe = g.env.Disks.Trust(g.memberStore(w.Replica), w.Incarnation, recorded, how) && safe
 		}
 	}
+	return safe
 }
 
 // credible leaves out the words for which even a wide quorum cannot make up: a rival's, and those of disks

@@ -38,6 +38,8 @@ type leader struct {
 	// checkAt is the next look at the followers; 0 while the range is quiescent.
 	checkAt             time.Duration
 	leadershipCheckedAt time.Duration
+	// recountAt is set while a quorum waits for the notes of its trust.
+	recountAt time.Duration
 	// Followers are told at once of commits up to hurry.
 	hurry uint64
 	// awaitsReplay is set from AwaitReplay until ResumeReplay.

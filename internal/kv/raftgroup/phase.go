@@ -172,6 +172,10 @@ func (g *Group) Tick() (leading bool) {
 		g.clock.WakeIn(haltedCheck)
 	case g.run == nil:
 	case g.leader != nil:
+		if l := g.leader; l.recountAt != 0 && g.clock.Due(l.recountAt) {
+			l.recountAt = 0
+			g.countAcks()
+		}
 		if g.tickFollowers(); g.paused != nil {
 			g.giveWay()
 		}

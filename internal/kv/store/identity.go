@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // format is the version of the store's records and log entries.
@@ -57,7 +58,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
 	}
 	s.env.Store, s.env.Incarnation, s.syncsAtOpen = identity.Store, identity.Incarnation, held
-	s.past, s.rewoundAt = identity.Past, identity.RewoundAt
+	s.past, s.rewoundAt, s.founded = identity.Past, identity.RewoundAt, identity.Founded
 
 	if err := s.saveIdentity(identity); err != nil {
 		return err
@@ -75,14 +76,20 @@ func (s *Store) testify(sequence uint64) {
 
 // saveIdentity syncs the engine.
 func (s *Store) saveIdentity(identity *wire.Identity) error {
-	record, err := identity.MarshalVT()
-	if err != nil {
+	b := s.env.Engine.NewBatch()
+	if err := putIdentity(b, identity); err != nil {
 		return err
 	}
-	b := s.env.Engine.NewBatch()
-	b.SetMeta(identityKey, record)
 	if err := b.Commit(); err != nil {
 		return err
 	}
 	return s.env.Engine.Sync()
+}
+
+func putIdentity(b *mvcc.Batch, identity *wire.Identity) error {
+	record, err := identity.MarshalVT()
+	if err == nil {
+		b.SetMeta(identityKey, record)
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -34,6 +36,7 @@ type Store struct {
 	runtime     Runtime
 	network     Network
 	syncCounter SyncCounter
+	founded     bool
 	rewound     bool
 	rewoundAt   uint64
 	past        []*wire.Reach
@@ -263,6 +266,10 @@ func (s *Store) Bootstrap() error {
 	w := s.workerOf(rangestate.FirstRange)
 	w.now = s.runtime.Mono()
 	r := replica.New(&s.env, w, rangestate.FirstRange, 1, &wire.Introduction{})
+	identity.Founded = true
+	if err := putIdentity(w.batch, identity); err != nil {
+		return err
+	}
 	r.Bootstrap(w.batch, identity.Cluster)
 	s.index.add(r)
 	s.index.assign(nil, holding{Value: r})
@@ -270,6 +277,15 @@ func (s *Store) Bootstrap() error {
 		return err
 	}
 	return s.env.Engine.Sync()
+}
+
+// PastFounding reports whether the store had made a cluster's first range before it opened, and has since shared it or given it up.
+func (s *Store) PastFounding() bool {
+	if !s.founded {
+		return false
+	}
+	replicas := s.Replicas()
+	return len(replicas) == 0 || slices.ContainsFunc(replicas, func(r *seampb.ReplicaInfo) bool { return len(r.GetRoute().GetRange().GetMembers()) != 1 })
 }
 
 // Loops is how many loops the Runtime must run.

@@ -144,7 +144,9 @@ type Identity struct {
 	// Every incarnation that this disk has left, latest first.
 	Past []*Reach `protobuf:"bytes,17,rep,name=past,proto3" json:"past,omitempty"`
 	// The syncs that the disk held when a sync counter last showed it to be an old copy, or 0.
-	RewoundAt     uint64 `protobuf:"varint,18,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
+	RewoundAt uint64 `protobuf:"varint,18,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
+	// Set together with the first range, by the store that made it.
+	Founded       bool `protobuf:"varint,19,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Identity) GetRewoundAt() uint64 {
 		return x.RewoundAt
 	}
 	return 0
+}
+
+func (x *Identity) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
 }
 
 // Reach is how many syncs of its log a store had made, by some time in one incarnation.
@@ -2037,7 +2046,7 @@ var File_internal_kv_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\xf0\x01\n" +
+	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\x8a\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12 \n" +
@@ -2047,7 +2056,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\alineage\x18\x10 \x03(\x06R\alineage\x12'\n" +
 	"\x04past\x18\x11 \x03(\v2\x13.seam.wire.v1.ReachR\x04past\x12\x1d\n" +
 	"\n" +
-	"rewound_at\x18\x12 \x01(\x04R\trewoundAt\"U\n" +
+	"rewound_at\x18\x12 \x01(\x04R\trewoundAt\x12\x18\n" +
+	"\afounded\x18\x13 \x01(\bR\afounded\"U\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

@@ -33,6 +33,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Cluster = m.Cluster
 	r.History = m.History
 	r.RewoundAt = m.RewoundAt
+	r.Founded = m.Founded
 	if rhs := m.Lineage; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -703,6 +704,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		}
 	}
 	if this.RewoundAt != that.RewoundAt {
+		return false
+	}
+	if this.Founded != that.Founded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1619,6 +1623,18 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founded {
+		i--
+		if m.Founded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.RewoundAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewoundAt))
@@ -3471,6 +3487,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.RewoundAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RewoundAt))
 	}
+	if m.Founded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4373,6 +4392,26 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Founded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8511,6 +8550,26 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Founded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -163,6 +163,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 		answer = m.answerClaim
 	}
 	w := answer(peer, g)
+	w.TrustsSaved = m.saveTrusts(peer, g.Trusts)
 	w.Wall = time.Now().UnixNano()
 	if m.saveVital() == nil || !w.Identity.complete() {
 		c.Send(w)

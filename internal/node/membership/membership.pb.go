@@ -1389,7 +1389,9 @@ type Greeting struct {
 	// Only send the endings, by which the dialer will vet the listener.
 	Vet bool `protobuf:"varint,9,opt,name=vet,proto3" json:"vet,omitempty"`
 	// Only send all the records, to a dialer that has none to vet by.
-	Roster        bool `protobuf:"varint,10,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster bool `protobuf:"varint,10,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Save these records, which hold only trusts, before answering.
+	Trusts        []*Record `protobuf:"bytes,11,rep,name=trusts,proto3" json:"trusts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1510,13 @@ func (x *Greeting) GetRoster() bool {
 	return false
 }
 
+func (x *Greeting) GetTrusts() []*Record {
+	if x != nil {
+		return x.Trusts
+	}
+	return nil
+}
+
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its key, if the dialer has one.
@@ -1528,7 +1537,9 @@ type Welcome struct {
 	// The listener's wall clock, in Unix nanoseconds.
 	Wall int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
 	// The answer to roster, or with only their counts of syncs for facts, to vet.
-	Records       []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	// The greeting's trusts are on the listener's disk.
+	TrustsSaved   bool `protobuf:"varint,8,opt,name=trusts_saved,json=trustsSaved,proto3" json:"trusts_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,6 +1642,13 @@ func (x *Welcome) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Welcome) GetTrustsSaved() bool {
+	if x != nil {
+		return x.TrustsSaved
+	}
+	return false
 }
 
 // Cursor is a position in one run of a node's changes. Each side of the news
@@ -1891,7 +1909,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\aPromise\x12\x18\n" +
 	"\afounder\x18\x01 \x01(\x04R\afounder\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\x06R\aattempt\"\xd6\x02\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\"\x8a\x03\n" +
 	"\bGreeting\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x14\n" +
@@ -1905,7 +1923,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x06locate\x18\b \x01(\bR\x06locate\x12\x10\n" +
 	"\x03vet\x18\t \x01(\bR\x03vet\x12\x16\n" +
 	"\x06roster\x18\n" +
-	" \x01(\bR\x06roster\"\xf1\x02\n" +
+	" \x01(\bR\x06roster\x122\n" +
+	"\x06trusts\x18\v \x03(\v2\x1a.seam.membership.v1.RecordR\x06trusts\"\x94\x03\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
@@ -1917,7 +1936,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05yours\x18\x05 \x01(\v2\x1a.seam.membership.v1.RecordR\x05yours\x12\x1b\n" +
 	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
 	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +
-	"\arecords\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\"L\n" +
+	"\arecords\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12!\n" +
+	"\ftrusts_saved\x18\b \x01(\bR\vtrustsSaved\"L\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +
@@ -1984,17 +2004,18 @@ var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	11, // 14: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
 	2,  // 15: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
 	11, // 16: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	2,  // 17: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	11, // 18: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	11, // 19: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
-	17, // 20: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	21, // 21: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	11, // 22: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 17: seam.membership.v1.Greeting.trusts:type_name -> seam.membership.v1.Record
+	2,  // 18: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	11, // 19: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	11, // 20: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
+	17, // 21: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	21, // 22: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	11, // 23: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }

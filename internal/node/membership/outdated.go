@@ -37,8 +37,18 @@ func (s *Protocol) Trust(store, incarnation, recorded uint64, how quorum.Relianc
 	s.hear(r)
 }
 
+// reliedOnAny reports whether a peer's endings note a quorum, unheard of here, that needed an unrecorded disk. Copies cannot
+// go on by themselves without one. It may be of any store: a copy looks like a reboot, unless its original was heard to get further.
+func (s *Protocol) reliedOnAny(endings []*Record) bool {
+	return slices.ContainsFunc(endings, func(r *Record) bool {
+		return slices.ContainsFunc(r.Trusts, func(t *Trust) bool {
+			return t.Kind != Trust_NEEDLESS && !slices.ContainsFunc(s.record(r.Store).Trusts, t.EqualVT)
+		})
+	})
+}
+
 // tookIn reports whether the side that holds theirs has taken in its copy of a store as one restored disk:
-// its ranges went on without its word. Copies that go on by themselves need the word of each.
+// its ranges recorded it without its word.
 func (r *Record) tookIn(theirs *Record) bool {
 	var parted *Ended
 	for _, e := range theirs.GetTenure().GetEnded() {
@@ -46,11 +56,8 @@ func (r *Record) tookIn(theirs *Record) bool {
 			parted = e
 		}
 	}
-	needed := func(t *Trust) bool {
-		return t.Kind != Trust_NEEDLESS && t.Syncs <= r.reached(t.Incarnation) && !slices.ContainsFunc(r.Trusts, t.EqualVT)
-	}
 	needless := &Trust{Incarnation: parted.GetIncarnation(), Syncs: parted.GetSyncs(), Kind: Trust_NEEDLESS}
-	return slices.ContainsFunc(theirs.GetTrusts(), needless.EqualVT) && !slices.ContainsFunc(theirs.Trusts, needed)
+	return slices.ContainsFunc(theirs.GetTrusts(), needless.EqualVT)
 }
 
 // mistaken returns the trusts in a store that its counts of syncs refute, and that no operator has forgiven.
@@ -110,17 +117,6 @@ func mergeTrusts(a, b []*Trust) []*Trust {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(x, y *Trust) int { return cmp.Or(order(x, y), cmp.Compare(y.Kind, x.Kind)) })
 	return slices.CompactFunc(all, func(x, y *Trust) bool { return order(x, y) == 0 })
-}
-
-// Trust is the Protocol's. The range is about to go on, so the note is saved with no pause.
-func (m *Membership) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	before := m.roster.position
-	m.protocol.Trust(store, incarnation, recorded, how)
-	if m.followUp(before) && m.ctx.Err() == nil {
-		m.wg.Go(func() { m.saveIf(func() bool { return m.roster.saved <= before }) }) // if it fails, keepSaved tries again
-	}
 }
 
 // askForProof overhears all that a peer knows, if what it has told of this store shows the disk to be older than was known.

@@ -34,6 +34,8 @@ type Self struct {
 	Syncs uint64
 	// Rewound is set if the machine's sync counter showed more than that.
 	Rewound bool
+	// PastFounding is set if the store made its cluster's first range, and is no longer alone with it.
+	PastFounding bool
 	// Past and RewoundAt are the store's own account of its disk, which outlasts the list of peers.
 	Past      []*wire.Reach
 	RewoundAt uint64
@@ -118,7 +120,11 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 		s.succeed(nil)
 	}
 	s.meetStore(from)
-	if id.Founding || from == 0 && s.saved.alone() {
+	// Only the store that began a founding may finish it, and only once. Otherwise the file is an earlier version.
+	if id.Founding && (id.Founder != s.self.Store || s.self.PastFounding) {
+		id, s.copied = id.CloneVT(), true
+		id.Founding = false
+	} else if id.Founding || from == 0 && s.saved.alone() {
 		id = id.CloneVT()
 		id.History, id.Founder = s.self.Incarnation, s.self.Store
 	}

@@ -89,8 +89,8 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	peer := s.record(p.Store)
 	stray := peer.Tenure != nil && !peer.leadsTo(p.Credentials.GetTenure())
 	heir := s.remembers(p) && !stray && !peer.gone()
-	copies, rivals, gone := 0, 0, 0
-	restores := s.kin(p) // is set while every copy is one that the peer's side has merely taken in
+	copies, rivals, gone, restored := 0, 0, 0, false
+	restores := s.kin(p) && !s.reliedOnAny(endings) // is set while every copy is one that the peer's side has merely taken in
 	for _, r := range endings {
 		known := s.record(r.Store)
 		if known.Tenure == nil {
@@ -99,7 +99,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		claim, doubted := Claim{Store: r.Store, Addr: known.Facts.GetAddr()}, false
 		if known.outlived(r.Tenure) && !known.Tenure.ends(r.Tenure) {
 			restores = restores && r.Store != s.self.Store && known.tookIn(r)
-			stray = stray && !(restores && r.Store == p.Store)
+			restored = restored || r.Store == p.Store
 			if r.Store == s.self.Store && !r.Tenure.ends(s.tenure) {
 				rivals++ // which ousts nobody, and is how a restored disk sees its own lost past
 			} else {
@@ -121,9 +121,9 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		}
 	}
 	if restores {
-		copies = 0
+		copies, stray = 0, stray && !restored
 	}
-	if !heir && (copies+rivals >= forkCopies || (copies > 0 || stray) && gone > 0 || s.markedApart(endings)) {
+	if !heir && (copies+rivals >= forkCopies || (copies > 0 || stray) && gone > 0 || s.markedApart(endings, restores)) {
 		return nil, fmt.Errorf("%w, which may have committed by themselves", ErrFork)
 	}
 	return claims, nil
@@ -161,8 +161,8 @@ func (s *Protocol) couldKnowAnHeir() bool {
 // markedApart reports whether an operator declared some store gone to a process that had no part in
 // this cluster: an old copy, one that has ended, or a store that is gone itself. That is how such a
 // process is recovered, and its rebuilt ranges would outrank the real ones even if the stores
-// that it names are gone here too.
-func (s *Protocol) markedApart(endings []*Record) bool {
+// that it names are gone here too. A copy that was merely taken in does not count, if restores says that all were.
+func (s *Protocol) markedApart(endings []*Record, restores bool) bool {
 	theirs := make(map[uint64]*Record, len(endings))
 	for _, r := range endings {
 		theirs[r.Store] = r
@@ -179,7 +179,7 @@ func (s *Protocol) markedApart(endings []*Record) bool {
 		if by.gone() && theirs[by.Store].GetMark().GetKind() != Mark_GONE {
 			return unheardOf || !known.gone()
 		}
-		return unheardOf && !by.leadsTo(theirs[by.Store].GetTenure()) && !by.tookIn(theirs[by.Store])
+		return unheardOf && !by.leadsTo(theirs[by.Store].GetTenure()) && !(restores && by.tookIn(theirs[by.Store]))
 	})
 }
 

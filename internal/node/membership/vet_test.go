@@ -69,6 +69,9 @@ func TestVet(t *testing.T) {
 		"though it was known to be old":      {endings: []*Record{trusted(copied(2), Trust_WARY), gone(3)}, refused: true},
 		"or has since been restored again":   {endings: []*Record{restoredAgain, gone(3)}, refused: true},
 		"a spare among copies":               {endings: []*Record{restored(2), copied(3), copied(4)}, refused: true},
+		"a spare among unknown copies":       {endings: []*Record{restored(2), trusted(copied(77), Trust_SHARED), gone(3)}, refused: true},
+		"or among later copies":              {endings: []*Record{restored(2), trusted(heir(4), Trust_SHARED), gone(3)}, refused: true},
+		"a recovery by way of a spare":       {endings: []*Record{restored(2), copied(3), goneBy(6, 2, 1002)}, refused: true},
 		"a copy of one that took that word":  {endings: []*Record{copied(2), goneBy(6, 2, 2)}, asked: []uint64{2}},
 	} {
 		s := started(1, 1)

@@ -60,8 +60,8 @@ func (m *member) enter(id, saved *membership.Identity, from uint64) {
 	}
 }
 
-func (c *Cluster) newIdentity() *membership.Identity {
-	id := &membership.Identity{Cluster: fmt.Sprintf("%04x", c.rnd.Uint32N(1<<16)), Founding: true}
+func (c *Cluster) newIdentity(founder uint64) *membership.Identity {
+	id := &membership.Identity{Cluster: fmt.Sprintf("%04x", c.rnd.Uint32N(1<<16)), Founding: true, Founder: founder}
 	for range 4 {
 		id.Key = binary.BigEndian.AppendUint64(id.Key, c.rnd.Uint64())
 	}
@@ -279,8 +279,9 @@ func (d disks) Witness(store, incarnation, syncs uint64) {
 	d.p.member.Witness(store, incarnation, syncs)
 }
 
-func (d disks) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
+func (d disks) Trust(store, incarnation, recorded uint64, how quorum.Reliance) bool {
 	d.p.member.Trust(store, incarnation, recorded, how)
+	return true
 }
 
 // errRefused stands for a node that has said what is wrong with its folder, and exited.
@@ -301,7 +302,7 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	config.Disks = disks{p}
 	if st, err = store.Open(config); err == nil {
 		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Rewound: st.Rewound(), Addr: n.addr, Seeds: n.seeds}
-		self.Past, self.RewoundAt = st.Past(), st.RewoundAt()
+		self.Past, self.RewoundAt, self.PastFounding = st.Past(), st.RewoundAt(), st.PastFounding()
 		self.Company = slices.DeleteFunc(slices.Clone(n.seeds), func(addr string) bool { return addr == n.addr })
 		p.store = st
 		p.member = c.newMember(self, n.memberFolder(), saved, st)

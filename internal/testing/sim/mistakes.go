@@ -64,7 +64,7 @@ func (c *Cluster) found(p *process) error {
 	if p.member == nil {
 		return p.store.Bootstrap()
 	}
-	p.member.enter(c.newIdentity(), nil, 0)
+	p.member.enter(c.newIdentity(p.member.self.Store), nil, 0)
 	c.history0, c.firstBackup, c.founder = p.member.Identity().GetHistory(), p.node.Backup(), p.node.identity
 	return p.member.err
 }
@@ -217,7 +217,7 @@ func (s *storm) neighbors(n *Node) func() {
 		} else if _, err := c.greet(stranger, stranger, self.Addr, &membership.Greeting{Claim: true}).Grants(false); err != nil {
 			c.Failf("a new cluster cannot be founded at %s: %w", self.Addr, err)
 		}
-		stranger.enter(c.newIdentity(), nil, 0)
+		stranger.enter(c.newIdentity(self.Store), nil, 0)
 		s.restart(n)
 	}
 }
