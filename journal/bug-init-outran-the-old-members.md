@@ -20,3 +20,8 @@ The mutant is `notice-is-not-eaten`. The test that showed the bug is unchanged. 
 
 **What is left.** Members that are stopped, cut off, or much slower than the wiped nodes still do not call in time, and that [cannot be decided](f20-init-on-a-wiped-node.md).
 Stopping the younger cluster when the two meet was considered. But a cluster that was wiped and founded anew on purpose looks the same, and one forgotten node of the old one could then stop it at any time.
+
+## A second reader
+
+With certificates, `init` was run six seconds before one of its `--join` nodes started, and at once on 27 nodes that shared three cores. It succeeded both times, the second in 3 s. A node behind a proxy calls its own port and not the proxy, and was not held up.
+The alarm was only read: it stops nothing, and needs two meetings five seconds apart. Nothing was found, and no existing test was changed.

@@ -16,3 +16,11 @@ The mutants are `promise-outlasts-the-process`, `promise-outlasts-silence` and `
 `Greeting` and `Welcome` each have two more fields.
 
 **What is left.** The founder is asked by its address. If it has moved with its cluster, and an empty node has taken that address, that node's answer frees the promise, as it would if the address were a seed's.
+
+## A second reader
+
+Real processes were killed during `init` in 57 runs, once the first promises were on disk: the founder, another node or all, with three or five nodes, some with TLS, proxies or a second `init` beside the first. Some founders were wiped, and `init` was then
+run again at any node. No run made two clusters, or needed `--force`, and 55 became whole. In the other two the founder was wiped after the others had joined, while it had the only replica of the first range. That was no different before,
+no write had been acknowledged, and `seam range recover --allow-empty` with the founder's ID ends it.
+
+The sync made [`init` fail for good on many slow disks](bug-promises-shared-one-deadline.md), which is fixed. A founder that has failed to write `CLUSTER` holds its promises until it restarts, even against `--force`, and the refusal now says to restart it. No existing test was changed.

@@ -29,7 +29,7 @@ const (
 	// and silentTimeout the least that it waits otherwise.
 	seedTimeout   = 3 * time.Second
 	silentTimeout = 8 * time.Second
-	// claimTimeout is how long it waits for the nodes' promises.
+	// claimTimeout is how long it waits for each node's promise. They come one by one, and each takes a sync.
 	claimTimeout = 10 * time.Second
 	// surveyWidth is how many nodes are greeted at once.
 	surveyWidth = 64
@@ -211,8 +211,6 @@ func (m *Membership) canvass(ctx context.Context, addrs []string, p *poll) {
 }
 
 func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, force bool) error {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
 	for _, store := range slices.Sorted(maps.Keys(present)) {
 		if err := m.awaitPromise(ctx, store, present[store], force); err != nil {
 			return err
@@ -223,6 +221,8 @@ func (m *Membership) claimAll(ctx context.Context, present map[uint64]string, fo
 
 // awaitPromise claims a node until it agrees, or there is a reason to give up.
 func (m *Membership) awaitPromise(ctx context.Context, store uint64, addr string, force bool) error {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
 	refusal := fmt.Errorf("%w (%s has stopped answering)", ErrSilentSeeds, addr)
 	for ok := true; ok; ok = sleep.For(ctx, tick/4) {
 		w, err := m.claim(ctx, store, addr, force)
@@ -235,7 +235,7 @@ func (m *Membership) awaitPromise(ctx context.Context, store uint64, addr string
 			return err
 		}
 		if refusal = fmt.Errorf("%s has made no promise: it has only just started, or cannot write to its disk", addr); w.PromisedTo != "" {
-			refusal = fmt.Errorf("%w, at %s: start that node, or use --force if it is lost", ErrContested, w.PromisedTo)
+			refusal = fmt.Errorf("%w, at %s: start or restart that node, or use --force if it is lost", ErrContested, w.PromisedTo)
 		}
 	}
 	return refusal

@@ -2,6 +2,8 @@ package membership
 
 import (
 	"errors"
+	"io"
+	"net"
 	"strings"
 	"testing"
 )
@@ -45,6 +47,23 @@ func TestOperatorMayBreakAPromiseToASilentFounder(t *testing.T) {
 		t.Fatal(err)
 	}
 	allLive([]*host{shared, rival})
+}
+
+// Each node takes seedTimeout to ask the founder, as it might to sync a slow disk, and together they take over claimTimeout.
+func TestEachNodeHasItsOwnTimeToPromise(t *testing.T) {
+	t.Parallel()
+	paused := notANode(t, func(c net.Conn) { io.Copy(io.Discard, c); c.Close() })
+	hosts := newHosts(t, int(claimTimeout/seedTimeout)+1)
+	for _, h := range hosts {
+		if err := (Folder{FS: h.disk}).savePromise(&Promise{Founder: 1, Addr: paused.addr, Attempt: 1}); err != nil {
+			t.Fatal(err)
+		}
+		h.start(hosts...)
+	}
+	if _, err := hosts[0].Found(t.Context(), true); err != nil {
+		t.Fatal(err)
+	}
+	allLive(hosts)
 }
 
 func TestPromiseEndsOnlyOnceItsFounderHasGivenUp(t *testing.T) {
