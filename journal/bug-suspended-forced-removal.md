@@ -39,3 +39,15 @@ A forced removal takes one more round, in which every node saves its list of pee
 until it is repeated or called off, and `seam status` says so. `Record`, `NodeStatus` and `RemoveRequest` have new fields.
 
 An operator who calls a removal off while a node that has its mark is silent can still bring the two together. So can the loss of `PEERS` on every node that answers.
+
+## A second reader
+
+On real processes, a forced removal worked for a wiped node at the same and at another address, and beside a rebooted node, and was refused with two disks lost, where `seam range recover` worked. A command that was killed between its write-off
+and its mark left the cluster whole once its node was back. It held up the next forced removal, and no recovery. That next one is still refused for up to a minute after `--cancel`, since the nodes remember the question, and the refusal now says so.
+`seam status` advised `--cancel` without saying that every node must first be up, and now says it.
+
+The former expected failure is as strict as it was. `TestSuspendedForcedRemovalDoesNotMissAnother` was unchanged, but had come to stop the command at its write-off, so nothing showed that the mark is checked as well, and its mutant had been given to a narrower test.
+`TestForcedRemovalThatWasCalledOffDoesNotGoOnToMissAnother` now stops it at the mark, and the mutant is `mark-is-checked-too`. The change to `force-asks-before-each-try` is sound, since either guard is enough there.
+
+Two gaps were seen by reading, and not reproduced. Ranges may be placed on a store that is written off, so two interrupted removals whose marks are both on silent nodes could later meet in one range. And a range could move wholly
+in the half minute between the answers and the write-off, to voters that then fail to record it and hear no gossip of it.

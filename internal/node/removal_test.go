@@ -17,7 +17,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
-// suspendedAtMark holds a command up once, when it has all its answers and is about to send its mark.
+// suspendedAtMark holds a command up whenever it has all its answers and is about to send a write-off or a mark.
 type suspendedAtMark struct {
 	context.Context
 	suspend func()
@@ -32,21 +32,39 @@ func (c suspendedAtMark) Deadline() (time.Time, bool) {
 
 func TestSuspendedForcedRemovalDoesNotMissAnother(t *testing.T) {
 	t.Parallel()
+	removeBesideASuspendedRemoval(t, false)
+}
+
+func TestForcedRemovalThatWasCalledOffDoesNotGoOnToMissAnother(t *testing.T) {
+	t.Parallel()
+	removeBesideASuspendedRemoval(t, true)
+}
+
+// removeBesideASuspendedRemoval holds a forced removal up before its write-off, or after one that is then called off.
+func removeBesideASuspendedRemoval(t *testing.T, writtenOff bool) {
 	s := newSite(t)
 	all := s.found(3)
 	witness, first, second := all[0], all[1], all[2]
 	stores, suspended := storesOf(first, second), false
 	first.kill()
-	ctx := suspendedAtMark{t.Context(), sync.OnceFunc(func() {
+	removeSecond := sync.OnceFunc(func() {
 		suspended = true
-		witness.kill() // and so forgets the write-off, as it would in a minute
+		witness.kill() // and so forgets the question, as it would in a minute
 		s.start(witness, first)
 		s.awaitWhole(all...)
+		if writtenOff {
+			must(t, s.operator(witness).Stay(t.Context(), &seampb.NodeStatus{Store: stores[0]}))
+		}
 		second.kill()
 		s.removeByForce(stores[1:], witness)
 		first.kill()
 		witness.awaitNode("the first to be missed", func(n *seampb.NodeStatus) bool { return n.Store == stores[0] && n.State != seampb.NodeStatus_LIVE })
-	})}
+	})
+	ctx := suspendedAtMark{t.Context(), func() {
+		if !writtenOff || isPastWriteOff() {
+			removeSecond()
+		}
+	}}
 	var err error
 	eventually(t, "the removal to come to its mark", func() bool {
 		err = s.operator(witness).DeclareGone(ctx, &seampb.NodeStatus{Store: stores[0]})

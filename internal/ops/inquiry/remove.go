@@ -130,7 +130,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		switch {
 		case !d.HasMajority(remains) && d.HasMajority(func(m *seampb.Member) bool { return bearsOut(d, m) && m.Store != store }):
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains,
-				`, as %s is down, gone or in the midst of a forced removal: if one was left unfinished, repeat it or call it off with "seam node remove --cancel"`))
+				`, as %s is down, gone or in the midst of a forced removal: if one was left unfinished, repeat it, or call it off with "seam node remove --cancel" and wait a minute`))
 		case !d.HasMajority(remains) && d.OnStore(store) != nil:
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a current replica"))
 		case !d.HasMajority(remains):
