@@ -289,10 +289,14 @@ func (s *site) client(endpoints ...*machine) *client.Client {
 	return connect(s.t, addrsOf(endpoints...), nil)
 }
 
-func (m *machine) status() *seampb.StatusResponse {
+func (m *machine) askStatus() (*seampb.StatusResponse, error) {
 	operator := admin.New([]string{m.addr}, nil)
 	defer operator.Close()
-	status, _ := operator.Status(m.site.t.Context())
+	return operator.Status(m.site.t.Context())
+}
+
+func (m *machine) status() *seampb.StatusResponse {
+	status, _ := m.askStatus()
 	return status
 }
 
@@ -331,7 +335,11 @@ func (s *site) expectOnly(value string, within time.Duration, endpoints ...*mach
 // ailment says why some running machines are not one whole cluster, or returns "".
 func (s *site) ailment(machines ...*machine) string {
 	for _, m := range machines {
-		status, well := m.status(), 0
+		status, err := m.askStatus()
+		if err != nil {
+			return fmt.Sprintf("%v\n%s", err, s.warned("at="+m.addr))
+		}
+		well := 0
 		for _, n := range status.GetNodes() {
 			if n.State == seampb.NodeStatus_LIVE && n.Waiting == 0 && slices.Contains(storesOf(machines...), n.Store) {
 				well++
