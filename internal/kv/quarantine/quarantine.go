@@ -100,7 +100,7 @@ func (f Folder) works() bool {
 }
 
 // SetAside renames the store's folder, and returns the new path, or "" if an earlier try
-// got that far. It deletes nothing, as a damaged copy may yet be the last of some key.
+// got that far. It deletes no data, as a damaged copy may yet be the last of some key.
 func (f Folder) SetAside(v *Verdict) (path string, err error) {
 	if v == nil {
 		return "", errors.New("a store is set aside only on a verdict")
@@ -118,6 +118,7 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 	} else if err != nil {
 		return "", err
 	} else {
+		store.DropBallast(f.FS, path)
 		_ = f.writeNote(path, "CAUSE", fmt.Sprintln(v.cause)) // if the disk allows; it also dates the folder
 	}
 	return path, f.syncDir(f.FS.PathDir(f.Store))

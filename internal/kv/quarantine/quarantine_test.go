@@ -67,6 +67,17 @@ func TestOnlyThisDisksDamageCondemnsAStore(t *testing.T) {
 	}
 }
 
+// The store that takes its place must fit beside it.
+func TestStoreThatIsSetAsideHoldsNoBallast(t *testing.T) {
+	f := Folder{FS: vfs.NewMem(), Store: "data/store"}
+	create(t, f.FS, "data/store/state/BALLAST-3", "room")
+	create(t, f.FS, "data/store/state/000001.sst", "keys")
+	path, err := f.SetAside(Disowned(store.ErrCorrupt))
+	if names, _ := f.FS.List(path + "/state"); err != nil || !slices.Equal(names, []string{"000001.sst"}) {
+		t.Errorf("it keeps %v: %v", names, err)
+	}
+}
+
 func TestSettingAsideOverwritesNothing(t *testing.T) {
 	f := Folder{FS: vfs.NewMem(), Store: "data/store"}
 	var paths []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -145,7 +146,12 @@ func TestUnfinishedCopyDoesNotKeepAStoreShut(t *testing.T) {
 	opensBeside(t, "store/diverged/range-1-replica-1.jsonl.new")
 }
 
-func opensBeside(t *testing.T, leftover string) {
+// A file system that never writes in place refuses the log's first write, before the engine can give up its ballast.
+func TestBallastDoesNotKeepTheLogShut(t *testing.T) {
+	opensBeside(t, "store/state/BALLAST-0", errorfs.OpFileWriteAt)
+}
+
+func opensBeside(t *testing.T, leftover string, alsoRefused ...errorfs.OpKind) {
 	c := newStepped(t)
 	if !c.ask(put("a", "1")) {
 		t.Fatal("the write was refused")
@@ -161,7 +167,7 @@ func opensBeside(t *testing.T, leftover string) {
 
 	// The disk has no room but what the leftover takes. Files that exist can be written over.
 	full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if _, err := disk.Stat(leftover); err == nil && op.Kind == errorfs.OpFileWrite {
+		if _, err := disk.Stat(leftover); err == nil && (op.Kind == errorfs.OpFileWrite || slices.Contains(alsoRefused, op.Kind)) {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -149,6 +149,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		err = errors.Join(err, cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, stagingFolder)), s.keeper.dropUnfinished())
 	}
 	if err != nil {
+		if errors.Is(err, syscall.ENOSPC) {
+			DropBallast(cfg.FS, cfg.Dir)
+		}
 		return err
 	}
 	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, stateFolder), mvcc.Options{
@@ -182,6 +185,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	// An earlier start may have made these folders, and died before it synced them.
 	return errors.Join(syncDir(cfg.FS, cfg.Dir), syncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir)))
 }
+
+// DropBallast gives up the room that the store in dir, which must not be open, holds back for its compactions.
+func DropBallast(disk vfs.FS, dir string) { mvcc.DropBallast(disk, disk.PathJoin(dir, stateFolder)) }
 
 func syncDir(fs vfs.FS, path string) error {
 	dir, err := fs.OpenDir(path)

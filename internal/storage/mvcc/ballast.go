@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -19,6 +20,9 @@ const (
 	// It is at most one part in tablesPerBallast of the tables.
 	ballastPieces    = 32
 	tablesPerBallast = 4
+	// ballastMadeAbove is how many times Options.KeepFree must be free for a piece to be made.
+	ballastMadeAbove = pressedBelow + 1
+	ballastPrefix    = "BALLAST-"
 )
 
 type ballast struct {
@@ -30,22 +34,33 @@ type ballast struct {
 }
 
 func (e *Engine) ballastPath(piece int) string {
-	return e.disk.PathJoin(e.dir, fmt.Sprint("BALLAST-", piece))
+	return e.disk.PathJoin(e.dir, fmt.Sprint(ballastPrefix, piece))
 }
 
-// recallBallast counts what an earlier run has left, and gives it up if opening may need the room.
+// DropBallast gives up, as far as the disk allows, the ballast of the engine in dir, which must not be open.
+func DropBallast(disk vfs.FS, dir string) {
+	names, _ := disk.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, ballastPrefix) {
+			_ = disk.Remove(disk.PathJoin(dir, name))
+		}
+	}
+}
+
+// recallBallast counts what an earlier run has left, and gives it up if opening may need the room. It does so
+// too if the ballast can be made again, since a power cut or a copy may have left files that hold no room.
 func (e *Engine) recallBallast() {
 	if e.opts.KeepFree == 0 {
 		return
+	}
+	if e.lacks(1) || !e.lacks(ballastMadeAbove) {
+		DropBallast(e.disk, e.dir)
 	}
 	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
 	for piece := range ballastPieces {
 		if slices.Contains(names, e.disk.PathBase(e.ballastPath(piece))) {
 			e.room.ballast.pieces = piece + 1
 		}
-	}
-	if e.lacks(1) {
-		e.fitBallast(0)
 	}
 }
 
@@ -82,7 +97,7 @@ func (e *Engine) fitBallast(pieces int) {
 	for ; b.pieces > pieces; b.pieces-- {
 		_ = e.disk.Remove(e.ballastPath(b.pieces - 1))
 	}
-	for ; b.pieces < pieces && !e.lacks(pressedBelow+1); b.pieces++ {
+	for ; b.pieces < pieces && !e.lacks(ballastMadeAbove); b.pieces++ {
 		if path := e.ballastPath(b.pieces); allocate(e.disk, path, e.ballastPieceBytes()) != nil {
 			_ = e.disk.Remove(path)
 			return

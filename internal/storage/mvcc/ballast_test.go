@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,16 +50,25 @@ func TestDiskWithNoRoomAtAllGetsItsSpaceBack(t *testing.T) {
 	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*3/4 })
 }
 
+// steadyDisk has the same room whatever is deleted, so it does not matter whether a spare log was left.
+type steadyDisk struct {
+	vfs.FS
+	free int64
+}
+
+func (d steadyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: uint64(d.free)}, nil
+}
+
 func TestBallastOutlastsARestartUnlessItsRoomIsNeeded(t *testing.T) {
 	t.Parallel()
-	disk, options := &meteredDisk{FS: vfs.NewMem()}, Options{KeepFree: 64 << 10}
+	disk, options := vfs.NewMem(), Options{KeepFree: 64 << 10}
 	for _, step := range []struct {
 		free, from  int64
 		tidy, holds bool
 	}{{1 << 30, 0, true, true}, {options.KeepFree * 2, 0, false, true}, {0, 0, false, false}, {1 << 30, 0, true, true}, {1 << 30, 1 << 30, true, false}} {
-		disk.leave(step.free)
 		options.BallastFrom = step.from
-		e := must(Open(disk, "db", options))
+		e := must(Open(steadyDisk{disk, step.free}, "db", options))
 		if step.tidy {
 			putLarge(t, e, 100, largeValue, 1+int64(e.receipts.last.Load()))
 			check(t, flush(e))
@@ -68,5 +78,25 @@ func TestBallastOutlastsARestartUnlessItsRoomIsNeeded(t *testing.T) {
 			t.Errorf("%+v: its ballast: %v", step, err)
 		}
 		check(t, e.Close())
+	}
+}
+
+// Nothing syncs the pieces, so a power cut may empty some and lose others. A copy of the folder may make holes of them.
+func TestBallastThatHoldsNoRoomIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	disk, options := steadyDisk{vfs.NewMem(), 1 << 30}, Options{KeepFree: 64 << 10}
+	e := must(Open(disk, "db", options))
+	putLarge(t, e, 50, largeValue, 1)
+	check(t, flush(e))
+	e.Tidy()
+	check(t, errors.Join(e.Close(), disk.Remove(e.ballastPath(0)), must(disk.Create(e.ballastPath(1), vfs.WriteCategoryUnspecified)).Close()))
+
+	e = must(Open(disk, "db", options))
+	defer func() { check(t, e.Close()) }()
+	e.Tidy()
+	for piece := range ballastPieces {
+		if info, err := disk.Stat(e.ballastPath(piece)); err != nil || info.Size() != e.ballastPieceBytes() {
+			t.Errorf("piece %d holds no room: %v", piece, err)
+		}
 	}
 }

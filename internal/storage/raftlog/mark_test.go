@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -101,5 +102,20 @@ func TestFailedMarkAcknowledgesNothing(t *testing.T) {
 func TestFileThatMustGrowIsNotFilledOut(t *testing.T) {
 	if l := openAlone(t, vfs.NewMem(), 200); l.Bytes() > 2*markEveryFrame.SegmentBytes {
 		t.Errorf("200 small frames take %d bytes", l.Bytes())
+	}
+}
+
+// Marked frames fill a file to its last byte, which is where a full disk then stops the log.
+func TestLogThatHasFilledItsFileOpensOnAFullDisk(t *testing.T) {
+	disk, size := vfs.NewMem(), markEveryFrame.SegmentBytes
+	openAlone(t, disk, int(size/pageBytes))
+	l := openAlone(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && op.Offset >= size {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 0)
+	if last := l.Range(1).LastIndex(); last != uint64(size/pageBytes) {
+		t.Errorf("it ends at %d", last)
 	}
 }

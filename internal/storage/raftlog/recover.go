@@ -179,9 +179,12 @@ func (l *Log) settle(rec *recovery) (err error) {
 	if l.mark.sequence > 0 && rec.sequence == l.mark.sequence { // it is known to be synced, so is not put at risk
 		rec.last = nil
 	}
-	offset := int64(rec.end-s.start) - int64(len(rec.last))
-	if err := s.write(append(rec.last, make([]byte, headerBytes)...), offset); err != nil {
-		return err
+	end := int64(rec.end - s.start)
+	blank := make([]byte, min(headerBytes, s.size-end)) // a full disk would not let the file grow
+	if b := append(rec.last, blank...); len(b) > 0 {
+		if err := s.write(b, end-int64(len(rec.last))); err != nil {
+			return err
+		}
 	}
 	return l.dir.Sync()
 }
