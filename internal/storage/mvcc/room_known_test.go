@@ -16,8 +16,21 @@ func TestBacklogIsCompactedWithoutBallast(t *testing.T) {
 		return
 	}
 	e, disk := openLeaving(t, 0)
+	checkBacklogShrinks(t, e, disk, smallReserve/2)
+}
+
+// There is the whole ballast, but nothing else is free, and the backlog needs more.
+func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
+	if knownbug.Shows(t, "no-room-to-compact") { // every time
+		return
+	}
+	e, disk := openBallastedFrom(t, 0, 0)
+	checkBacklogShrinks(t, e, disk, 0)
+}
+
+func checkBacklogShrinks(t *testing.T, e *Engine, disk *meteredDisk, free int64) {
 	buildBacklog(t, e)
-	disk.leave(smallReserve / 2)
+	disk.leave(free)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // with room for it, it takes a tenth of that
 	defer cancel()
 	for ; e.Overloaded() && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
