@@ -31,3 +31,11 @@ To save a remnant every time was considered again. On a nearly full disk it woul
 `Batch` has two new fields. A snapshot that clears keys beyond itself waits for two more round trips, or for a little over a second if nobody answers.
 
 The voters can still be lost after they have answered, and a page can be bad that nobody has read yet. Either is a range that had two copies when the third was given up, and then lost both.
+
+## A second reader
+
+Scripts had a replica miss a split, and then be collected or get a snapshot, with the other voters dead, one of them wiped, the left half merged away, the answers dropped, or all questions dropped for five minutes.
+Each ended with the keys cleared or saved. It waits only while its disk is full and nobody answers, and goes on when either ends. No bug was found.
+
+An answer to a replica that is to be collected never expires. So if one part of its keys is answered for long after another, and its disk is full meanwhile, the first answer is old. That was seen only by reading.
+The mutants that were rewritten break the same rules in the new code.

@@ -41,3 +41,12 @@ A write to a lone node waits for two syncs, one after the other, and each sync t
 A log that has outgrown its file, as on a full disk, packs its frames again. A failed write that spoils them then stops the node, and gives no wrong answer.
 
 A store with other voters still writes its last page again. If that spoils it, it is one damaged disk, which its peers make good. If the same synced frames are destroyed on two voters, a majority has not survived.
+
+## A second reader
+
+A real lone node, under load, was killed, lost its sync counter, was replaced by a copy taken while it was paused, grew to three nodes with a kill on the way, and was recovered back to one.
+It started each time and lost nothing. The mark stood still while it had other voters, and moved again after the recovery. Its log stayed within `log.max-bytes`.
+
+The filler did cause one bug: [a log that had filled its file could not open on a full disk](bug-ballast-was-not-given-up.md).
+
+The changed test is as strict as it was, since without the mark only the counter can refuse. The first six seeds of `TestCrashAtEveryFileOperation` play the same histories as before.

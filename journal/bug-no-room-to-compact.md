@@ -69,7 +69,7 @@ files that are never given back. The trial was dropped, as it leaves the expecte
 The engine now holds room back in files of its own, `state/BALLAST-N`, which are allocated and never written. It gives them all up when a compaction has been refused and room is still short, and as it opens on a disk
 with less than compactions must leave. It makes them again once nearly two reserves are free.
 
-The trial's ballast followed the backlog. This one is there before any: three quarters of the reserve, which on a disk of up to 8 GiB is 12 memtables or more, and so a table for each of 32 sublevels with the logs' share.
+The trial's ballast followed the backlog. This one is there before any: three quarters of the reserve, which on a disk of up to 8 GiB is 12 memtables or more, which is meant for a table from each of 32 sublevels with the logs' share.
 It is at most a quarter of the store's tables, and a store that takes less than a 16th of its disk has none, so that many small nodes on one disk hold nothing back.
 
 A second cause was found by reading. Below the reserve the Raft log made no spare file, and its last file is freed only once a spare has followed it. So every delete that a full disk took made the log grow, for good.
@@ -88,3 +88,17 @@ One small spare is now allowed when the last file is about to grow.
 Such a disk is mostly full of other files. To cover it, every node would hold back up to as much again as it stores.
 
 A program that takes each byte as it is freed takes the ballast too. No store could get its space back beside that, since whatever a delete frees is taken as well. A file system that compresses or shares blocks may not honor the allocation.
+
+## A second reader of the ballast
+
+The original tests of F3, F23, F33, F34 and F49 pass. A real node on a disk of 256 MiB passed `seam check` with its ballast, started once the disk had been filled to the last byte, took deletes, and got their room back.
+[Three faults in giving it up](bug-ballast-was-not-given-up.md) were fixed.
+
+**The whole ballast is not always enough.** The backlog of the test is not compacted if less than 2 MiB is free besides. With the proportions of a larger disk, 32 sublevels of 0.4 memtables each were compacted with
+nothing else free, and those of 0.6 were not. `TestBacklogThatIsLargerThanTheBallastIsCompacted` shows that, and is expected to fail. Smaller tables in level 0 would need less, and were not tried.
+
+**The test of the backlog still hung,** in one of about 120 runs with 8 or 16 threads on starved cores, and in none of over 300 with two. Its load could outrun the compactions, and then left up to 19 MiB in
+level 0, where it usually leaves under 3. That is the open case above. The one hang whose state was recorded began so, and with such a level 0 made on purpose the test was still waiting after 8 s in 3 of 6 runs.
+
+**Changed tests.** The load that all the tests of room begin with now waits for the compactions after each memtable, so the machine no longer chooses their backlog. Their data, room, time limits and demands are as they were.
+The first reader's changes are sound: the minute is the limit that the other tests have, and the old form of the backlog's test is still there as an expected failure.

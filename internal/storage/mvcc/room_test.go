@@ -62,8 +62,16 @@ func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // putLarge writes every so many of the keys, or deletes them if the size is 0.
 func putLarge(t *testing.T, e *Engine, every, size int, ts int64) {
+	putLargePausing(t, e, every, size, ts, func() {})
+}
+
+// putLargePausing calls pause each time that a memtable's worth of keys have had their turn.
+func putLargePausing(t *testing.T, e *Engine, every, size int, ts int64, pause func()) {
 	b, rnd := e.NewBatch(), rand.NewChaCha8([32]byte{byte(ts)})
-	for _, i := range rand.New(rnd).Perm(largeKeys) {
+	for turn, i := range rand.New(rnd).Perm(largeKeys) {
+		if turn%(smallMemTable/largeValue) == 0 {
+			pause()
+		}
 		if i%every != 0 {
 			continue
 		}
@@ -100,11 +108,15 @@ func openBallastedFrom(t *testing.T, free, ballastFrom int64) (*Engine, *metered
 		tidier.Wait()
 		check(t, e.Close())
 	})
-	putLarge(t, e, 1, largeValue, 1)
-	check(t, flush(e))
-	for e.db.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(10 * time.Millisecond)
+	// On a busy machine the load would outrun the compactions, and leave more in level 0 than any ballast covers.
+	settle := func() {
+		check(t, flush(e))
+		for e.db.Metrics().Compact.NumInProgress > 0 {
+			time.Sleep(time.Millisecond)
+		}
 	}
+	putLargePausing(t, e, 1, largeValue, 1, settle)
+	settle()
 	e.tendBallast()
 	e.janitor.release()
 	e.db.TestOnlyWaitForCleaning()
