@@ -97,8 +97,9 @@ The original tests of F3, F23, F33, F34 and F49 pass. A real node on a disk of 2
 **The whole ballast is not always enough.** The backlog of the test is not compacted if less than 2 MiB is free besides. With the proportions of a larger disk, 32 sublevels of 0.4 memtables each were compacted with
 nothing else free, and those of 0.6 were not. `TestBacklogThatIsLargerThanTheBallastIsCompacted` shows that, and is expected to fail. Smaller tables in level 0 would need less, and were not tried.
 
-**The test of the backlog still hung,** in one of about 120 runs with 8 or 16 threads on starved cores, and in none of over 300 with two. Its load could outrun the compactions, and then left up to 19 MiB in
+**The test of the backlog still hung,** in one of about 120 runs with 8 or 16 threads on starved cores, and in none of about 200 with two. Its load could outrun the compactions, and then left up to 19 MiB in
 level 0, where it usually leaves under 3. That is the open case above. The one hang whose state was recorded began so, and with such a level 0 made on purpose the test was still waiting after 8 s in 3 of 6 runs.
 
 **Changed tests.** The load that all the tests of room begin with now waits for the compactions after each memtable, so the machine no longer chooses their backlog. Their data, room, time limits and demands are as they were.
-The first reader's changes are sound: the minute is the limit that the other tests have, and the old form of the backlog's test is still there as an expected failure.
+After that the test of the backlog passed 457 runs on starved cores, mostly with 16 threads, and the others 44 each. A hang is still possible in principle, since Pebble chooses the order of the pieces.
+The earlier changes are sound: the minute is the limit that the other tests have, and the old form of the backlog's test is still there as an expected failure.
