@@ -15,6 +15,8 @@ import (
 const (
 	// maxComparisons is a fraction of a second's work.
 	maxComparisons = 32 << 20
+	// A Commit may go beyond it, since the calls that fill it may be waiting for holds that only Commits can end.
+	maxForCommits = 2 * maxComparisons
 	// To add a hold moves the others, movesPerComparison of which take as long as one comparison.
 	movesPerComparison = 8
 	// A hold has its own copy of its home, and counts once more for each homeBytes of that.
@@ -34,7 +36,13 @@ type workAhead struct {
 	compared, legs, newHolds int64
 }
 
-func (w workAhead) isTooMuch() bool { return w.compared+w.legs*w.newHolds >= maxComparisons }
+func (w workAhead) leavesNoRoomFor(step *seampb.TxnCommand) bool {
+	total := w.compared + w.legs*w.newHolds
+	if step.GetKind() == seampb.TxnCommand_COMMIT {
+		return total >= maxForCommits
+	}
+	return total >= maxComparisons
+}
 
 func (w *workAhead) add(set *holds.Set, request *seampb.Request) {
 	step := request.Write.GetTxn()
@@ -63,10 +71,10 @@ func (q *requests) admitWork(c *Call) bool {
 		return true
 	}
 	who, age := c.Certificate(), r.host.Now()-q.work.countedAt
-	if q.work.byCertificate == nil || age >= recountEvery || age >= recountSoon && q.work.byCertificate[who].isTooMuch() {
+	if q.work.byCertificate == nil || age >= recountEvery || age >= recountSoon && q.work.byCertificate[who].leavesNoRoomFor(step) {
 		q.recountWork()
 	}
-	if q.work.byCertificate[who].isTooMuch() {
+	if q.work.byCertificate[who].leavesNoRoomFor(step) {
 		q.refuse(*c, seampb.Error_OVERLOADED, "too many of the caller's requests meet transactions' holds")
 		return false
 	}

@@ -161,3 +161,30 @@ func TestWaitingReadsCountAgainstTheHoldsThatTheirCallerAdds(t *testing.T) {
 		t.Errorf("%d of 40 Prepares were taken", guest.prepared)
 	}
 }
+
+// Prepares wait for holds that only Commits in other ranges can end. Were they to keep Commits out, two ranges would stall each other.
+func TestWaitingPreparesLeaveRoomForTheirCallersCommits(t *testing.T) {
+	t.Parallel()
+	guest, _ := twoHolders(t)
+	send := func(times int, kind seampb.TxnCommand_Kind, prefix byte) (served int) {
+		guest.prepared = 0
+		for range times {
+			step := &seampb.TxnCommand{Kind: kind, Home: []byte{prefix, 0}, Since: 2}
+			for i := range uint32(128) {
+				step.Legs = append(step.Legs, &seampb.Leg{Key: []byte{prefix, byte(i)}, Index: i})
+			}
+			guest.send(step)
+		}
+		guest.c.run(20 * time.Millisecond)
+		return guest.prepared
+	}
+	guest.prepare(1, "g\x00")
+	guest.c.run(10 * time.Millisecond)
+	if served := send(60, seampb.TxnCommand_PREPARE, 'g') + send(1, seampb.TxnCommand_PREPARE, 'h'); served > 0 {
+		t.Fatalf("%d Prepares neither waited nor were refused", served)
+	}
+	const sent = 100
+	if served := send(sent, seampb.TxnCommand_COMMIT, 'h'); served == 0 || served == sent {
+		t.Errorf("%d of %d Commits were served", served, sent)
+	}
+}
