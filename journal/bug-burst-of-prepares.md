@@ -15,3 +15,8 @@ Each leg is compared with every hold on its keys and every held span, so the wor
 **What is left.** Such a client still takes most of a worker for as long as it goes on, since the processor is not shared fairly. On two crowded cores, another client's put waited for seconds beside thousands of its waiting scans, beside a flood of
 malformed batches, or beside Commits that each read 2 MiB. Memory stayed within the plan.
 The etcd callers of one node count as one certificate at another.
+
+## A second reader
+
+The bound [refused the Commits that honest Prepares were waiting for](bug-prepares-kept-commits-out.md), which is fixed. In the simulator it cost 10,000 transfers at once nothing, and 800 transactions of 120 keys took 1.5 s for 0.6.
+By reading, a Resolve, an Inquire and a Close are never refused, a refusal comes only before a call is proposed or after it has come to nothing, and no charge can leak, since the calls are counted afresh.

@@ -7,3 +7,7 @@
 **The fix.** It verifies each open connection every two seconds, and closes one that fails (`admin/trust.go`).
 
 **The test** is `TestCommandLeavesARevokedNode`. The fix costs a goroutine for each such connection.
+
+## A second reader
+
+This was read, and nothing was found. An open connection is closed only for a certificate that is listed as revoked, and never for one that has expired. Its goroutine ends with it.

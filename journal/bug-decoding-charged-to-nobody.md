@@ -18,3 +18,8 @@ A certificate's messages of over 1 KiB are weighed and decoded on at most half o
 
 About 270,000 random requests with every field filled in, through both APIs, under a prefix that two ranges shared with others' keys: no answer showed such a key or its value, none changed, and the node logged no fault.
 A thousand connections that asked for `/metrics` or the console and never read left the node under 230 MiB, and serving.
+
+## A second reader
+
+This was read, and nothing was found. A turn is held only while a message that has wholly arrived is weighed and decoded, so no slow caller keeps one, and every way out gives it back.
+A call that ends while it waits always gets an error, and its handler never runs. A Txn of more than 16 parts is not refused, but takes the ordinary path.

@@ -31,3 +31,8 @@ It asked that each follower have the right value or a copy. It now asks that B h
 Such a range refuses reads until the third replica is back, even if its leader was the right one. A repair can wait 10 s. Nothing that is stored or sent has changed, and no entry applies differently.
 
 A difference is still forgotten if the leader changes within those 10 s, or if a change to the range was under way as the digests came. See also [what is copied before any check](bug-copied-before-a-check.md).
+
+## A second reader
+
+By reading, a healthy range cannot be disputed. Silence and a missed check never set `differs`: only two different sums for the same entry do, and a change of generation abandons the check.
+Both mutants are caught. The changed test is stricter about the outcome, since C must now have the right value where a copy would do.

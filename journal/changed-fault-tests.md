@@ -895,7 +895,7 @@ Its outcome is still judged. In a run with recoveries every transfer puts a rece
 
 ## Loosened tests, made strict again
 
-[The list](admitted.md) has those that are left. No second reader has checked these.
+[The list](admitted.md) has those that are left. A second reader's verdicts [follow](#a-second-reader-on-those-and-on-what-came-with-them).
 
 | test | now |
 | --- | --- |
@@ -910,3 +910,20 @@ Its outcome is still judged. In a run with recoveries every transfer puts a rece
 
 For the placement model the policy changed: balancing now slows as if each move that is under way had three replicas to bring, not two. Over 16 seeds the most moves fell from 2,733 to 2,485, and the late seeds from three to one.
 The fall in moves held for larger values too. The time did not, since seed 1 took 275 s before, takes 236 s now, and would take 271 s with 3.5. **So that seed meets its bound partly by luck.**
+
+## A second reader on those, and on what came with them
+
+The reader had written none of these. Each was judged by reading, unless a run is named.
+
+| change | verdict |
+| --- | --- |
+| `TestCopyIsRefusedThoughItsOriginalHasMoved` (`44fe2be8`) | **Stricter.** A late refusal alone used to pass, and now some start must itself be refused. It still allows that not to be the first. |
+| `TestUnreadableTableIsDamagedWhoeverFindsIt` (`44fe2be8`) | **Stricter** under the race detector, and the same otherwise. Each try opens a fresh copy with the same damage. |
+| `TestGrowWithStalerFactsAndSlowSnapshots` (`d126ef10`) | **Stricter.** The new bounds on each seed imply the old ones on the medians and on the worst. Seed 7's 245 s was fitted to its result. |
+| `record`, and the proxies (`c8340f47`) | **Stricter.** Each only adds a way to fail. A run on its own network never sets `Partitioned`, so it still excuses nothing. |
+| The three new scenarios (`c8340f47`) | They replace nothing, and the older `threads` scenarios keep their plans. All three are played by hand, so CI does not hold them. |
+| CI's new order (`8c29e691`) | **As strict.** With `go list` in place of `go test`, the plain targets name each of the 85 packages once, and so do those with `-race -short`. A failure planted in one parallel job fails `make`, on which the script stops. The tests gained only `t.Parallel` and a second's wait before the scenarios queue. The store's and the engine's tests now run under the race detector on a more crowded machine, which can only make them fail. |
+| The replay's delete under a reused ID (`5fe6edfd`) | **Looser, and rightly.** The second delete has the first one's date, by which a recovery refuses it. It is now excused if the first was called before the recovery ended, and it follows the first at once. The key and the time must still have been shown. No test shows the case. |
+| The simulator's audit of a request for votes (`4de4dee6`) | **Stricter** than just before: the leader must have written to that store. An append with no entries now counts, which excuses more only in a term whose leader sent no entry to anyone. |
+| `TestRepeatThroughAnotherClientKeepsItsAge`, for the expected failure of that name (`bb9b348`) | **Stricter.** The old one looked at a field, and could not fail CI. The new one demands that a repeat commits, and that one was needed. Its mutant was run again, and is caught. |
+| `TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling`, for the expected failure `wide-counts` (`9b6b73a`) | **Narrower.** It must pass, and shows the cause that was found. But the old one played `wide` on 27 nodes, and would have shown any cause. That scenario and its demands are unchanged, and only a run of it with seed 278504798 can show that the bug is gone at that size. This reader played none. |
