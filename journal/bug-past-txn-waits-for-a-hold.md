@@ -13,3 +13,7 @@ that rests on the stores' high-water marks, and a read at it waits for whatever 
 **The cost.** The range's answer carries its account of itself. Nothing new is stored or sent.
 
 **What is left.** A read at a revision that is later than a hold's vote waits, as it must.
+
+**A second reader** found no wrong answer. The reads still wait for any hold that voted before their revision, and the header's revision comes by the same question to the stores.
+The test's provisional cases do get provisional revisions. One thing differs: a `Txn` of one key now takes its revision before it reads, as one of several did,
+so that can be earlier than the revision that it names. The guide promises no such order.

@@ -12,7 +12,7 @@ deadline, nothing committed. After one burst it could stay so at a rate that had
 **The cause.** The oldest goes first (R33), and in such a queue the oldest is about to give up, or already has: its Prepare waits at the leader for up to a second more.
 It got the key, and sent no Commit or no Resolve. The key then stayed held until its patience ran out, which takes several times as long as a transaction. So the queue grew at a load that it had carried.
 
-**The fix.** A Prepare says when half of its caller's time will be gone, or all but 2 s if that is later. From then on the leader takes it for the youngest (`yield`).
+**The fix.** A Prepare says when its caller's time will be nearly gone: at first that meant half of it, and now [seven eighths](bug-prepare-yields-too-early.md). From then on the leader takes it for the youngest (`yield`).
 It still waits, and gets the key if nobody else wants it. Only the order of those that wait changes, and no answer depends on that.
 
 A caller that cancels gives no such warning, but it does abort its attempt. So a leader also remembers the aborts that it is sent, up to 4,096 and until nothing waits, and answers a waiting Prepare
@@ -30,3 +30,7 @@ and a deadlock that it is part of lasts until that hold's patience ends.
 
 **What is left** is the known issue `hot-keys-without-deadlines`. If callers leave with no deadline, hardly any commits for as long as the overload lasts, since nothing says which of them will stay.
 A client could learn how long its callers wait, but one early cancel would then cost the others their ages. That was not built.
+
+**A second reader** found that Prepares [yielded too early](bug-prepare-yields-too-early.md); the numbers above are from before that was mended. Reading found no wrong answer in the barring of a waiting Prepare:
+a Commit needs every vote, a barred Prepare gives none, and no recovery sends a Prepare. A wrong clock is put right by a node's first answer, and a limited caller could already choose its age.
+No test was changed in what it expects.

@@ -15,3 +15,5 @@ One such transaction takes about 200 ms there, since its key is held for three c
 **The test** is `TestTransactionsOfOneAgeDoNotBarEachOther`. Without the fix, 13 of its 40 transactions commit in their 20 s.
 
 **The cost.** None.
+
+**A second reader** found nothing: `holdLast` and `wound` now agree, and a caller that chooses its nonce could already choose its age.

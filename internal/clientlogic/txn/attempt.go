@@ -14,8 +14,8 @@ import (
 
 const (
 	maxPause = 50 * time.Millisecond
-	// A transaction gives up its place in any queue for the second half of its caller's time, or for the last maxReserve.
-	maxReserve = 2 * time.Second
+	// A transaction gives up its place in any queue for the last eighth of its caller's time, within these bounds.
+	minReserve, maxReserve = 350 * time.Millisecond, 2 * time.Second
 )
 
 var errForgotten = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
@@ -89,11 +89,16 @@ func (t *transaction) attempt() {
 	a.since, a.patience, a.awaited = t.since, max(t.patience, t.co.pace.patience()), 1
 	if timed, ok := t.caller.Caller.(Timed); ok && len(a.held) > 0 {
 		deadline := timed.Deadline()
-		reserve := min((deadline-t.asked)/2, maxReserve)
-		a.yieldsAt = a.born + int64(min(deadline-a.began, 24*time.Hour)-reserve) // a later one might overflow
+		a.yieldsAt = a.born + int64(min(deadline-a.began, 24*time.Hour)-reserveOf(deadline-t.asked)) // a later one might overflow
 	}
 	a.prepare(a.held)
 	a.answered(nil)
+}
+
+// reserveOf returns how much of its caller's time a transaction keeps for finishing. In a busy queue,
+// one that waits into that seldom commits, so it is small, and never more than half.
+func reserveOf(allowed time.Duration) time.Duration {
+	return min(max(allowed/8, minReserve), maxReserve, allowed/2)
 }
 
 func (t *transaction) done(result *seampb.TxnResult, err error) {

@@ -116,6 +116,36 @@ func overfillQueue(t *testing.T, withDeadlines bool) {
 	}
 }
 
+// Each caller waits for more than half of its time, and still has enough left. One that gave up its place so early would not get it back.
+func TestQueueThatItsCallersOutlastFailsNone(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
+	const callers, limit = 10, 3 * time.Second
+	inTime, late := 0, 0
+	for i := range callers {
+		caller := c.NewCoordinator(fmt.Sprint("caller", i))
+		var call func()
+		call = func() {
+			began := c.Now()
+			caller.Transact(putBoth(""), limit, func(r *seampb.Response) {
+				if r.Error == nil && c.Now() <= began+limit {
+					inTime++
+				} else {
+					late++
+				}
+				call()
+			})
+		}
+		call()
+		c.RunFor(200 * time.Millisecond)
+	}
+	if c.RunFor(20 * time.Second); late > 0 || inTime < 5*callers {
+		t.Errorf("%d ended in time, and %d did not: %v", inTime, late, c.Err())
+	}
+}
+
 // A caller that cancels aborts its attempt. If its Prepare took the key afterwards, the others would wait out its patience.
 func TestWaitingPrepareOfAnAbortedAttemptTakesNoHold(t *testing.T) {
 	t.Parallel()
