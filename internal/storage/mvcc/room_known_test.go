@@ -12,7 +12,7 @@ import (
 
 // The backlog is that of TestBacklogThatIsLargerThanTheRoomIsCompacted, but there is no ballast, as in a store that is a small part of its disk.
 func TestBacklogIsCompactedWithoutBallast(t *testing.T) {
-	if knownbug.Shows(t, "no-room-to-compact") { // every time
+	if knownbug.Shows(t, "no-room-to-compact") { // about four times in five
 		return
 	}
 	e, disk := openLeaving(t, 0)
