@@ -113,7 +113,11 @@ func TestNodeDoesNotDisownTheStoreThatItRuns(t *testing.T) {
 	m.mu.Lock()
 	own := m.protocol.record(m.store)
 	m.mu.Unlock()
-	if settled, gone := m.Disown(own, func(uint64) []uint64 { return []uint64{1} }); !settled || gone {
-		t.Errorf("settled is %v, and gone is %v", settled, gone)
+	moved := own.CloneVT()
+	moved.Facts.Addr = "127.0.0.1:1" // which is closed
+	for _, old := range []*Record{own, moved} {
+		if settled, gone := m.Disown(old, func(uint64) []uint64 { return []uint64{1} }); !settled || gone {
+			t.Errorf("at %s, settled is %v, and gone is %v", old.Facts.Addr, settled, gone)
+		}
 	}
 }
