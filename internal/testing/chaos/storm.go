@@ -49,8 +49,28 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 		r.startWorkload()
 		r.startReshaping()
 		untruth := r.checkStatus()
-		return errors.Join(r.deal(deck, duration), untruth())
+		err := r.deal(deck, duration)
+		// One round can end before balancing has given its victims any replicas. Then it has missed
+		// the hard case, so it is dealt once more, and the storm must show twice as much.
+		if err == nil && r.brief && !r.sawSubsumption() {
+			r.note("no replica has been subsumed, so the faults are dealt again")
+			double(demands.Successes)
+			double(demands.Counters)
+			demands.Counters[subsumptions] = 1
+			err = r.deal(deck, duration)
+		}
+		return errors.Join(err, untruth())
 	}}, nil
+}
+
+func (r *run) sawSubsumption() bool {
+	return slices.ContainsFunc(r.meters, func(m *meter) bool { return m.grown(r.ctx, subsumptions) > 0 })
+}
+
+func double[N int | int64](counts map[string]N) {
+	for name := range counts {
+		counts[name] *= 2
+	}
 }
 
 func deckOf(names ...string) (deck []fault, err error) {
