@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"sync"
@@ -337,7 +338,7 @@ func (s *site) ailment(machines ...*machine) string {
 	for _, m := range machines {
 		status, err := m.askStatus()
 		if err != nil {
-			return fmt.Sprintf("%v\n%s", err, s.warned("at="+m.addr))
+			return err.Error()
 		}
 		well := 0
 		for _, n := range status.GetNodes() {
@@ -361,7 +362,20 @@ func (s *site) awaitWhole(machines ...*machine) {
 			continue
 		}
 		if well = 0; time.Now().After(deadline) {
-			s.t.Fatalf("after 40 s, %s\n%s", ailment, s.warned("keeping out"))
+			s.t.Fatalf("after 40 s, %s\ngoroutines have waited up to %.2f s for a processor\n%s", ailment, longestWaitToRun(), s.warned(""))
 		}
 	}
+}
+
+// longestWaitToRun tells a starved process from a stuck node. A late sleep would not, since timers pass the queue.
+func longestWaitToRun() (seconds float64) {
+	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample)
+	waits := sample[0].Value.Float64Histogram()
+	for i, count := range waits.Counts {
+		if count > 0 {
+			seconds = waits.Buckets[i]
+		}
+	}
+	return seconds
 }
