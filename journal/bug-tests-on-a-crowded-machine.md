@@ -74,6 +74,18 @@ took over 100 ms, so the probe's count of 30 ranges did not end within its 2 s. 
 
 Neither test is changed. CI again plays three storms at once beside the other system tests, and four where they are alone.
 
+## `TestBackupsStopServingThoughTheProofComesAsGossip`, and others that wait for a whole cluster
+
+Under the race detector, on three cores that it shared with other clusters, a node gave no status at the end of the 40 s that `awaitWhole` allows. That run recorded no cause. Later 7 of 106 runs failed on overloaded cores, mostly before any disk was restored.
+
+Starvation reproduces it with no restore and no cut link. Four clusters were founded in one process under the race detector, on a core shared with 24 busy loops, which left them about a seventh of it.
+All four failed, and so did all four at `b48ec34`, with the very message of the first failure. Hundreds of goroutines were ready to run, and each waited up to 1 to 3 s for a processor, so a call of several hops missed its deadline.
+Many were dialing: a node that misses a peer keeps starting new attempts, which adds to the load. On about a third of a core the tests passed, and the restore at which the first failure came passed 380 times, in at most 11 s.
+That the first failure was starvation too is an inference.
+
+Beside those loops `TestSingleRestoresAndPowerCutsNeedNoOperator` and `TestDiskThatWasTrustedBesideAnOldOneStopsTheClusterOnceItIsShownToBeOld` each ran out of time once, in one process whose other tests took three to four times as long as usual.
+Each passed over 100 times otherwise. No limit changed. `awaitWhole` now says how long goroutines have waited for a processor, and gives every node's warnings.
+
 ## Time that the host takes
 
 The machine is virtual, and its kernel counts the time for which the host kept a processor waiting. That was sampled every four seconds beside two runs on four cores.

@@ -31,6 +31,7 @@ func (m *machine) accept() {
 
 // hearGoOn waits until the machine knows that the others are past any backup from before they started.
 func (m *machine) hearGoOn(others ...*machine) {
+	m.site.t.Helper()
 	for _, other := range others {
 		eventually(m.site.t, "a count of syncs to be heard", func() bool { return m.node.HasHeardGoOn(other.node) })
 	}
