@@ -343,3 +343,31 @@ func checkEarlierClusterFile(t *testing.T, lost []string) {
 	s.isolate()
 	s.awaitWhole(append(all, spare)...)
 }
+
+// The founder begins a new history at each reboot, and its folder records that before its store does.
+func TestFoundingIsFinishedThoughASecondPowerCutInterruptsItToo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	founder := s.add(1)[0]
+	var versions atomic.Int64
+	founder.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, "CLUSTER.new") && versions.Add(1) == 2 ||
+			op.Kind == errorfs.OpOpenDir && op.Path == founder.dir && versions.Load() == 3 {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	s.start(founder)
+	if _, err := s.operator(founder).Init(t.Context(), false); err == nil {
+		t.Fatal("the founding was not interrupted")
+	}
+	s.powerOff(founder)
+	if founder.tryStart() == nil {
+		t.Fatal("the restart was not interrupted")
+	}
+	s.powerOff(founder)
+	founder.fs = nil
+	s.start(founder)
+	s.awaitWhole(founder)
+	s.put("new", founder)
+}

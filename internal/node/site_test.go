@@ -128,14 +128,18 @@ func (s *site) found(count int) []*machine {
 func (s *site) start(machines ...*machine) {
 	s.t.Helper()
 	for _, m := range machines {
-		var err error
-		m.node, err = node.Start(node.Config{
-			Dir: m.dir, FS: m.fs, Listen: m.listen, Advertise: m.addr, Join: m.join, Cluster: m.cluster, Machine: m.addr, Insecure: true,
-			SyncCounterDir: m.memory, Settings: s.settings, Workers: 1,
-			Logger: slog.New(slog.NewTextHandler(s, &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.addr),
-		})
-		must(s.t, err)
+		must(s.t, m.tryStart())
 	}
+}
+
+func (m *machine) tryStart() (err error) {
+	s := m.site
+	m.node, err = node.Start(node.Config{
+		Dir: m.dir, FS: m.fs, Listen: m.listen, Advertise: m.addr, Join: m.join, Cluster: m.cluster, Machine: m.addr, Insecure: true,
+		SyncCounterDir: m.memory, Settings: s.settings, Workers: 1,
+		Logger: slog.New(slog.NewTextHandler(s, &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.addr),
+	})
+	return err
 }
 
 // kill ends the processes. Their sync counters stay.
