@@ -11,3 +11,10 @@ An election does not wait, for nothing rests on it until it commits. A store wit
 
 **What it cost.** After a power cut each node that leads makes two saves and one greeting, for all its ranges, before they commit. A single reboot costs nothing. A greeting and its answer each have a new field.
 The simulator has no greetings of this kind, and takes a note to be safe at once.
+
+## A second reader
+
+Clusters of one to four nodes had their power cut, before this fix and after it. Some had a node that was dead, could not be dialed or kept restarting, and some had disks that refused or hung on `PEERS`. TLS was not tried.
+
+One wait is new. While no store but the leader's can write `PEERS`, as when all disks are full, its ranges serve nothing after a power cut, where they used to. They go on by themselves once one has room, and each such node logs that it cannot save its list of peers.
+That is the price of the fix, since the note would be on no disk that outlasts the leader. No existing test was changed.

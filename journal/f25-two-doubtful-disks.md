@@ -39,5 +39,8 @@ A restored node with an obsolete replica became ready. One that was restored to 
 Two bugs were found: [sound disks could be taken for old ones](bug-unsaved-introduction.md), which is fixed, and [backups go on serving once they are shown to be old](bug-backups-keep-serving.md), which is fixed too.
 
 - `TestTwoDisksThatAreKnownToBeOldGiveNoAnswer` is **as strict**: the same answers are required before and after the operator acts.
-- `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` is **rightly corrected**. Its old set-up gave no node the evidence, so no change could have passed it. The counting node still gets none but by a vote.
+- `TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` is **rightly corrected**. Its old set-up gave no node the evidence, so no change could have passed it. The counting node then got none but by a vote.
 - The waits that replaced sleeps are **as strict**, and so are the tests that moved to `descent_test.go`, which make more reboots than they did.
+
+`TestTwoOldDisksGiveNoAnswerThoughTheNewsOfThemIsLate` later came to pass with the mutant `votes-carry-the-evidence`, because the counting node now overhears the same counts in a greeting. With both ways shut, it fails.
+The votes are still needed, for a voter may hear the proof after it was greeted. So the mutant is now caught by `TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks`, which has no other way.

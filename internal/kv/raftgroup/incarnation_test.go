@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -44,5 +45,37 @@ func TestVoteCountsOnlyForTheIncarnationThatAsked(t *testing.T) {
 	}
 	if voteFor(g.env.Incarnation); !g.Leads() {
 		t.Fatal("a vote for its own has not")
+	}
+}
+
+// heardOf is how far each store's recorded incarnation was heard to get. Every later one began at one sync.
+type heardOf map[uint64]uint64
+
+func (h heardOf) Reached(store, _ uint64) uint64             { return h[store] }
+func (h heardOf) Witness(store, _, syncs uint64)             { h[store] = max(h[store], syncs) }
+func (heardOf) Trust(_, _, _ uint64, _ quorum.Reliance) bool { return true }
+
+func (h heardOf) Descent(store, _, _ uint64) quorum.Descent {
+	if h[store] > 1 {
+		return quorum.Forgetful
+	}
+	return quorum.Unproven
+}
+
+// A voter may hear that two disks are old after the candidate has vetted it, and vote before it passes that on (R19).
+func TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks(t *testing.T) {
+	for _, syncs := range []uint64{1, 2} {
+		g, host := ofThree(t)
+		g.env.Disks, g.env.Incarnation = heardOf{}, 2
+		g.seekVotes()
+		host.sync(math.MaxInt)
+		vote := func(from Sender, reach ...*wire.Reach) {
+			g.Step(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from.Store, Term: 6, ToIncarnation: 2, Reach: reach})
+		}
+		vote(Sender{Store: 2, Incarnation: 2})
+		vote(Sender{Store: 3, Incarnation: 1}, &wire.Reach{Store: 1, Incarnation: 1, Syncs: syncs}, &wire.Reach{Store: 2, Incarnation: 11, Syncs: syncs})
+		if g.Leads() != (syncs == 1) {
+			t.Errorf("two disks hold one sync of the %d that were heard of, and it leads: %v", syncs, g.Leads())
+		}
 	}
 }
