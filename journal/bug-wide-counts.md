@@ -26,6 +26,8 @@ These are runs of `wide` for 40 s with fewer nodes. The clusters of a row ran at
 | the same | 802316252 | 78 of 103 | 79 of 92 |
 
 With nine nodes alone on those cores, the whole two minutes of seed 278504798 then passed every check, with 131 and 112 counts where it demands 50 of each. Six cores cannot carry 27 nodes, so the full size was not played with this fix when it was made.
+[The seventh check](promise-checks.md#the-seventh-check) played it three times, on 26 shared cores. Seed 278504798, which had had 2 to 7 counts through each API, **failed** with 36 and 35 beside five other clusters, at a load average of up to 286.
+Without those it passed with 73 and 71, and a new seed passed with 71 and 57.
 
 | also tried | result |
 | --- | --- |
@@ -38,7 +40,8 @@ With nine nodes alone on those cores, the whole two minutes of seed 278504798 th
 
 **The cost.** While such scans keep stalling, a write can wait for a second again and again, where it was a quarter of that. In the starved runs, from a fifth fewer puts to a tenth more were done.
 
-**What is left.** Most attempts that still failed on starved cores took longer than the second for which any fence holds. The wide scans of a certificate that only reads, or has a prefix, fare as before.
+**What is left.** Most attempts that still failed on starved cores took longer than the second for which any fence holds. So the full `wide` can still fail `sufficient` on such cores, as it did once in the seventh check.
+The wide scans of a certificate that only reads, or has a prefix, fare as before.
 That is the known issue `limited-wide-scans`, and `TestLimitedCallersSlowWideScansGetThroughToo` is its expected failure. No fix was built. A range cannot tell such a scan that a fault has stalled from
 one that stalls on purpose. Bars that are kept for each certificate would still hit a caller whose own scans were stalled.
 

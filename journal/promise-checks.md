@@ -147,7 +147,7 @@ that put one in their first branch. The other keys were not compared, and the ca
 | N10 | With all five nodes up, over half of the ranges stopped until an operator acted (P11, P42, P44). Damage had made a node set its store aside, and it had refilled. Later a copy took another store's place and was killed, nodes rebooted, and the copy was declared gone. | After a forced removal a range waits for every store that is neither reachable nor gone, even one that was set aside and holds no replica. This is the exception X13. `seam status` names the store, and `seam node remove --force` of it ends the wait. [Only the process that had set the store aside knew to declare it gone](bug-replaced-but-not-gone.md), which has since been fixed. |
 | N11 | Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | [Each repeat began anew](bug-repeats-began-anew.md), which has since been fixed, but for repeats through a new client (the known issue `repeat-begins-anew`). Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
 | N12 | When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | [News was dialed at the neighbors' old addresses](bug-moved-node-stays-apart.md), which has since been fixed. |
-| N4 | **Still open.** In `wide`, 1 of 65 counted scans succeeded through each API, and it demands 50 (P35, X16). The rest ran out of time, and no answer was wrong. | Not found. The machine was at its most crowded, but starvation is not shown: the median get took 18 ms, and 234 of 237 snapshot scans succeeded through the Go client. Of the Go client's 64 failures, 22 say that a range's writers had waited long for other fences. |
+| N4 | **Open then; see [the seventh check](#the-seventh-check).** In `wide`, 1 of 65 counted scans succeeded through each API, and it demands 50 (P35, X16). The rest ran out of time, and no answer was wrong. | Not found. The machine was at its most crowded, but starvation is not shown: the median get took 18 ms, and 234 of 237 snapshot scans succeeded through the Go client. Of the Go client's 64 failures, 22 say that a range's writers had waited long for other fences. |
 
 ## The fourth check
 
@@ -257,7 +257,7 @@ The load average was 23 to 300. Over ten seconds at a time, the host took up to 
 
 | | bug | cause |
 | --- | --- | --- |
-| N4 | **Still open.** In `wide`, 7 current counts of about 65 succeeded through each API, and it demands 50 (P35, X16). Played again, 2 and 3 did. The rest ran out of time, and every other check held. | Not found, and the other lanes were not the cause. In the first run the load average reached 300, and the median get took 77 ms. The second had the twenty cores to itself after its first seconds. Its median get took 33 ms, and 141 of 148 snapshot scans succeeded. Its 27 nodes still left under a fifth of the cores idle, and the host took 6 to 20%, so starvation is neither shown nor ruled out. Of the Go client's 61 failures, 44 name no range, and 12 end with a replica that does not lead. |
+| N4 | **Open then; see [the seventh check](#the-seventh-check).** In `wide`, 7 current counts of about 65 succeeded through each API, and it demands 50 (P35, X16). Played again, 2 and 3 did. The rest ran out of time, and every other check held. | Not found, and the other lanes were not the cause. In the first run the load average reached 300, and the median get took 77 ms. The second had the twenty cores to itself after its first seconds. Its median get took 33 ms, and 141 of 148 snapshot scans succeeded. Its 27 nodes still left under a fifth of the cores idle, and the host took 6 to 20%, so starvation is neither shown nor ruled out. Of the Go client's 61 failures, 44 name no range, and 12 end with a replica that does not lead. |
 | N18 | **[The test was wrong](changed-fault-tests.md#the-replays-recoveries), and has been replaced.** In `recover`, a transfer with a request ID was repeated as a range's second disk was lost. After the recovery, all 237 repeats over 90 s were told that the outcome was unknown (P34, P49). The cluster served everything else 0.4 s after the faults ended. | [A rebuilt span confirms its part only on proof](../docs/transactions.md), and the README's limits say so. The replay judges its own such transactions by their receipts. The storm beside it insists on an answer (`settleAdds`), so it failed `recovery`. It then never repeated another transfer, which had been cancelled as the load ended, so two balances were `undecided`. |
 
 The two balances of N18 were then judged by hand. All 24 balances that were read back equal the sums of the adds that were acknowledged or whose receipts are there.
@@ -315,3 +315,59 @@ At fd36f12, `TestStormOfThreeNodes` failed `sufficient` once, beside the judge's
 With the cores to itself it passed three times, each with about 100,000 operations and over 120 such transactions.
 
 The other four lanes were not run, and the judge cut no link and no power. No replay was added to the `system` tests. Their storms take turns, so it would lengthen them, and replays have failed on starved machines (N11, N17).
+
+## The seventh check
+
+A seventh reader ran all five lanes of `scripts/promises.sh` side by side, once, on 26 cores that other tests used too. A sixth lane played `wide` with the seed that had failed in the fifth check.
+The load average was 60 to 290. Over ten seconds at a time, the host took up to 13% of those cores' time. The script's 32 runs all passed, and the sixth lane's failed. None showed a lost write or a wrong answer.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| df6a9a9 | `every-fault` | 357727474 | 311,905 | passed |
+| df6a9a9 | `every-fault-tls` | 121116951 | 311,519 | passed |
+| df6a9a9 | `copies` | 784653955 | 176,902 | passed |
+| df6a9a9 | `tangle` | 444773962 | 48,543 | passed |
+| df6a9a9 | `mixed` | 940938535 | 18,023 + 24,600 | passed |
+| df6a9a9 | `limited` | 5402748 | 16,534 + 25,565 | passed |
+| df6a9a9 | `clocks` | 801297677 | 12,020 + 31,674 | passed |
+| df6a9a9 | `recover` | 350760780 | 13,491 + 14,775 | passed |
+| df6a9a9 | `power` | 207029089 | 17,670 + 20,401 | passed |
+| df6a9a9 | `slow-syncs` | 168606718 | 9,420 + 7,992 | passed |
+| df6a9a9 | `fsync` | 568946810 | 441 | passed |
+| df6a9a9 | `corrupt` | 457485531 | 4,038 | passed |
+| df6a9a9 | `disk-needed` | 466974065 | 278 | passed |
+| df6a9a9 | `disk-all-full` | 536669405 | 780 | passed |
+| df6a9a9 | `space` | 975398719 | 43,780 | passed |
+| df6a9a9 | `kept` | 390707521 | 27,015 | passed |
+| df6a9a9 | `unmended` | 13162953 | 115,199 | passed |
+| df6a9a9 | `alone` | 225895 | 10,347 | passed |
+| df6a9a9 | `bank` | 414049795 | 18,335 | passed |
+| df6a9a9 | `dated-ids` | 241864452 | 7,124 | passed |
+| df6a9a9 | `dead-callers` | 858737941 | 1,760 | passed |
+| df6a9a9 | `deposed` | 106926082 | 19,917 | passed |
+| df6a9a9 | `elastic` | 390067346 | 201,020 | passed |
+| df6a9a9 | `fold-one-down` | 570552459 | 46,353 | passed |
+| df6a9a9 | `forgetful-reboot` | 74347676 | 21,684 | passed |
+| df6a9a9 | `reboot-in-turn` | 776380166 | 42,077 | passed |
+| df6a9a9 | `undecided` | 467431193 | 2,388 | passed |
+| df6a9a9 | `access` | 834956077 | 41,784 | passed |
+| df6a9a9 | `intruder` | 586911444 | 192,778 | passed |
+| df6a9a9 | `forger` | 279878894 | 96,586 | passed |
+| df6a9a9 | `swamped` | 428777541 | 228 | passed |
+| df6a9a9 | `wide` | 997935175 | 116,190 | passed |
+| df6a9a9 | `wide`, beside all five lanes | 278504798 | 81,926 | **failed** `sufficient`: N4 |
+| df6a9a9 | `wide`, again after the lanes had ended, to learn whether they were the cause | 278504798 | 131,607 | passed |
+
+These are the current counts that succeeded in the three runs of `wide`, each with 27 nodes. It demands 50 through each API. No run had the cores to itself: as the last began, so did another run of `wide`, which was no part of this check.
+
+| seed | beside | highest load average | median get | Go client | etcd API |
+| --- | --- | --- | --- | --- | --- |
+| 278504798 | five lanes | 286 | 24 ms | **36** of 73 | **35** of 75 |
+| 997935175 | up to three lanes | 141 | not kept | 71 of 93 | 57 of 89 |
+| 278504798 | no lane | 175 | 10 ms | 73 of 96 | 71 of 95 |
+
+| | bug | cause |
+| --- | --- | --- |
+| N4 | **[Its cause is fixed](bug-wide-counts.md), but `wide` can still fail on starved cores** (P35, X16). The seed that had 2 to 7 counts through each API now had 35 and 36 beside five lanes, and 71 and 73 without them. Every other check held. | Very likely a want of processors, since the same program and faults passed with more room. A count has 4 s. Of those for which 2 s or more were free of faults, 16 of 34 succeeded in the failed run, and 45 of 50 in the other. All but two of the 77 failures ran out of time, and none names the bars that were the old cause, though most name no reason. The attempts were not traced. |
+
+The promises that the list marks "nothing yet" were not checked, nor were the scenarios that the script leaves out. The README's known issues were left to their own tests, and no commit after df6a9a9 was played.
