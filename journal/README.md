@@ -93,6 +93,10 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [delayed-threads](delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |
 | [bug-index](bug-index.md) | Which bugs were known at 59bf68e or found since, and what became of each? |
 | [promise-checks](promise-checks.md) | What did each check of the promises from outside find? |
+| [admitted](admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
+| [core-read-afresh](core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
+| [etcd-write-tail](etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |
+| [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
 | [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
 | [bugs](bugs.md) | What was found before that, and by what? |
 | [reviews](reviews.md) | What was attacked afterwards, and what held? |

@@ -40,7 +40,7 @@ F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F3
 | F28 | [Operators' commands mixed the answers of two lineages](f28-commands-mixed-two-lineages.md) | |
 | F29 | [Restarts with no network split the cluster](f29-restarts-without-a-network.md) | |
 | F30 | [One stranger's word stopped a whole cluster](f30-stranger-fences-a-cluster.md) | |
-| F31 | [A restored disk that never rejoined](f31-restored-disk-never-rejoins.md) | `F31` |
+| F31 | [A restored disk that never rejoined](f31-restored-disk-never-rejoins.md) | |
 | F32 | [Two forced removals waited for each other](f32-forced-removals-wait-for-each-other.md) | |
 | F33 | [Deleting filled the disks](f33-deleting-filled-the-disks.md) | `no-room-to-compact` |
 | F34 | [A slow follower took snapshots for ever](f34-slow-follower.md) | |
@@ -78,21 +78,32 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 
 | | left |
 | --- | --- |
+| [The simulator's audit blamed a request for votes that a leader had overtaken](bug-audit-knew-of-no-leader.md) | |
 | [A repeat could be answered before its writes were resolved](bug-await-born-early.md) | |
-| [Backups go on serving once they are shown to be old](bug-backups-keep-serving.md) | `backups-keep-serving` |
+| [Backups go on serving once they are shown to be old](bug-backups-keep-serving.md) | |
+| [Ballast was kept where its room was needed, and counted where it held none](bug-ballast-was-not-given-up.md) | |
 | [A slow scan could fail on every attempt](bug-brief-fences-in-turn.md) | |
+| [A call that broke off passed for a store's absence](bug-broken-call-passed-for-absence.md) | |
+| [One burst of Prepares stopped a store](bug-burst-of-prepares.md) | |
 | [One caller could have status call a sound range unavailable](bug-callers-falsify-status.md) | |
 | [A large store checked its ranges less often than promised](bug-checks-of-a-large-store.md) | |
+| [A waiter behind an overdue span claimed the whole span](bug-claim-beyond-own-keys.md) | |
 | [The simulator judged a claim that no witness had borne out](bug-claim-judged-without-its-witness.md) | |
 | [A limited client's waiting transactions held up those on other keys](bug-claims-on-others-keys.md) | |
+| [Keys were cleared on old news of their other voters](bug-clearing-on-old-news.md) | |
 | [A clock that was earlier than the certificates shut its node out](bug-clock-before-the-certificates.md) | |
+| [Commands and the console stayed with a revoked node](bug-commands-stayed-with-a-revoked-node.md) | |
+| [A wrong leader is copied over both followers before any check](bug-copied-before-a-check.md) | `copied-before-a-check` |
 | [A stranger closed a port with 200 hellos a second](bug-costly-curve.md) | |
 | [A snapshot installed beside a bad page dropped its neighbors' keys](bug-cut-beside-a-bad-page.md) | |
 | [A damaged entry of the log outvoted the only right replica](bug-damaged-entry-outvotes.md) | |
 | [A damaged table was not called so if Pebble met it first](bug-damaged-table-met-in-the-background.md) | |
+| [Decoding took memory and time that nobody was charged for](bug-decoding-charged-to-nobody.md) | |
+| [A leader saw two digests differ, and went on answering](bug-difference-without-a-verdict.md) | |
 | [A dispute went on after the keys had been put right](bug-dispute-outlasts-its-cure.md) | |
 | [A disputed range acknowledged a put that two replicas had no time for](bug-disputed-entry-ended-early.md) | |
 | [A disputed leader took its own word for holds and decisions](bug-disputed-leader-took-its-own-word.md) | |
+| [A diverged leader kept its range down while both followers were draining](bug-diverged-leader-with-no-successor.md) | |
 | [With three equally slow disks, leadership kept moving](bug-equally-slow-disks.md) | |
 | [A long fetch passed for a hung disk, and one follower's fetches kept out another's](bug-fetches-on-a-slow-disk.md) | |
 | [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
@@ -100,12 +111,16 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [`TestWrongAnswersAreCaught` failed now and then](bug-flaky-wrong-answers-are-caught.md) | |
 | [A forced removal beside a disk that was known to be old](bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
+| [An earlier `CLUSTER` file founded the cluster again](bug-founded-again.md) | |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
 | [With every clock set back, a committed timestamp was called the future](bug-future-with-clocks-set-back.md) | |
+| [A transaction that no recovery had touched was left unknown](bug-gaps-covered-across-recoveries.md) | |
 | [A node with little memory spent most of its processor on garbage](bug-heap-limit-of-a-small-node.md) | |
 | [A hold was spared for disks that had long been quick again](bug-holds-spared-too-long.md) | |
+| [`seam init` outran the members that were looking for its nodes](bug-init-outran-the-old-members.md) | |
 | [A large value at a range's end had it split one key at a time](bug-large-last-value.md) | |
 | [A range that lost nothing committed on votes that a recovery had lost](bug-living-home-committed-lost-votes.md) | |
+| [After a reboot, a lone node gave up the damaged end of its log](bug-lone-node-gave-up-its-tail.md) | |
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
 | [Mending wrote zeros over an acknowledged write](bug-mending-ignored-the-sync-counter.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
@@ -114,9 +129,16 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [Status did not tell of refusals for want of memory](bug-overload-for-want-of-memory.md) | |
+| [A follower that differed was overwritten before it had kept a copy](bug-overwritten-before-its-copy.md) | |
 | [An STM on healthy ranges hung while the first range was lost](bug-past-reads-needed-the-first-range.md) | |
+| [A `Txn` that read only the past waited for a hold](bug-past-txn-waits-for-a-hold.md) | |
 | [A paused replica could not campaign after a change of members](bug-paused-behind-its-voters.md) | |
+| [A Prepare gave up its place too early](bug-prepare-yields-too-early.md) | |
+| [Waiting Prepares kept their own caller's Commits out](bug-prepares-kept-commits-out.md) | |
+| [A promise to a founder was forgotten](bug-promise-to-a-founder-was-forgotten.md) | |
+| [All promises to a founder shared one deadline](bug-promises-shared-one-deadline.md) | |
 | [Reads were refused for good at revisions that only looked provisional](bug-provisional-without-cause.md) | |
+| [A queue that outlasted its callers let none of them commit](bug-queue-outlasts-its-callers.md) | `hot-keys-without-deadlines` |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
 | [Tables of receipts passed for a backlog, for ever](bug-receipts-passed-for-a-backlog.md) | |
 | [One read ended every node that it was sent to](bug-refused-current-read.md) | |
@@ -127,26 +149,37 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | |
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
 | [With slow syncs, a transaction's repeats each began anew](bug-repeats-began-anew.md) | |
+| [A transaction that was repeated from new clients was always the youngest](bug-repeats-from-new-clients.md) | |
 | [A damaged store that was long replaced is still waited for](bug-replaced-but-not-gone.md) | |
-| [A restored cluster exits when one node knows of what it gave up](bug-restored-cluster-exits.md) | `restored-cluster-exits` |
+| [A restored cluster exited when one node knew of what it gave up](bug-restored-cluster-exits.md) | |
+| [A restored spare node said that it was ready](bug-restored-spare-is-ready.md) | |
 | [A revision could miss the writes of a range that had just moved](bug-revision-behind-a-move.md) | |
 | [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
 | [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |
 | [A disk that was restored after another was shut out](bug-second-restore-shut-out.md) | |
 | [A store that was set aside ended a dispute, in favor of the wrong value](bug-set-aside-ends-a-dispute.md) | |
 | [A limited client could shut out etcd calls that a node passes on](bug-shared-window.md) | |
+| [A short storm could miss its own hard case](bug-short-storm-missed-its-hard-case.md) | |
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
 | [A leader passed on data that its own log named as wrong](bug-snapshot-past-a-logged-verdict.md) | |
-| [A span delete went unanswered, and the judge called right answers wrong](bug-span-delete-repeats-waited.md) | `repeat-begins-anew` |
+| [A dated span delete applied twice after a recovery](bug-span-delete-after-a-recovery.md) | |
+| [A span delete went unanswered, and the judge called right answers wrong](bug-span-delete-repeats-waited.md) | |
+| [A copied spare got a fork through its vetting](bug-spare-vouches-for-a-fork.md) | |
 | [A hung disk seemed mended whenever the processor was busy](bug-stalled-disk-seemed-mended.md) | |
+| [Status called a range whole while it was still replacing a dead voter](bug-status-of-a-joint-range.md) | |
+| [An STM on healthy ranges is refused while another range is lost](bug-stm-beside-a-lost-range.md) | `stm-beside-a-lost-range` |
 | [A peer that was slow to answer was dialed twenty times over](bug-storm-of-hellos.md) | |
 | [A stranger spoke for a copy, and a client followed its recovery](bug-stranger-spoke-for-a-copy.md) | |
-| [A suspended forced removal missed another](bug-suspended-forced-removal.md) | `removals-miss-each-other` |
+| [One forced removal missed another](bug-suspended-forced-removal.md) | |
 | [Tests that failed on a crowded machine](bug-tests-on-a-crowded-machine.md) | |
+| [Transactions of one age barred each other](bug-transactions-of-one-age.md) | |
+| [The note of a trust died with its leader](bug-trust-dies-with-its-leader.md) | |
 | [Two stores that cannot open take the majority from their ranges](bug-two-stores-cannot-open.md) | `two-stores-cannot-open` |
 | [Sound disks that could not save their peers were taken for copies](bug-unsaved-introduction.md) | |
 | [A transaction committed on a vote that a recovery had lost](bug-vote-that-a-recovery-lost.md) | |
-| [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | `wide-counts` |
+| [A returning voter never caught up with a range that kept splitting](bug-voter-chased-a-splitting-range.md) | |
+| [The defence against hostile fences starved honest scans](bug-wide-counts.md) | `limited-wide-scans` |
+| [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |

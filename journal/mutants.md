@@ -67,4 +67,12 @@ were written again. Thirteen survived. None was a sign of a bug, and most had co
 Two tests were changed, and both are stricter. The script for `R19 stand-down` in `unrecorded_words` holds index 14, and now waits until it has held
 something, so it cannot miss in silence again. Its expected output is the same. `TestAnyFlippedBitEndsTheConnection` flips the same bits in frames of the same sizes, which would otherwise be accepted.
 
+**The whole table, at 231b6f77.** Of 702 mutants, 694 were caught and 5 were spares. The run of their tests with no mutant was stopped before it ended. Three survived a test that they name:
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `identity own-store-is-not-disowned` | The node now finds its own store at the old address. | The same test, with a record of an address that is closed. |
+| `identity old-disk-believes` | One of its two tests now passes without that guard. | The other, as before. |
+| `R19 votes-carry-the-evidence` | VOTESWHY | VOTESNOW |
+
 Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and three full runs helped to fill a disk. So `make mutants` has a cache of its own, which it deletes.
