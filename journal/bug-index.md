@@ -112,6 +112,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A forced removal beside a disk that was known to be old](bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
 | [An earlier `CLUSTER` file founded the cluster again](bug-founded-again.md) | |
+| [A founding that was interrupted twice left a cluster with no range](bug-founding-interrupted-twice.md) | |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
 | [With every clock set back, a committed timestamp was called the future](bug-future-with-clocks-set-back.md) | |
 | [A transaction that no recovery had touched was left unknown](bug-gaps-covered-across-recoveries.md) | |

@@ -6,7 +6,7 @@ Fourteen runs of `b48ec34` gave from 2 to 42 subsumptions, and the others of thi
 **The cause** was in the test. Three of its five nodes hold every range until balancing begins, some ten seconds after the storm reboots them all. The seed fixes the victims, but random store IDs pick which two nodes are spare.
 In both failures the victims were the two spares. They had almost no replicas while they were cut off, so no snapshot had any to subsume.
 
-**The fix.** A storm of one round that has seen no subsumption deals that round once more, and must then show twice the successes, splits, merges and snapshots. It still fails if it has no subsumption.
+**The fix.** A storm of one round that has met every demand but the subsumption waits until the cluster is whole, deals that round once more, and must then show twice the successes, splits, merges and snapshots. It still fails if it has no subsumption.
 The first round is as it was, with the same seed, and all of it is judged. A storm with a duration is unchanged.
 
 **The check.** With the second round forced, three runs of three passed, with 22 to 35 subsumptions.
@@ -28,3 +28,5 @@ Every answer, required request, exit and error of the script is still judged ove
 
 This holds for every storm of one round, and not only for that of five nodes. The reader found no data race: each storm has maps of its own, only the script changes them, they are read after it ends, and the meters are locked.
 The doubled demands are reasonable. Both failed runs met them in one round, but for the subsumption.
+
+The first gap was then closed as the reader advised, and the third was narrowed: the cluster must be whole, and pass `seam check`, before the second round. The second gap stays.

@@ -73,6 +73,6 @@ something, so it cannot miss in silence again. Its expected output is the same. 
 |---|---|---|
 | `identity own-store-is-not-disowned` | The node now finds its own store at the old address. | The same test, with a record of an address that is closed. |
 | `identity old-disk-believes` | One of its two tests now passes without that guard. | The other, as before. |
-| `R19 votes-carry-the-evidence` | VOTESWHY | VOTESNOW |
+| `R19 votes-carry-the-evidence` | Greetings now carry the same counts. | `TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks`, in which only the votes can. |
 
 Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and three full runs helped to fill a disk. So `make mutants` has a cache of its own, which it deletes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,21 +51,52 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 		r.startReshaping()
 		untruth := r.checkStatus()
 		err := r.deal(deck, duration)
-		// One round can end before balancing has given its victims any replicas. Then it has missed
-		// the hard case, so it is dealt once more, and the storm must show twice as much.
-		if err == nil && r.brief && !r.sawSubsumption() {
-			r.note("no replica has been subsumed, so the faults are dealt again")
-			double(demands.Successes)
-			double(demands.Counters)
-			demands.Counters[subsumptions] = 1
-			err = r.deal(deck, duration)
+		if err == nil && r.brief && r.lacksOnlySubsumption(demands) {
+			err = r.dealAgain(deck, demands)
 		}
 		return errors.Join(err, untruth())
 	}}, nil
 }
 
-func (r *run) sawSubsumption() bool {
-	return slices.ContainsFunc(r.meters, func(m *meter) bool { return m.grown(r.ctx, subsumptions) > 0 })
+// lacksOnlySubsumption reports whether a storm has met all its demands but that one. So does
+// a round that ends before balancing has given its victims any replicas.
+func (r *run) lacksOnlySubsumption(demands checker.Demands) bool {
+	lacking := maps.Clone(demands.Successes)
+	for _, op := range r.since(0) {
+		if op.Outcome == checker.OK {
+			lacking[op.Class()]--
+		}
+	}
+	for _, n := range lacking {
+		if n > 0 {
+			return false
+		}
+	}
+	for name, want := range demands.Counters {
+		var got int64
+		if name == harmedPackets {
+			got = r.network.harmed.Load()
+		}
+		for _, m := range r.meters {
+			got += m.grown(r.ctx, name)
+		}
+		if (got < want) != (name == subsumptions) {
+			return false
+		}
+	}
+	return true
+}
+
+// dealAgain plays a second round once the cluster has got over the first, and doubles the other demands.
+func (r *run) dealAgain(deck []fault, demands checker.Demands) error {
+	r.note("no replica has been subsumed, so the faults are dealt again")
+	double(demands.Successes)
+	double(demands.Counters)
+	demands.Counters[subsumptions] /= 2
+	if err := r.awaitWhole(); err != nil {
+		return err
+	}
+	return r.deal(deck, 0)
 }
 
 func double[N int | int64](counts map[string]N) {
