@@ -929,3 +929,8 @@ The reader had written none of these. Each was judged by reading, unless a run i
 | `TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling`, for the expected failure `wide-counts` (`9b6b73a`) | **Narrower.** It must pass, and shows the cause that was found. But the old one played `wide` on 27 nodes, and would have shown any cause. That scenario and its demands are unchanged, and only a run of it with seed 278504798 can show that the bug is gone at that size. This reader played none. |
 | `TestLeaderThatHasSeenADifferenceOverwritesNobodyWithoutACopy` (`78a85815`) | **Stricter** about the outcome: C must keep the right value, and the range must answer no read. It ignores the answers to its puts, which the range now refuses by design. Both of its mutants were run again, and are caught. |
 | The tests of room load no faster than the engine compacts (`cec49c3f`) | **Less strict** in what they can meet, and changed after a failure: a busy machine no longer hands them a large level 0. The hang that this caused is a real bug, which the README lists and an expected failure shows on purpose. No limit or demand changed, and the backlog is as hard as it was: without a ballast it stayed in 16 of 20 runs, with either load. |
+
+## The stale sectors' set-up
+
+`TestStaleSectorsGiveNoWrongAnswer` panicked once as it planted its fault. The newer table had been compacted with the two rounds before it and the older had not, so the older ended before the offset that was to be copied.
+In that case alone it now copies from the older table's middle, which is a misdirected read. Every run that could plant its fault before plants the same one, and the demands are unchanged.

@@ -54,7 +54,7 @@ func stopFlushed(t *testing.T, c *testcluster.Cluster, i int) {
 }
 
 // One write of a table is lost, or is read from the wrong place, so that 64 KiB of it hold
-// what an older table has at the same offset.
+// what an older table has at the same offset, or in its middle if it ends before that.
 func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	const keys, size, piece = 60, 16 << 10, 64 << 10
 	c := testcluster.Start(t, testcluster.Config{})
@@ -75,7 +75,11 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	}
 	path, newer, middle := write(3)
 	from := (middle - piece/3) &^ 4095
-	copy(newer[from:from+piece], older[from:])
+	stale := from
+	if stale >= len(older) { // only the newer has been compacted with the rounds before it
+		stale = len(older) / 2 &^ 4095
+	}
+	copy(newer[from:from+piece], older[stale:])
 	must(t, os.WriteFile(path, newer, 0o600))
 	c.Restart(0)
 	c.WaitHealthy()
