@@ -30,3 +30,6 @@ This holds for every storm of one round, and not only for that of five nodes. Th
 The doubled demands are reasonable. Both failed runs met them in one round, but for the subsumption.
 
 The first gap was then closed as the reader advised, and the third was narrowed: the cluster must be whole, and pass `seam check`, before the second round. The second gap stays.
+
+A further reading, with no run, found that the code does this: a first round that falls short of any other demand gets no second, and fails.
+It found no race, since operations are recorded only once they have ended and the meters are locked. Nor is there a nil dereference, since every storm has a network, whose count is read only if the storm has a network fault.

@@ -934,3 +934,6 @@ The reader had written none of these. Each was judged by reading, unless a run i
 
 `TestStaleSectorsGiveNoWrongAnswer` panicked once as it planted its fault. The newer table had been compacted with the two rounds before it and the older had not, so the older ended before the offset that was to be copied.
 In that case alone it now copies from the older table's middle, which is a misdirected read. Every run that could plant its fault before plants the same one, and the demands are unchanged.
+
+A second reader, who ran nothing, finds it **as strict**: only a set-up that panicked, or copied no bytes, is changed, and every demand stays.
+Such a run is less likely to show the original bug, though, since the bytes from the middle need not line up with the newer table's blocks, and an ordinary checksum then refuses them.
