@@ -35,7 +35,7 @@ test-race-store:
 # The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
 define test_all_but
 $(GOTEST) $(2) $$(go list ./... | grep -vxF "$$(go list $(1) ./internal/testing/chaos)")
-$(GOTEST) $(2) ./internal/testing/chaos
+SEAM_ROOM_FOR_STORMS=1 $(GOTEST) $(2) ./internal/testing/chaos
 endef
 test-rest:
 	$(call test_all_but,$(SIMULATED))

@@ -15,12 +15,17 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// clusters bounds how many run at once. One storm keeps more than a core busy, and must serve enough
-// to be judged, so two cores play one at a time, and a large machine leaves each eight.
+// clusters bounds how many run at once. They are few, as other packages' tests run too,
+// unless the Makefile says that they have most of the machine. One storm keeps more than
+// a core busy, and must serve enough to be judged, so two cores play one at a time.
 var clusters = func() chan struct{} {
 	const few, leastCores, ampleCores = 3, 2, 8
 	cores := runtime.GOMAXPROCS(0)
-	return make(chan struct{}, max(1, min(few, cores/leastCores), cores/ampleCores))
+	n := min(few, max(1, cores/leastCores))
+	if os.Getenv("SEAM_ROOM_FOR_STORMS") != "" {
+		n = max(n, cores/ampleCores)
+	}
+	return make(chan struct{}, n)
 }()
 
 func takeTurn(t *testing.T) {
