@@ -37,7 +37,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		Backlog:    max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().LearnerStore())),
 		Held:       ctl.host.Held(),
 		SplitWaits: ctl.splitKeyByHand() != nil || ctl.tooLarge() && !ctl.search.indivisible,
-		Bytes:      ctl.data().DataBytes(), Dying: ctl.dying(),
+		Bytes:      ctl.data().DataBytes(), Dying: ctl.dying(), Disputed: ctl.state().Disputed,
 	}
 	if len(desc.End) > 0 {
 		facts.Right = boundFor(ctl.env.Directory.Lookup(desc.End).GetRange())

@@ -60,6 +60,8 @@ func (p *plan) next() Step {
 			return step
 		}
 		return p.balanceLeaders()
+	case r.Disputed:
+		return Step{}
 	case len(r.Align) > 0:
 		return p.align()
 	case p.heading && slices.ContainsFunc(p.voters, p.misaligned):
