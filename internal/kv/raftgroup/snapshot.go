@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -64,6 +65,9 @@ func (g *Group) considerSnapshot(f *follower) {
 	if f.offered || f.neededAt == 0 && f.stuck == 0 {
 		return
 	}
+	if !g.mayReplace(g.id, f.replica) && g.Needs(f.store) {
+		g.giveWayToASender(f)
+	}
 	since := g.needsSnapshotSince(f)
 	if since != 0 && g.owner.SplitsFirst() && g.clock.Now() < since+splitGrace {
 		return
@@ -71,6 +75,23 @@ func (g *Group) considerSnapshot(f *follower) {
 	if since != 0 && (g.desc().Replica(f.replica).Learner || g.clock.Now() >= since+voterGrace) {
 		f.offered = true
 		g.owner.OfferSnapshot(f.store)
+	}
+}
+
+// mayReplace reports whether no verdict, applied or logged, keeps one replica's data from replacing another's (R22).
+func (g *Group) mayReplace(source, target uint64) bool {
+	return g.state.MayReplace(source, target) &&
+		!slices.ContainsFunc(g.changes, func(c loggedChange) bool { return rangestate.ForbidsReplacing(c.Change, source, target) })
+}
+
+// giveWayToASender is for a leader that can commit nothing until a follower has had a snapshot, and may send it none.
+// Its controller makes no transfer without a commit, so it asks a voter that may send one to take over.
+func (g *Group) giveWayToASender(needy *follower) {
+	for _, f := range g.leader.followers {
+		if f != needy && g.isVoter(f.replica) && f.match == g.log.LastIndex() && g.mayReplace(f.replica, needy.replica) {
+			g.askToLead(f)
+			return
+		}
 	}
 }
 

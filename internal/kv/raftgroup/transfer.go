@@ -16,9 +16,13 @@ func (g *Group) CancelTransfer() { g.leader.transferee = 0 }
 
 func (g *Group) handOver(f *follower) {
 	if f.replica == g.leader.transferee && f.match == g.log.LastIndex() {
-		g.heartbeat(f.replica) // it may not know yet that it was promoted
-		g.send(&wire.Message{Kind: wire.Message_TIMEOUT_NOW, To: f.replica, Term: g.meta.Term})
+		g.askToLead(f)
 	}
+}
+
+func (g *Group) askToLead(f *follower) {
+	g.heartbeat(f.replica) // it may not know yet that it was promoted
+	g.send(&wire.Message{Kind: wire.Message_TIMEOUT_NOW, To: f.replica, Term: g.meta.Term})
 }
 
 // takeOver campaigns at the leader's request, once all that is committed is applied.

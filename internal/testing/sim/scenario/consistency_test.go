@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 )
 
 func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
@@ -24,10 +25,13 @@ func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
 }
 
 // startDisputed leaves the one range disputed. B has a wrong value, leads, and has passed it to C in a snapshot.
-func startDisputed(t *testing.T) *Script {
+func startDisputed(t *testing.T, changes ...func(*settings.Settings)) *Script {
 	config := Config()
 	config.Settings.LogMaxEntries, config.Settings.NodeDeadAfter = 8, 5*time.Second
 	config.Settings.RangeCheckEvery, config.Settings.HistoryKeep = 10*time.Second, 10*time.Second
+	for _, change := range changes {
+		change(&config.Settings)
+	}
 	s := start(t, config)
 	do(t, s, "put a 1", "run 1s", "crash C kill", "corrupt B a", "transfer a B", "fill b e 10", "run 2s", "start C", "until ^A r1 .*disputed")
 	return s
@@ -259,5 +263,40 @@ func TestDivergedLeaderHandsOverToAVoterThatIsOnItsWayOut(t *testing.T) {
 				t.Errorf("two voters are right, and the range was not repaired: %s%s", got, s.Status())
 			}
 		})
+	}
+}
+
+// No check begins while a range has a learner, and only a check can find that the replicas have come to agree.
+func TestDisputeEndsThoughARepairWasBegunInVain(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "run 10s", "join", "hold filling ^.>D snapshot", "crash C kill", "until ^D r1 ", "start C", "run 2s", "release filling")
+	do(t, s, "put a 2", "run 1m")
+	if got := do(t, s, "get a"); got != "a=2\n" {
+		t.Errorf("the wrong value is long gone, and %s%s", got, s.Status())
+	}
+}
+
+// A range that is too large for a snapshot splits before it is repaired, but a disputed one cannot.
+func TestDisputedRangeIsRepairedThoughItHasOutgrownItsSnapshots(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t, func(s *settings.Settings) { s.SnapshotBudget = 64 << 10 })
+	do(t, s, "run 10s", "fill f j 2000", "join", "crash C kill", "run 30s")
+	if spare := s.Nodes[3]; spare.Replica(1).GetApplied() == 0 {
+		t.Errorf("C has died, and the spare node has no replica:\n%s", s.Status())
+	}
+}
+
+// B has rebooted, so nothing commits without C, which needs a snapshot. A has won the election, and may send none.
+func TestDivergedLeaderThatCanCommitNothingHandsOver(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.RangeCheckEvery, config.Settings.LogMaxEntries = 2*time.Second, 4
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a B", "run 10s", "drop repair copy_kept", "corrupt A a", "run 10s")
+	do(t, s, "crash C kill", "fill b e 10", "run 2s", "crash B power-loss", "drop rival ^B>. r1 MsgPreVote term", "start B,C", "until ^A r1 .*leader")
+	do(t, s, "release repair rival", "run 10s")
+	if got := do(t, s, "get a"); got != "a=1\n" || s.Nodes[0].Replica(1).GetDiverged() {
+		t.Errorf("all three are up, and the range was not repaired: %s%s", got, s.Status())
 	}
 }
