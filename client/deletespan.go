@@ -73,6 +73,8 @@ type spanDelete struct {
 	asked     time.Duration
 	options   WriteOption
 	timestamp int64
+	// sweep goes with the next piece, if they go one by one and have no date.
+	sweep     *seampb.Sweep
 	effective atomic.Int64 // pieces started and not known to have changed nothing
 	// A piece may outlast a walk that has failed. reporting is held shared while one is given to the caller.
 	reporting sync.RWMutex
@@ -80,12 +82,15 @@ type spanDelete struct {
 }
 
 func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
+	name := seampb.SweepName([]byte(d.options.requestID), rest.Start, rest.End)
 	for more := true; more; {
 		resp, err := d.deletePiece(ctx, rest)
 		if err != nil {
 			return err
 		}
-		d.take(rest, resp)
+		if d.take(rest, resp); d.options.date == 0 {
+			d.sweep = &seampb.Sweep{Name: name, Era: resp.Sweep.GetEra(), Losses: resp.Sweep.GetLosses()}
+		}
 		d.options.requestID = nextPieceID(d.options.requestID, rest.Start, resp.Timestamp)
 		if rest, more, err = scan.Remainder(rest, resp); err != nil {
 			return err
@@ -115,6 +120,7 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 	k.asked = d.asked
 	k.mutation.Kind, k.mutation.End = seampb.Mutation_DELETE_SPAN, span.End
 	k.setWrite(span.Start, &k.mutation, d.options)
+	k.write.Sweep = d.sweep
 	resp, err := k.wait()
 	if err != nil && !errors.Is(err, ErrUnknownOutcome) {
 		d.effective.Add(-1)

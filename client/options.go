@@ -176,7 +176,7 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 // the cluster's request.keep setting; using one for a different write to the
 // same key is [ErrInvalid]. An empty id names nothing. A transaction that
 // "seam range recover" may have undone in part gets [ErrUnknownOutcome] for good,
-// or applies again if its name was lost too, which [DatedRequestID] prevents.
+// and so may a span delete. A write that it lost whole, with its name, applies anew.
 //
 // A key that holds request.max-bytes of names, by default over two million, answers
 // new ones with [ErrRefused]. One that is so busy needs [DatedRequestID].

@@ -14,7 +14,7 @@ The mutants are `piece-before-a-recovery` and `piece-of-a-deposed-leader`.
 
 **The cost.** Such a delete stays unknown for good, even if it was first sent during the outage, and must be made again under a new ID. What its entry does has changed, but nothing that is stored or sent.
 
-**What is left.** An ID with no date cannot be told from a new one, as for a transaction. The runbook now says what that means for a span delete.
+An ID with no date was [fixed later](bug-undated-id-applied-again.md).
 
 ## Changed tests
 

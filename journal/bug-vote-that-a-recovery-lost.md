@@ -49,7 +49,7 @@ this bug, `repeat-at-the-gap` and `dated-after-recovery` by itself. `eval/gaps_t
 
 ## What cannot be had
 
-A request ID with no date applies again if its record was lost. The rebuilt range has the same disk whether the ID was used on the lost stores or is new, and new ones must be served.
+A rebuilt range has the same disk whether an ID with no date was used on the lost stores or is new, and new ones must be served. Only [the ranges that it wrote](bug-undated-id-applied-again.md) can tell.
 
 An answer that is on its way during a recovery can be of a write that is lost, as that of a single write can. That write is in what the command shows, and a repeat is not confirmed.
 
@@ -85,5 +85,7 @@ Nothing cheaper was found. A mark on the versions lasts only for `history.keep`,
 application. But that range cannot tell a decision that was lost from a Commit that never arrived, so undated transactions that were first sent during the outage would become unknown for good, and a lost ID would still apply again.
 
 **The argument for dated ones holds.** The survivors cannot know when the lost stores stopped serving. With such a record, one whose ID's range lived, and which never held the ID for a lost home, could be answered. That needs a new answer to an Inquire and a new kind of Resolve, and was not built.
+
+Undated IDs have [since been fixed](bug-undated-id-applied-again.md), at about that cost.
 
 The reading found that the rule for dates [left out span deletes](bug-span-delete-after-a-recovery.md).

@@ -16,6 +16,9 @@ func (d *Descriptor) Span() keys.Span { return keys.Span{Start: d.Start, End: d.
 // that of every range before, and the ranges that are then rebuilt have higher ones.
 func Era(recoveries int) uint64 { return uint64(recoveries) << 44 }
 
+// EraOf returns the first generation of the era that another is in.
+func EraOf(generation uint64) uint64 { return generation - generation%Era(1) }
+
 // OnStore returns the member on a store, or nil.
 func (d *Descriptor) OnStore(store uint64) *Member {
 	for _, m := range d.GetMembers() {
@@ -103,6 +106,9 @@ func (r *Request) Key() []byte {
 // that this version does not know.
 func (w *Write) HasUnknownFields() bool {
 	unknown := len(w.unknownFields)
+	if w.Sweep != nil {
+		unknown += len(w.Sweep.unknownFields) + unknownIn(w.Sweep.Losses)
+	}
 	for m := w.Mutation; m != nil; m = m.Otherwise {
 		unknown += len(m.unknownFields)
 		for _, c := range m.Conditions {

@@ -85,7 +85,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Read_Mode int32
@@ -137,7 +137,7 @@ func (x Read_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Mode.Descriptor instead.
 func (Read_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Read_Shape int32
@@ -201,7 +201,7 @@ func (x Read_Shape) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Shape.Descriptor instead.
 func (Read_Shape) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 1}
 }
 
 type Fix_Step int32
@@ -255,7 +255,7 @@ func (x Fix_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fix_Step.Descriptor instead.
 func (Fix_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type RangeOp_Kind int32
@@ -315,7 +315,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Error_Code int32
@@ -392,7 +392,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type RequestBatch struct {
@@ -851,7 +851,9 @@ type Write struct {
 	// the same born. A busy key may forget such a name early, and then answers BAD_BIRTH.
 	Dated bool `protobuf:"varint,50,opt,name=dated,proto3" json:"dated,omitempty"`
 	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty.
-	Txn           *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
+	Txn *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
+	// Comes with each piece but the first of a span delete whose request ID has no date.
+	Sweep         *Sweep `protobuf:"bytes,71,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +951,78 @@ func (x *Write) GetTxn() *TxnCommand {
 	return nil
 }
 
+func (x *Write) GetSweep() *Sweep {
+	if x != nil {
+		return x.Sweep
+	}
+	return nil
+}
+
+// Sweep ties together the pieces of a span delete, so that none is deleted twice if a recovery
+// loses the record of an earlier one. Each piece repeats what the response to the last has said.
+type Sweep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in a write: a hash of the first piece's request ID and span.
+	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The first generation of the era in which the first piece applied.
+	Era uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	// The recoveries that may have lost the record of a piece so far, as in an Outcome.
+	Losses        []*Moment `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep) Reset() {
+	*x = Sweep{}
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep) ProtoMessage() {}
+
+func (x *Sweep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
+func (*Sweep) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Sweep) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Sweep) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Sweep) GetLosses() []*Moment {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.Mutation_Kind" json:"kind,omitempty"`
@@ -967,7 +1041,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1053,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1066,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -1090,7 +1164,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1176,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1189,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1253,7 +1327,7 @@ type Fix struct {
 
 func (x *Fix) Reset() {
 	*x = Fix{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1339,7 @@ func (x *Fix) String() string {
 func (*Fix) ProtoMessage() {}
 
 func (x *Fix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1352,7 @@ func (x *Fix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fix.ProtoReflect.Descriptor instead.
 func (*Fix) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fix) GetStep() Fix_Step {
@@ -1338,7 +1412,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1424,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1437,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1434,15 +1508,17 @@ type Response struct {
 	// With Read.if_unchanged: a key that the answer covers may have been written to.
 	Changed bool `protobuf:"varint,23,opt,name=changed,proto3" json:"changed,omitempty"`
 	// The answer to a step of a transaction. With it, resume is the range's end.
-	Txn           *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
-	Holds         []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
+	Txn   *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
+	Holds []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
+	// For the next piece of a span delete. It is unset in a cluster that was never recovered.
+	Sweep         *Sweep `protobuf:"bytes,72,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1530,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1543,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1617,6 +1693,13 @@ func (x *Response) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Response) GetSweep() *Sweep {
+	if x != nil {
+		return x.Sweep
+	}
+	return nil
+}
+
 // Error ends one attempt. With any code but UNKNOWN_OUTCOME, that attempt
 // changed nothing.
 type Error struct {
@@ -1634,7 +1717,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1729,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1742,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1714,7 +1797,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1809,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1822,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1830,7 +1913,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1925,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1938,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -1907,7 +1990,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2002,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2015,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -2009,7 +2092,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2104,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2117,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2224,7 +2307,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2319,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2332,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2307,7 +2390,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2402,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2415,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Process) GetStore() uint64 {
@@ -2378,7 +2461,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2473,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2486,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2477,7 +2560,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2572,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2585,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HighWater) GetStore() uint64 {
@@ -2537,7 +2620,7 @@ type VoterSets struct {
 
 func (x *VoterSets) Reset() {
 	*x = VoterSets{}
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2632,7 @@ func (x *VoterSets) String() string {
 func (*VoterSets) ProtoMessage() {}
 
 func (x *VoterSets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2645,7 @@ func (x *VoterSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSets.ProtoReflect.Descriptor instead.
 func (*VoterSets) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VoterSets) GetSets() []*VoterSet {
@@ -2588,7 +2671,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2683,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2696,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VoterSet) GetStores() []uint64 {
@@ -2636,7 +2719,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2731,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2744,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2733,7 +2816,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
-	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\x8b\x02\n" +
+	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\xb1\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -2744,7 +2827,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\fR\trequestId\x12\x14\n" +
 	"\x05dated\x182 \x01(\bR\x05dated\x12%\n" +
-	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\"\xca\x02\n" +
+	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\x12$\n" +
+	"\x05sweep\x18G \x01(\v2\x0e.seam.v1.SweepR\x05sweep\"V\n" +
+	"\x05Sweep\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12'\n" +
+	"\x06losses\x18\x03 \x03(\v2\x0f.seam.v1.MomentR\x06losses\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -2817,7 +2905,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
-	"\x05HOLDS\x10\x04\"\xf2\x04\n" +
+	"\x05HOLDS\x10\x04\"\x98\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2842,7 +2930,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
 	"\achanged\x18\x17 \x01(\bR\achanged\x12#\n" +
 	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
-	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\"\xa7\x02\n" +
+	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12$\n" +
+	"\x05sweep\x18H \x01(\v2\x0e.seam.v1.SweepR\x05sweep\"\xa7\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2972,7 +3061,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),     // 0: seam.v1.Mutation.Kind
 	(Read_Mode)(0),         // 1: seam.v1.Read.Mode
@@ -2987,76 +3076,81 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Claim)(nil),          // 10: seam.v1.Claim
 	(*Request)(nil),        // 11: seam.v1.Request
 	(*Write)(nil),          // 12: seam.v1.Write
-	(*Mutation)(nil),       // 13: seam.v1.Mutation
-	(*Read)(nil),           // 14: seam.v1.Read
-	(*Fix)(nil),            // 15: seam.v1.Fix
-	(*RangeOp)(nil),        // 16: seam.v1.RangeOp
-	(*Response)(nil),       // 17: seam.v1.Response
-	(*Error)(nil),          // 18: seam.v1.Error
-	(*Descriptor)(nil),     // 19: seam.v1.Descriptor
-	(*Member)(nil),         // 20: seam.v1.Member
-	(*Route)(nil),          // 21: seam.v1.Route
-	(*ReplicaInfo)(nil),    // 22: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),  // 23: seam.v1.RoutesRequest
-	(*Process)(nil),        // 24: seam.v1.Process
-	(*RoutesResponse)(nil), // 25: seam.v1.RoutesResponse
-	(*HighWater)(nil),      // 26: seam.v1.HighWater
-	(*VoterSets)(nil),      // 27: seam.v1.VoterSets
-	(*VoterSet)(nil),       // 28: seam.v1.VoterSet
-	(*Address)(nil),        // 29: seam.v1.Address
-	(*TxnCommand)(nil),     // 30: seam.v1.TxnCommand
-	(*Condition)(nil),      // 31: seam.v1.Condition
-	(*Item)(nil),           // 32: seam.v1.Item
-	(*TxnReply)(nil),       // 33: seam.v1.TxnReply
-	(*Hold)(nil),           // 34: seam.v1.Hold
+	(*Sweep)(nil),          // 13: seam.v1.Sweep
+	(*Mutation)(nil),       // 14: seam.v1.Mutation
+	(*Read)(nil),           // 15: seam.v1.Read
+	(*Fix)(nil),            // 16: seam.v1.Fix
+	(*RangeOp)(nil),        // 17: seam.v1.RangeOp
+	(*Response)(nil),       // 18: seam.v1.Response
+	(*Error)(nil),          // 19: seam.v1.Error
+	(*Descriptor)(nil),     // 20: seam.v1.Descriptor
+	(*Member)(nil),         // 21: seam.v1.Member
+	(*Route)(nil),          // 22: seam.v1.Route
+	(*ReplicaInfo)(nil),    // 23: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),  // 24: seam.v1.RoutesRequest
+	(*Process)(nil),        // 25: seam.v1.Process
+	(*RoutesResponse)(nil), // 26: seam.v1.RoutesResponse
+	(*HighWater)(nil),      // 27: seam.v1.HighWater
+	(*VoterSets)(nil),      // 28: seam.v1.VoterSets
+	(*VoterSet)(nil),       // 29: seam.v1.VoterSet
+	(*Address)(nil),        // 30: seam.v1.Address
+	(*TxnCommand)(nil),     // 31: seam.v1.TxnCommand
+	(*Moment)(nil),         // 32: seam.v1.Moment
+	(*Condition)(nil),      // 33: seam.v1.Condition
+	(*Item)(nil),           // 34: seam.v1.Item
+	(*TxnReply)(nil),       // 35: seam.v1.TxnReply
+	(*Hold)(nil),           // 36: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	11, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
 	8,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
-	17, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	24, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
+	18, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	25, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
 	9,  // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
 	12, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
-	14, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
-	16, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	13, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	30, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	0,  // 10: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	31, // 11: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	13, // 12: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 13: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 14: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	15, // 15: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 16: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 17: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	18, // 18: seam.v1.Response.error:type_name -> seam.v1.Error
-	32, // 19: seam.v1.Response.item:type_name -> seam.v1.Item
-	32, // 20: seam.v1.Response.items:type_name -> seam.v1.Item
-	22, // 21: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	10, // 22: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	33, // 23: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	34, // 24: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	5,  // 25: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	21, // 26: seam.v1.Error.route:type_name -> seam.v1.Route
-	20, // 27: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	19, // 28: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	21, // 29: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	24, // 30: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	21, // 31: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	29, // 32: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	26, // 33: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	24, // 34: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	27, // 35: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	28, // 36: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	6,  // 37: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	23, // 38: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	7,  // 39: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	25, // 40: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	39, // [39:41] is the sub-list for method output_type
-	37, // [37:39] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	15, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
+	17, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	14, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	31, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	13, // 10: seam.v1.Write.sweep:type_name -> seam.v1.Sweep
+	32, // 11: seam.v1.Sweep.losses:type_name -> seam.v1.Moment
+	0,  // 12: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	33, // 13: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	14, // 14: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 15: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 16: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	16, // 17: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 18: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 19: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	19, // 20: seam.v1.Response.error:type_name -> seam.v1.Error
+	34, // 21: seam.v1.Response.item:type_name -> seam.v1.Item
+	34, // 22: seam.v1.Response.items:type_name -> seam.v1.Item
+	23, // 23: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	10, // 24: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	35, // 25: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	36, // 26: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	13, // 27: seam.v1.Response.sweep:type_name -> seam.v1.Sweep
+	5,  // 28: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	22, // 29: seam.v1.Error.route:type_name -> seam.v1.Route
+	21, // 30: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	20, // 31: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	22, // 32: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	25, // 33: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	22, // 34: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	30, // 35: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	27, // 36: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	25, // 37: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	28, // 38: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	29, // 39: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	6,  // 40: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	24, // 41: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	7,  // 42: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	26, // 43: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	42, // [42:44] is the sub-list for method output_type
+	40, // [40:42] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3066,16 +3160,16 @@ func file_api_seampb_kv_proto_init() {
 	}
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
-	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

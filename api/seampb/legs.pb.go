@@ -160,6 +160,7 @@ const (
 	// Its record is of a different transaction.
 	TxnReply_REUSED TxnReply_Status = 5
 	// Its date is older than the range's records or than a recovery of its keys, or it was asked for before records were last forgotten.
+	// Or a recovery may have lost its record, and left some of its writes.
 	TxnReply_FORGOTTEN TxnReply_Status = 6
 	// The range has no room for another that is not dated.
 	TxnReply_NAMES_FULL TxnReply_Status = 7
@@ -230,7 +231,7 @@ func (x TxnReply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnReply_Status.Descriptor instead.
 func (TxnReply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Hold_Mode int32
@@ -286,7 +287,7 @@ func (x Hold_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Mode.Descriptor instead.
 func (Hold_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // TxnCommand is one step of an attempt at a transaction. Each is safe to repeat.
@@ -315,7 +316,7 @@ type TxnCommand struct {
 	Unrepeated bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
 	// Comes with a leg that has a name. It is for the node that checks access, and goes no further.
 	Scope *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
-	// Comes with it too: when the caller asked for the transaction. Unset, it is the attempt's birth.
+	// Comes with a name or a trace: when the caller asked for the transaction. Unset, it is the attempt's birth.
 	Asked int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
 	// PREPARE and COMMIT: the highest generation of any range that the coordinator knew before the attempt began.
 	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -600,7 +601,10 @@ type Leg struct {
 	// What the vote says of the items that it finds.
 	Report Leg_Report `protobuf:"varint,6,opt,name=report,proto3,enum=seam.v1.Leg_Report" json:"report,omitempty"`
 	// Set if the key is spelled like the transaction's request ID.
-	Name          *Name `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	Name *Name `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// Otherwise, the fingerprint of the transaction's name, if that has no date and the leg may write.
+	// The write then leaves a trace, which outlasts a recovery that loses the name's record.
+	Trace         uint64 `protobuf:"fixed64,8,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +686,13 @@ func (x *Leg) GetName() *Name {
 		return x.Name
 	}
 	return nil
+}
+
+func (x *Leg) GetTrace() uint64 {
+	if x != nil {
+		return x.Trace
+	}
+	return 0
 }
 
 type Name struct {
@@ -943,6 +954,10 @@ type Outcome struct {
 	SawTooMuch bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
 	// In a vote: when a recovery last rebuilt any key of its legs.
 	Rebuilt int64 `protobuf:"fixed64,21,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	// In a vote: the recoveries of its legs, each with the time after which it may have lost writes.
+	Losses []*Moment `protobuf:"bytes,24,rep,name=losses,proto3" json:"losses,omitempty"`
+	// In a vote: the earlier eras in which the same request may have written its legs, each with the latest such time.
+	Traces []*Moment `protobuf:"bytes,25,rep,name=traces,proto3" json:"traces,omitempty"`
 	// In a decision: its COMMIT's generation and, if any leg was held, its attempt's nonce.
 	Generation    uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
 	Nonce         uint64 `protobuf:"fixed64,23,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1029,6 +1044,20 @@ func (x *Outcome) GetRebuilt() int64 {
 	return 0
 }
 
+func (x *Outcome) GetLosses() []*Moment {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Outcome) GetTraces() []*Moment {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
 func (x *Outcome) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -1039,6 +1068,59 @@ func (x *Outcome) GetGeneration() uint64 {
 func (x *Outcome) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+// Moment is a timestamp, and the first generation of an era. A list has at most one for each era.
+type Moment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Timestamp     int64                  `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moment) Reset() {
+	*x = Moment{}
+	mi := &file_api_seampb_legs_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moment) ProtoMessage() {}
+
+func (x *Moment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_legs_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Moment) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Moment) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -1056,7 +1138,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_api_seampb_legs_proto_msgTypes[9]
+	mi := &file_api_seampb_legs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1150,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[9]
+	mi := &file_api_seampb_legs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1163,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Obstacle) GetGuard() []int32 {
@@ -1124,7 +1206,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_api_seampb_legs_proto_msgTypes[10]
+	mi := &file_api_seampb_legs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1218,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[10]
+	mi := &file_api_seampb_legs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1231,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sighting) GetLeg() uint32 {
@@ -1179,7 +1261,7 @@ type TxnReply struct {
 	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// With TIGHT: the index of the add's leg.
 	Leg uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
-	// With REBUILT: the generation that the next attempt must know.
+	// With REBUILT: the generation that the next attempt must know. With FORGOTTEN: that of a recovery, if one is to blame.
 	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1187,7 +1269,7 @@ type TxnReply struct {
 
 func (x *TxnReply) Reset() {
 	*x = TxnReply{}
-	mi := &file_api_seampb_legs_proto_msgTypes[11]
+	mi := &file_api_seampb_legs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1281,7 @@ func (x *TxnReply) String() string {
 func (*TxnReply) ProtoMessage() {}
 
 func (x *TxnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[11]
+	mi := &file_api_seampb_legs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1294,7 @@ func (x *TxnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnReply.ProtoReflect.Descriptor instead.
 func (*TxnReply) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TxnReply) GetStatus() TxnReply_Status {
@@ -1265,7 +1347,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_seampb_legs_proto_msgTypes[12]
+	mi := &file_api_seampb_legs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1359,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[12]
+	mi := &file_api_seampb_legs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1372,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetMode() Hold_Mode {
@@ -1370,7 +1452,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_api_seampb_legs_proto_msgTypes[13]
+	mi := &file_api_seampb_legs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1464,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[13]
+	mi := &file_api_seampb_legs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1477,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decision) GetNonce() uint64 {
@@ -1475,7 +1557,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\"3\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04born\x18\x02 \x01(\x10R\x04born\"\xad\x02\n" +
+	"\x04born\x18\x02 \x01(\x10R\x04born\"\xc3\x02\n" +
 	"\x03Leg\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x14\n" +
@@ -1483,7 +1565,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06checks\x18\x04 \x03(\v2\x11.seam.v1.LegCheckR\x06checks\x12)\n" +
 	"\x06writes\x18\x05 \x03(\v2\x11.seam.v1.LegWriteR\x06writes\x12+\n" +
 	"\x06report\x18\x06 \x01(\x0e2\x13.seam.v1.Leg.ReportR\x06report\x12!\n" +
-	"\x04name\x18\a \x01(\v2\r.seam.v1.NameR\x04name\"9\n" +
+	"\x04name\x18\a \x01(\v2\r.seam.v1.NameR\x04name\x12\x14\n" +
+	"\x05trace\x18\b \x01(\x06R\x05trace\"9\n" +
 	"\x06Report\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\f\n" +
 	"\bMETADATA\x10\x01\x12\t\n" +
@@ -1506,7 +1589,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x05 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\rR\x04stepB\b\n" +
-	"\x06_floor\"\xc1\x02\n" +
+	"\x06_floor\"\x93\x03\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -1515,11 +1598,16 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\boccupied\x18\x05 \x03(\rR\boccupied\x12 \n" +
 	"\fsaw_too_much\x18\x14 \x01(\bR\n" +
 	"sawTooMuch\x12\x18\n" +
-	"\arebuilt\x18\x15 \x01(\x10R\arebuilt\x12\x1e\n" +
+	"\arebuilt\x18\x15 \x01(\x10R\arebuilt\x12'\n" +
+	"\x06losses\x18\x18 \x03(\v2\x0f.seam.v1.MomentR\x06losses\x12'\n" +
+	"\x06traces\x18\x19 \x03(\v2\x0f.seam.v1.MomentR\x06traces\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x16 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05nonce\x18\x17 \x01(\x06R\x05nonce\"\x7f\n" +
+	"\x05nonce\x18\x17 \x01(\x06R\x05nonce\"8\n" +
+	"\x06Moment\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\"\x7f\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05guard\x18\x01 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12/\n" +
@@ -1591,7 +1679,7 @@ func file_api_seampb_legs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_legs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_seampb_legs_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_seampb_legs_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_seampb_legs_proto_goTypes = []any{
 	(TxnCommand_Kind)(0), // 0: seam.v1.TxnCommand.Kind
 	(Leg_Report)(0),      // 1: seam.v1.Leg.Report
@@ -1606,15 +1694,16 @@ var file_api_seampb_legs_proto_goTypes = []any{
 	(*LegCheck)(nil),     // 10: seam.v1.LegCheck
 	(*LegWrite)(nil),     // 11: seam.v1.LegWrite
 	(*Outcome)(nil),      // 12: seam.v1.Outcome
-	(*Obstacle)(nil),     // 13: seam.v1.Obstacle
-	(*Sighting)(nil),     // 14: seam.v1.Sighting
-	(*TxnReply)(nil),     // 15: seam.v1.TxnReply
-	(*Hold)(nil),         // 16: seam.v1.Hold
-	(*Decision)(nil),     // 17: seam.v1.Decision
-	(*Condition)(nil),    // 18: seam.v1.Condition
-	(Step_Kind)(0),       // 19: seam.v1.Step.Kind
-	(Decline_Reason)(0),  // 20: seam.v1.Decline.Reason
-	(*Item)(nil),         // 21: seam.v1.Item
+	(*Moment)(nil),       // 13: seam.v1.Moment
+	(*Obstacle)(nil),     // 14: seam.v1.Obstacle
+	(*Sighting)(nil),     // 15: seam.v1.Sighting
+	(*TxnReply)(nil),     // 16: seam.v1.TxnReply
+	(*Hold)(nil),         // 17: seam.v1.Hold
+	(*Decision)(nil),     // 18: seam.v1.Decision
+	(*Condition)(nil),    // 19: seam.v1.Condition
+	(Step_Kind)(0),       // 20: seam.v1.Step.Kind
+	(Decline_Reason)(0),  // 21: seam.v1.Decline.Reason
+	(*Item)(nil),         // 22: seam.v1.Item
 }
 var file_api_seampb_legs_proto_depIdxs = []int32{
 	0,  // 0: seam.v1.TxnCommand.kind:type_name -> seam.v1.TxnCommand.Kind
@@ -1629,24 +1718,26 @@ var file_api_seampb_legs_proto_depIdxs = []int32{
 	1,  // 9: seam.v1.Leg.report:type_name -> seam.v1.Leg.Report
 	8,  // 10: seam.v1.Leg.name:type_name -> seam.v1.Name
 	9,  // 11: seam.v1.LegCheck.id:type_name -> seam.v1.CheckID
-	18, // 12: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
-	19, // 13: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
+	19, // 12: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
+	20, // 13: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
 	9,  // 14: seam.v1.Outcome.failed:type_name -> seam.v1.CheckID
-	13, // 15: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
-	14, // 16: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
-	20, // 17: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
-	21, // 18: seam.v1.Sighting.item:type_name -> seam.v1.Item
-	2,  // 19: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
-	12, // 20: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
-	3,  // 21: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
-	7,  // 22: seam.v1.Hold.leg:type_name -> seam.v1.Leg
-	12, // 23: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
-	7,  // 24: seam.v1.Decision.held:type_name -> seam.v1.Leg
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 15: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
+	15, // 16: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
+	13, // 17: seam.v1.Outcome.losses:type_name -> seam.v1.Moment
+	13, // 18: seam.v1.Outcome.traces:type_name -> seam.v1.Moment
+	21, // 19: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
+	22, // 20: seam.v1.Sighting.item:type_name -> seam.v1.Item
+	2,  // 21: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
+	12, // 22: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
+	3,  // 23: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
+	7,  // 24: seam.v1.Hold.leg:type_name -> seam.v1.Leg
+	12, // 25: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
+	7,  // 26: seam.v1.Decision.held:type_name -> seam.v1.Leg
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_legs_proto_init() }
@@ -1664,7 +1755,7 @@ func file_api_seampb_legs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_legs_proto_rawDesc), len(file_api_seampb_legs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

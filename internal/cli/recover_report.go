@@ -135,7 +135,7 @@ func (r recoveryJSON) write(w io.Writer) {
 	}
 	rebuilt := slices.DeleteFunc(slices.Clone(r.Spans), func(s lossJSON) bool { return !s.Rebuilt })
 	fmt.Fprintf(w, "That is %s to rebuild. Any transaction that touched one after its time may be left half applied, in any\n", plural(len(rebuilt), "span"))
-	fmt.Fprintln(w, "range, whether it is listed or not, and an undated request ID may apply again. Writes that were never")
+	fmt.Fprintln(w, "range, whether it is listed or not, and its repeat may get an unknown outcome. Writes that were never")
 	fmt.Fprintln(w, "acknowledged may appear, and reads of those spans at earlier timestamps will be refused.")
 }
 

@@ -167,7 +167,10 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 func (a *attempt) explainName(step *seampb.TxnCommand) {
 	step.Fingerprint = a.fingerprint
 	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
-		step.Scope, step.Asked = a.scope, a.born-int64(a.began-a.asked)
+		step.Scope = a.scope
+	}
+	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil || l.Trace != 0 }) {
+		step.Asked = a.born - int64(a.began-a.asked)
 	}
 }
 
@@ -263,7 +266,7 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.done(nil, ErrRequestIDReused)
 		return
 	case seampb.TxnReply_FORGOTTEN:
-		if a.txn.Date != 0 {
+		if a.txn.Date != 0 || a.doubtedClock && resp.Txn.Generation != 0 {
 			a.done(nil, fmt.Errorf("%w, or than a recovery of its keys", errForgotten))
 			return
 		} else if a.doubtedClock {

@@ -69,6 +69,11 @@ func (p *plan) make(t *seampb.Txn) error {
 		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
 		p.fingerprint = p.scope.Fingerprint(t.RequestId)
 		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date}
+		for _, l := range p.legs {
+			if t.Date == 0 && l != named && len(l.Writes) > 0 {
+				l.Trace = p.fingerprint
+			}
+		}
 		if p.size += p.scope.SizeVT(); p.size > maxBytes {
 			return invalid("the transaction has %d bytes, as its request ID makes its keys count twice, and the limit is %d", p.size, maxBytes)
 		}

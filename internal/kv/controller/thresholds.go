@@ -65,6 +65,10 @@ const (
 // several keys splits before it gets there.
 func RequestLimit(s *settings.Settings) int64 { return max(s.RequestMaxBytes, 2*s.RangeMaxBytes) }
 
+// TraceLimit is how much of that room may be taken before writes stop leaving their traces in it. Those
+// are then blurred, which refuses nothing until a recovery, and leaves the rest to the key's own IDs.
+func TraceLimit(s *settings.Settings) int64 { return RequestLimit(s) / 4 * 3 }
+
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	d, keep := ctl.data(), ctl.env.Settings.RequestKeep
@@ -74,7 +78,7 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 		}
 	}
 	marks, elapsed := ctl.state().RequestMarks, ctl.env.Peers.Witnessed()-ctl.meter.markedAt
-	if d.RequestsSince == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
+	if d.RequestsSince == 0 && len(d.Traces) == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
 		return nil
 	}
 	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)

@@ -60,6 +60,8 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 			reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
 		} else if c.Date != 0 && c.Date <= decided.Rebuilt { // its request ID has no record, but may have had one (R32)
 			reply.Status, reply.Outcome = seampb.TxnReply_FORGOTTEN, nil
+		} else if seampb.MayHaveLost(decided.Losses, decided.Traces...) { // likewise, and some of its writes may remain
+			reply.Status, reply.Outcome, reply.Generation = seampb.TxnReply_FORGOTTEN, nil, a.proposed.Era
 		}
 	}
 	if reply.Status != seampb.TxnReply_DONE {
@@ -69,6 +71,7 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 
 	a.tick(decided.Timestamp)
 	decided.Timestamp, decided.Generation, decided.Rebuilt = s.Closed, c.Generation, 0
+	decided.Losses, decided.Traces = nil, nil
 	if len(c.Held) > 0 {
 		decided.Nonce = a.w.Nonce
 	}

@@ -60,12 +60,7 @@ func (gaps Gaps) Join(others ...Gap) Gaps {
 		first, second := all[0], &all[1]
 		second.After, second.Until = min(first.After, second.After), max(first.Until, second.Until)
 		second.Generation = max(first.Generation, second.Generation)
-		if bytes.Compare(first.Start, second.Start) < 0 {
-			second.Start = first.Start
-		}
-		if keys.CompareEnds(first.End, second.End) > 0 {
-			second.End = first.End
-		}
+		second.Span = hull(first.Span, second.Span)
 	}
 	return all
 }
@@ -100,6 +95,16 @@ func (gaps Gaps) until(l *seampb.Leg) (latest int64) {
 		}
 	}
 	return latest
+}
+
+// losses adds the recoveries of a leg's keys to a list.
+func (gaps Gaps) losses(list []*seampb.Moment, l *seampb.Leg) []*seampb.Moment {
+	for _, g := range gaps {
+		if l.Overlaps(g.Span) {
+			list = seampb.Earliest(list, &seampb.Moment{Era: seampb.EraOf(g.Generation), Timestamp: g.After})
+		}
+	}
+	return list
 }
 
 // mayHide reports whether the lost stores can have decided an attempt that began at a generation.

@@ -89,6 +89,8 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 		return nil
 	case w.Born < s.earliestCall(w.Dated) && (w.Born != 0 || w.Replay):
 		return a.refuseAsTooOld(out)
+	case a.sweeps() && a.pieceMayRepeat():
+		return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the span delete may be older than a recovery of its keys", GoodBirth: s.Closed})
 	case proposed.NamesFull && !w.Dated:
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
 	}

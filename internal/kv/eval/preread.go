@@ -16,7 +16,7 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	case !bounds.Contains(w.Key):
 		return nil
 	case w.Txn != nil:
-		return prereadLegs(b, tombstones, bounds, w.Txn.Legs)
+		return prereadLegs(b, tombstones, bounds, w.Txn)
 	case len(w.RequestId) > 0:
 		_, _, err = b.Record(w.Key, requestRecordID(w), 0)
 	case w.Replay || a.deletesSpan():
@@ -35,7 +35,8 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 }
 
 // prereadLegs also reads for the Resolve that will follow a Prepare.
-func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, legs []*seampb.Leg) (err error) {
+func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, c *seampb.TxnCommand) (err error) {
+	legs, recovered := c.Legs, seampb.EraOf(c.Generation) != 0
 	for i := 0; i < len(legs) && err == nil; i++ {
 		switch l := legs[i]; {
 		case l.IsSpan():
@@ -43,6 +44,8 @@ func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, le
 		case bounds.Contains(l.Key):
 			if l.Name != nil {
 				_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
+			} else if l.Trace != 0 && recovered {
+				_, _, err = b.Record(l.Key, traceRecord(l.Trace), 0)
 			}
 			if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
 				_, err = b.Present(l.Key, tombstones)

@@ -21,6 +21,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	s.Holds, other.Holds = s.Holds.Clip(left), s.Holds.Clip(right)
 	s.Lost, other.Lost = s.Lost.Within(left), s.Lost.Within(right)
 	s.Proofs, other.Proofs = s.Proofs.Clip(left), s.Proofs.Clip(right)
+	s.Traces, other.Traces = s.Traces.Clip(left), s.Traces.Clip(right)
 	return other
 }
 
@@ -31,6 +32,7 @@ func (s *State) Join(o *State) {
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
 	s.CallThreshold = max(s.CallThreshold, o.CallThreshold)
 	s.Lost, s.Proofs = s.Lost.Join(o.Lost...), s.Proofs.Join(o.Proofs...)
+	s.Traces = s.Traces.Join(o.Traces...).After(s.RequestThreshold)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Holds = s.Holds.Join(o.Holds)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes

@@ -32,6 +32,8 @@ type State struct {
 	// Lost is what recoveries of these keys may have taken, and Proofs the held spans that they did not.
 	Lost   Gaps
 	Proofs Proofs
+	// Traces are those of undated request IDs that no record under a key stands for.
+	Traces Traces
 
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
@@ -74,6 +76,11 @@ func (s *State) Digest() uint64 {
 		h.bytes(p.Start)
 		h.bytes(p.End)
 		h.numbers(p.Timestamp, int64(p.Nonce), int64(p.Leg))
+	}
+	for _, t := range s.Traces {
+		h.bytes(t.Start)
+		h.bytes(t.End)
+		h.numbers(int64(t.Name), int64(t.kind()), t.Timestamp)
 	}
 	return h.sum
 }

@@ -151,7 +151,7 @@ func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (mo
 			mode = seampb.Hold_EXCLUSIVE
 		}
 		for h := range set.On(l) {
-			blocks := h.Blocks(holds.IDOf(w), mode)
+			blocks := h.Blocks(holds.IDOf(w), mode) || mayLeaveTrace(h, l, w)
 			if w.Txn.Kind == seampb.TxnCommand_AWAIT {
 				blocks = awaited(h, w.Txn.Outcome)
 			}

@@ -74,6 +74,8 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the request ID has %d bytes; the limit is %d", len(w.RequestId), maxRequestIDSize)
 	case w.Born < 0 || w.Born > maxBorn:
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
+	case len(w.Sweep.GetLosses()) > seampb.MaxMoments:
+		return invalid("the write names more recoveries than a cluster can have")
 	case w.Txn != nil:
 		return validateTxn(w)
 	case w.Dated && (len(w.RequestId) == 0 || w.Born == 0):

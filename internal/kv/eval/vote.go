@@ -46,7 +46,8 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 	for i := range ballots {
 		b := &ballots[i]
 		found.Rebuilt = max(found.Rebuilt, a.s.Lost.until(b.leg))
-		if b.mode = holds.ModeOf(b.leg); !b.leg.IsSpan() {
+		found.Losses, err = a.s.Lost.losses(found.Losses, b.leg), a.findTraces(b.leg, found)
+		if b.mode = holds.ModeOf(b.leg); err == nil && !b.leg.IsSpan() {
 			blocked, err = a.pollKey(set, b, found)
 		}
 		if c := a.w.Txn; b.tight && c.Kind == seampb.TxnCommand_PREPARE && !c.Insists {
@@ -195,9 +196,10 @@ func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb
 		a.recordName(l, decided)
 	}
 	w, ts := chosenWrite(l, decided), decided.Timestamp
-	switch {
-	case w == nil || decided.Declined() != nil:
+	if w == nil || decided.Declined() != nil {
 		return nil
+	}
+	switch a.leaveTrace(l, decided.Generation); {
 	case l.IsSpan():
 		return a.deleteKeys(keys.Span{Start: l.Key, End: l.End}, ts)
 	case mode == seampb.Hold_RESERVED && a.s.Holds.Holds() != nil && a.sharesKey(l):

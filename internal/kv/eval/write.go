@@ -19,6 +19,8 @@ type Proposal struct {
 	At, Latest int64
 	// NamesFull means that there is no room for more request IDs that are not dated.
 	NamesFull bool
+	// TracesFull means that there is none for the traces that they leave with single keys.
+	TracesFull bool
 	// Era is the first generation since the cluster's latest recovery began, or 0.
 	Era uint64
 	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
@@ -43,6 +45,9 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	}
 	s.Closed = max(proposed.At, s.Closed+1)
 	s.Closed = seampb.CommitFrom(max(s.Closed, w.Born+1))
+	if a.sweeps() {
+		defer a.passOnLoss(out)
+	}
 	if len(w.RequestId) > 0 {
 		return false, a.byRequestID(proposed, out)
 	}
@@ -121,6 +126,9 @@ func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) err
 func (a *attempt) deleteSpan(out *seampb.Response) error {
 	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
 	out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, asked)
+	if a.sweeps() {
+		a.tracePiece(out)
+	}
 	return a.deleteKeys(asked.Intersect(a.bounds), a.s.Closed)
 }
 

@@ -54,7 +54,7 @@ func New(l *seampb.Leg, home []byte) Hold {
 	h, leg := &all.hold, &all.leg
 	leg.Key, h.Home, value = room[:len(l.Key):len(l.Key)], room[len(l.Key):][:len(home):len(home)], room[len(l.Key)+len(home):]
 	h.Leg, leg.End, leg.Index, leg.Name, leg.Writes = leg, bytes.Clone(l.End), l.Index, l.Name.CloneVT(), all.writes[:0]
-	if len(l.Writes) != 1 {
+	if leg.Trace = l.Trace; len(l.Writes) != 1 {
 		for _, w := range l.Writes {
 			leg.Writes = append(leg.Writes, w.CloneVT())
 		}

@@ -120,7 +120,10 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 // applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
 func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes, calls []Call) error {
 	out, handled := &r.requests, r.data.Handled
-	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull, Era: seampb.Era(int(entry.Recoveries)), Applied: r.host.Now()}
+	proposed := eval.Proposal{
+		At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull, TracesFull: entry.TracesFull,
+		Era: seampb.Era(int(entry.Recoveries)), Applied: r.host.Now(),
+	}
 	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
 		if !span.Contains(w.Key) { // a split came first
@@ -212,6 +215,7 @@ func (r *Replica) raiseThresholds(t *wire.Thresholds) {
 	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
 	d.DatedThreshold, d.CallThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated), max(d.CallThreshold, t.Calls)
 	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold, d.CallThreshold)
+	d.Traces = d.Traces.After(d.RequestThreshold)
 }
 
 // Publish makes what Apply did visible, and answers the writes. Call it on the worker.

@@ -77,7 +77,7 @@ func (r *Replica) progress() wire.Progress {
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
 		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
-		Lost: encodeGaps(d.Lost), Proofs: encodeProofs(d.Proofs),
+		Lost: encodeGaps(d.Lost), Proofs: encodeProofs(d.Proofs), Traces: encodeTraces(d.Traces),
 	}
 }
 
@@ -88,7 +88,7 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
 		CallThreshold: p.CallThreshold, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
-		Lost: decodeGaps(p.Lost), Proofs: decodeProofs(p.Proofs),
+		Lost: decodeGaps(p.Lost), Proofs: decodeProofs(p.Proofs), Traces: decodeTraces(p.Traces),
 	}
 }
 
@@ -118,6 +118,20 @@ func decodeProofs(encoded []*wire.Proof) (proofs eval.Proofs) {
 		proofs = append(proofs, eval.Proof{Span: cloneSpan(p.Start, p.End), Timestamp: p.Timestamp, Nonce: p.Nonce, Leg: p.Leg})
 	}
 	return proofs
+}
+
+func encodeTraces(traces eval.Traces) (encoded []*wire.Trace) {
+	for _, t := range traces {
+		encoded = append(encoded, &wire.Trace{Start: t.Start, End: t.End, Name: t.Name, OfKeys: t.OfKeys, Era: t.Era, Timestamp: t.Timestamp})
+	}
+	return encoded
+}
+
+func decodeTraces(encoded []*wire.Trace) (traces eval.Traces) {
+	for _, t := range encoded {
+		traces = append(traces, eval.Trace{Span: cloneSpan(t.Start, t.End), Name: t.Name, OfKeys: t.OfKeys, Era: t.Era, Timestamp: t.Timestamp})
+	}
+	return traces
 }
 
 func cloneSpan(start, end []byte) keys.Span {

@@ -70,7 +70,7 @@ func (x Change_Dispute) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Dispute.Descriptor instead.
 func (Change_Dispute) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type MemberChange_Kind int32
@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Identity is a store's first record.
@@ -684,6 +684,7 @@ type Progress struct {
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	Lost             []*Gap                 `protobuf:"bytes,63,rep,name=lost,proto3" json:"lost,omitempty"`
 	Proofs           []*Proof               `protobuf:"bytes,68,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Traces           []*Trace               `protobuf:"bytes,69,rep,name=traces,proto3" json:"traces,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince     int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
@@ -797,6 +798,13 @@ func (x *Progress) GetLost() []*Gap {
 func (x *Progress) GetProofs() []*Proof {
 	if x != nil {
 		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Progress) GetTraces() []*Trace {
+	if x != nil {
+		return x.Traces
 	}
 	return nil
 }
@@ -1046,6 +1054,91 @@ func (x *Proof) GetLeg() uint32 {
 	return 0
 }
 
+// Trace says that a request with an undated ID wrote to a span.
+type Trace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Name          uint64                 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
+	OfKeys        bool                   `protobuf:"varint,4,opt,name=of_keys,json=ofKeys,proto3" json:"of_keys,omitempty"`
+	Era           uint64                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Timestamp     int64                  `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trace) Reset() {
+	*x = Trace{}
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trace) ProtoMessage() {}
+
+func (x *Trace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
+func (*Trace) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Trace) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Trace) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Trace) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Trace) GetOfKeys() bool {
+	if x != nil {
+		return x.OfKeys
+	}
+	return false
+}
+
+func (x *Trace) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Trace) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Lineage lists the stores that a replica's data has been copied from, since a
 // consistency check last found all the replicas alike.
 type Lineage struct {
@@ -1057,7 +1150,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1162,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1175,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lineage) GetSources() []uint64 {
@@ -1105,7 +1198,7 @@ type ReplicaTombstone struct {
 
 func (x *ReplicaTombstone) Reset() {
 	*x = ReplicaTombstone{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1210,7 @@ func (x *ReplicaTombstone) String() string {
 func (*ReplicaTombstone) ProtoMessage() {}
 
 func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1223,7 @@ func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTombstone.ProtoReflect.Descriptor instead.
 func (*ReplicaTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaTombstone) GetReplica() uint64 {
@@ -1160,7 +1253,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1265,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1278,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -1224,7 +1317,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1329,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1342,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -1290,7 +1383,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1395,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1408,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -1343,7 +1436,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1448,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1461,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -1394,6 +1487,8 @@ type Writes struct {
 	Latest int64 `protobuf:"fixed64,50,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The range takes no new request IDs that are not dated.
 	NamesFull bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
+	// It has no room for the traces that such IDs leave with single keys.
+	TracesFull bool `protobuf:"varint,53,opt,name=traces_full,json=tracesFull,proto3" json:"traces_full,omitempty"`
 	// How many recoveries the leader's store had been through, if there is a step of a transaction or a request ID.
 	Recoveries uint32 `protobuf:"varint,52,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
@@ -1404,7 +1499,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1511,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1524,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -1456,6 +1551,13 @@ func (x *Writes) GetLatest() int64 {
 func (x *Writes) GetNamesFull() bool {
 	if x != nil {
 		return x.NamesFull
+	}
+	return false
+}
+
+func (x *Writes) GetTracesFull() bool {
+	if x != nil {
+		return x.TracesFull
 	}
 	return false
 }
@@ -1508,7 +1610,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1622,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1635,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1681,7 +1783,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1795,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1808,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1742,7 +1844,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1856,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1869,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1804,7 +1906,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1918,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1931,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1875,7 +1977,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1989,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2002,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -1948,7 +2050,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2062,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2075,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -2000,7 +2102,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2114,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2193,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\x9b\x06\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xc8\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2102,7 +2204,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x0fdated_threshold\x182 \x01(\x10R\x0edatedThreshold\x12%\n" +
 	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12%\n" +
 	"\x04lost\x18? \x03(\v2\x11.seam.wire.v1.GapR\x04lost\x12+\n" +
-	"\x06proofs\x18D \x03(\v2\x13.seam.wire.v1.ProofR\x06proofs\x12\x1d\n" +
+	"\x06proofs\x18D \x03(\v2\x13.seam.wire.v1.ProofR\x06proofs\x12+\n" +
+	"\x06traces\x18E \x03(\v2\x13.seam.wire.v1.TraceR\x06traces\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +
@@ -2135,7 +2238,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x10\n" +
-	"\x03leg\x18\x05 \x01(\rR\x03leg\"#\n" +
+	"\x03leg\x18\x05 \x01(\rR\x03leg\"\x8c\x01\n" +
+	"\x05Trace\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x17\n" +
+	"\aof_keys\x18\x04 \x01(\bR\x06ofKeys\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\x04R\x03era\x12\x1c\n" +
+	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\"#\n" +
 	"\aLineage\x12\x18\n" +
 	"\asources\x18\x01 \x03(\x04R\asources\"W\n" +
 	"\x10ReplicaTombstone\x12\x18\n" +
@@ -2157,13 +2267,15 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xbf\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xe0\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
-	"names_full\x183 \x01(\bR\tnamesFull\x12\x1e\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\x12\x1f\n" +
+	"\vtraces_full\x185 \x01(\bR\n" +
+	"tracesFull\x12\x1e\n" +
 	"\n" +
 	"recoveries\x184 \x01(\rR\n" +
 	"recoveries\x12\x1a\n" +
@@ -2242,7 +2354,7 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
@@ -2256,64 +2368,66 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*Progress)(nil),            // 9: seam.wire.v1.Progress
 	(*Gap)(nil),                 // 10: seam.wire.v1.Gap
 	(*Proof)(nil),               // 11: seam.wire.v1.Proof
-	(*Lineage)(nil),             // 12: seam.wire.v1.Lineage
-	(*ReplicaTombstone)(nil),    // 13: seam.wire.v1.ReplicaTombstone
-	(*OpenSplit)(nil),           // 14: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 15: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 16: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 17: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 18: seam.wire.v1.Writes
-	(*Change)(nil),              // 19: seam.wire.v1.Change
-	(*Split)(nil),               // 20: seam.wire.v1.Split
-	(*Commit)(nil),              // 21: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 22: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 23: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 24: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 25: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 26: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 27: seam.v1.Write
+	(*Trace)(nil),               // 12: seam.wire.v1.Trace
+	(*Lineage)(nil),             // 13: seam.wire.v1.Lineage
+	(*ReplicaTombstone)(nil),    // 14: seam.wire.v1.ReplicaTombstone
+	(*OpenSplit)(nil),           // 15: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 16: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 17: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 18: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 19: seam.wire.v1.Writes
+	(*Change)(nil),              // 20: seam.wire.v1.Change
+	(*Split)(nil),               // 21: seam.wire.v1.Split
+	(*Commit)(nil),              // 22: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 23: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 24: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 25: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 26: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 27: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 28: seam.v1.Write
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
 	8,  // 1: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	26, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
-	14, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
-	16, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
-	17, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
+	27, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	15, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
+	17, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
+	18, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
 	7,  // 6: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
 	6,  // 7: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
-	25, // 8: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	26, // 8: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
 	10, // 9: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
 	11, // 10: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
-	26, // 11: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	26, // 12: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	4,  // 13: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	15, // 14: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	15, // 15: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	4,  // 16: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	27, // 17: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	20, // 18: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	26, // 19: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	15, // 20: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	21, // 21: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	15, // 22: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	15, // 23: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	15, // 24: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	22, // 25: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	23, // 26: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	24, // 27: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	7,  // 28: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 29: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 30: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	17, // 31: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	26, // 32: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 33: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 34: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	12, // 11: seam.wire.v1.Progress.traces:type_name -> seam.wire.v1.Trace
+	27, // 12: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	27, // 13: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 14: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	16, // 15: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	16, // 16: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 17: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	28, // 18: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	21, // 19: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	27, // 20: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	16, // 21: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	22, // 22: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	16, // 23: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	16, // 24: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	16, // 25: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	23, // 26: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	24, // 27: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	25, // 28: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	7,  // 29: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 30: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 31: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	18, // 32: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	27, // 33: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 34: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 35: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -2327,7 +2441,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -258,7 +258,7 @@ func (d *disaster) judge(repeated bool) {
 		switch {
 		case answered && least == 0:
 			d.Failf("%v is said to be done, and its legs have applied %v times", p.own, applied)
-		case most > 1 && (p.Date != 0 || !d.mayLose(p)):
+		case most > 1:
 			d.Failf("the legs of %v have applied %v times, and its date is %d", p.own, applied, p.Date)
 		case repeated && p.err != nil && !d.mayLose(p):
 			d.Failf("a repeat of %v, which the recovery left alone: %w", p.own, p.err)

@@ -125,7 +125,7 @@ func TestTransactionUnderWayAsTheSurvivorFellBehindIsNotConfirmed(t *testing.T) 
 	expectUnconfirmed(t, s)
 }
 
-// The same, but all that X holds there is its request ID. A repeat will apply again, so the time that is shown must be before X.
+// The same, but all that X holds there is its request ID. A repeat will not be answered, so the time that is shown must be before X.
 func TestRecoveryShowsATimeBeforeARequestIDThatItLoses(t *testing.T) {
 	t.Parallel()
 	s := startApart(t)
@@ -133,5 +133,33 @@ func TestRecoveryShowsATimeBeforeARequestIDThatItLoses(t *testing.T) {
 	do(t, s, deafenSurvivor, "release resolve", "wait X", "run 5s", "crash A,B kill", "release stay deaf")
 	if got := do(t, s, "recover A,B C"); !strings.Contains(got, "up to a vote") {
 		t.Errorf("it shows:\n%s", got)
+	}
+}
+
+// The ID has no date, and its record is lost. The payment in the range that lived is all that is left of the first call.
+func TestRepeatWhoseRequestIDARecoveryLostPaysNothingTwice(t *testing.T) {
+	t.Parallel()
+	for _, txn := range []string{"txn id k add a 1", "txn id k add k 1 add a 1", "txn id k add a 1 add h -1"} {
+		s := startApart(t)
+		do(t, s, deafenSurvivor, "run 1s", txn, "run 200ms", "crash A,B kill", "release stay deaf", "recover A,B C")
+		do(t, s, "join", "settle", "split b", "crash C,D kill", "start C,D", "settle")
+		if got := do(t, s, txn, "get a"); !strings.Contains(got, "a recovery") || !strings.HasSuffix(got, "a=11\n") {
+			t.Errorf("the repeat of %q must blame the recovery, and change nothing:\n%s", txn, got)
+		}
+		if got := do(t, s, "txn id l add a 1 add h -1", "get a"); got != "committed\na=12\n" {
+			t.Errorf("a new ID must be served:\n%s", got)
+		}
+	}
+}
+
+// X has its decision from the lost stores, and its add is still reserved when the repeat comes to share the key.
+func TestRepeatWaitsForAnAddThatARecoveryLeftUnresolved(t *testing.T) {
+	t.Parallel()
+	const txn = "txn id k add k 1 add a 1"
+	s := startApart(t)
+	do(t, s, deafenSurvivor, "delay resolve resolve", "delay inquire inquire", "begin X "+txn, "until-held resolve")
+	do(t, s, "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s", "begin Y "+txn, "run 1s", "release resolve", "run 1s")
+	if got := do(t, s, "release inquire", "wait X", "wait Y", "get a"); !strings.HasSuffix(got, "a=11\n") {
+		t.Errorf("it must pay once:\n%s", got)
 	}
 }
