@@ -204,13 +204,11 @@ func (k *call) finish(resp *seampb.Response, err error) {
 }
 
 // deadline returns when the call runs out of time.
-func (k *call) deadline() time.Duration { return k.c.deadline(k.ctx, k.began) }
-
-func (c *Client) deadline(ctx context.Context, began time.Duration) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return deadline.Sub(c.epoch)
+func (k *call) deadline() time.Duration {
+	if deadline, ok := k.ctx.Deadline(); ok {
+		return deadline.Sub(k.c.epoch)
 	}
-	return began + c.config.Timeout
+	return k.began + k.c.config.Timeout
 }
 
 // expired returns why the call must not go on, or nil.

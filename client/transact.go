@@ -113,8 +113,6 @@ func (t *txnCaller) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 	t.c.sendStep(t.ctx, t.began, w, then)
 }
 
-func (t *txnCaller) Deadline() time.Duration { return t.c.deadline(t.ctx, t.began) }
-
 func (t *txnCaller) Expired() error {
 	reason := t.c.expired(t.ctx, t.c.mono()-t.began)
 	if reason == nil || reason == ErrClosed {

@@ -5,17 +5,7 @@ Each call takes about 2 s. Before that fix none of 100 failed, and after it 22 o
 
 **The cause.** A Prepare counted as the youngest for the whole second half of its caller's time. While others keep coming, the youngest seldom gets the key. So the fix had halved every deadline.
 
-**The fix.** It yields for the last eighth (`reserveOf`). That is still at most 2 s and at most half, and it is at least 350 ms, since a short deadline needs as long to finish as any other.
+**The fix.** At first it yielded only for the last eighth of its time. The one caller among eight then still lost one call in nine, since its turn would have come within that eighth.
+Now no Prepare yields by its deadline: [transactions stand aside](bug-queue-outlasts-its-callers.md) only once callers ahead of them have been seen to leave.
 
 **The test** is `TestQueueThatItsCallersOutlastFailsNone`, which is the first case above.
-
-**The cost.** Nothing stored or sent has changed. Where one transaction takes longer than the reserve, a queue that outlasts its callers commits less.
-These are the commits in 15 s, with deadlines of 3 s, when the keys are asked for twice as often as they can be had:
-
-| link | no yielding | half | an eighth |
-| --- | --- | --- | --- |
-| 20 ms | 1 | 58 | 60 |
-| 40 ms | 2 | 33 | 15 |
-| 80 ms | 0 | 8 | 2 |
-
-**What is left.** A caller whose turn would have come within its reserve can still be overtaken: the one among eight now loses one call in nine.

@@ -168,6 +168,8 @@ const (
 	TxnReply_TIGHT TxnReply_Status = 8
 	// The attempt began without knowing of a recovery, and so may have votes that are lost.
 	TxnReply_REBUILT TxnReply_Status = 11
+	// The callers ahead of it have been leaving before they finished, so the next attempt is to let newcomers go first.
+	TxnReply_STAND_ASIDE TxnReply_Status = 12
 	// The last two are of an attempt that has committed, and mean DONE too.
 	// To an AWAIT: a recovery may have undone some of the legs.
 	TxnReply_LOST TxnReply_Status = 9
@@ -188,22 +190,24 @@ var (
 		7:  "NAMES_FULL",
 		8:  "TIGHT",
 		11: "REBUILT",
+		12: "STAND_ASIDE",
 		9:  "LOST",
 		10: "UNSURE",
 	}
 	TxnReply_Status_value = map[string]int32{
-		"DONE":       0,
-		"BARRED":     1,
-		"MOVED":      2,
-		"BAD_BIRTH":  3,
-		"REPLAY":     4,
-		"REUSED":     5,
-		"FORGOTTEN":  6,
-		"NAMES_FULL": 7,
-		"TIGHT":      8,
-		"REBUILT":    11,
-		"LOST":       9,
-		"UNSURE":     10,
+		"DONE":        0,
+		"BARRED":      1,
+		"MOVED":       2,
+		"BAD_BIRTH":   3,
+		"REPLAY":      4,
+		"REUSED":      5,
+		"FORGOTTEN":   6,
+		"NAMES_FULL":  7,
+		"TIGHT":       8,
+		"REBUILT":     11,
+		"STAND_ASIDE": 12,
+		"LOST":        9,
+		"UNSURE":      10,
 	}
 )
 
@@ -325,9 +329,8 @@ type TxnCommand struct {
 	// PREPARE and COMMIT: that of the transaction's name, if it has one. A leader knows a repeat by it, whichever
 	// client sends that, and lets it keep its age. No answer depends on it.
 	Fingerprint uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// PREPARE: unless it is 0, when its caller will have too little time left to be sure of finishing. From
-	// then on a leader takes it for the youngest. No answer depends on it.
-	YieldsAt      int64 `protobuf:"fixed64,25,opt,name=yields_at,json=yieldsAt,proto3" json:"yields_at,omitempty"`
+	// PREPARE and COMMIT: the transaction has given up some of its age, and is not to be asked again. No answer depends on it.
+	StoodAside    bool `protobuf:"varint,26,opt,name=stood_aside,json=stoodAside,proto3" json:"stood_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,11 +477,11 @@ func (x *TxnCommand) GetFingerprint() uint64 {
 	return 0
 }
 
-func (x *TxnCommand) GetYieldsAt() int64 {
+func (x *TxnCommand) GetStoodAside() bool {
 	if x != nil {
-		return x.YieldsAt
+		return x.StoodAside
 	}
-	return 0
+	return false
 }
 
 // Scope shows which keys a name's fingerprint stands for. The record of a request ID
@@ -1262,7 +1265,9 @@ type TxnReply struct {
 	// With TIGHT: the index of the add's leg.
 	Leg uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
 	// With REBUILT: the generation that the next attempt must know. With FORGOTTEN: that of a recovery, if one is to blame.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// With STAND_ASIDE: by how many nanoseconds the transaction is to count as younger.
+	Delay         int64 `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1326,13 @@ func (x *TxnReply) GetLeg() uint32 {
 func (x *TxnReply) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *TxnReply) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
 	}
 	return 0
 }
@@ -1519,7 +1531,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xe8\x04\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xf2\x04\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1542,8 +1554,9 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"generation\x18\x16 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04date\x18\x17 \x01(\x10R\x04date\x12 \n" +
-	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1b\n" +
-	"\tyields_at\x18\x19 \x01(\x10R\byieldsAt\"O\n" +
+	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1f\n" +
+	"\vstood_aside\x18\x1a \x01(\bR\n" +
+	"stoodAside\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -1551,7 +1564,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\aRESOLVE\x10\x02\x12\v\n" +
 	"\aINQUIRE\x10\x03\x12\t\n" +
 	"\x05CLOSE\x10\x04\x12\t\n" +
-	"\x05AWAIT\x10\x05\"A\n" +
+	"\x05AWAIT\x10\x05J\x04\b\x19\x10\x1a\"A\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12 \n" +
 	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\"3\n" +
@@ -1616,14 +1629,15 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xba\x02\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xe1\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03leg\x18\x03 \x01(\rR\x03leg\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x9d\x01\n" +
+	"generation\x12\x14\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xae\x01\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1638,7 +1652,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
 	"NAMES_FULL\x10\a\x12\t\n" +
 	"\x05TIGHT\x10\b\x12\v\n" +
-	"\aREBUILT\x10\v\x12\b\n" +
+	"\aREBUILT\x10\v\x12\x0f\n" +
+	"\vSTAND_ASIDE\x10\f\x12\b\n" +
 	"\x04LOST\x10\t\x12\n" +
 	"\n" +
 	"\x06UNSURE\x10\n" +

@@ -37,7 +37,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Generation = m.Generation
 	r.Date = m.Date
 	r.Fingerprint = m.Fingerprint
-	r.YieldsAt = m.YieldsAt
+	r.StoodAside = m.StoodAside
 	if rhs := m.Legs; rhs != nil {
 		tmpContainer := make([]*Leg, len(rhs))
 		for k, v := range rhs {
@@ -379,6 +379,7 @@ func (m *TxnReply) CloneVT() *TxnReply {
 	r.Outcome = m.Outcome.CloneVT()
 	r.Leg = m.Leg
 	r.Generation = m.Generation
+	r.Delay = m.Delay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -546,7 +547,7 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
-	if this.YieldsAt != that.YieldsAt {
+	if this.StoodAside != that.StoodAside {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1015,6 +1016,9 @@ func (this *TxnReply) EqualVT(that *TxnReply) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
+	if this.Delay != that.Delay {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1143,13 +1147,17 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.YieldsAt != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.YieldsAt))
+	if m.StoodAside {
+		i--
+		if m.StoodAside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xc9
+		dAtA[i] = 0xd0
 	}
 	if m.Fingerprint != 0 {
 		i -= 8
@@ -2070,6 +2078,11 @@ func (m *TxnReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Delay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -2327,8 +2340,8 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 10
 	}
-	if m.YieldsAt != 0 {
-		n += 10
+	if m.StoodAside {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2637,6 +2650,9 @@ func (m *TxnReply) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.Delay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Delay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3105,16 +3121,26 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 25:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YieldsAt", wireType)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodAside", wireType)
 			}
-			m.YieldsAt = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.YieldsAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.StoodAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4983,6 +5009,25 @@ func (m *TxnReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
+			}
+			m.Delay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5789,16 +5834,26 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 25:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YieldsAt", wireType)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodAside", wireType)
 			}
-			m.YieldsAt = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.YieldsAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.StoodAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7654,6 +7709,25 @@ func (m *TxnReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
+			}
+			m.Delay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Delay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

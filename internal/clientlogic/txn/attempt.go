@@ -12,11 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-const (
-	maxPause = 50 * time.Millisecond
-	// A transaction gives up its place in any queue for the last eighth of its caller's time, within these bounds.
-	minReserve, maxReserve = 350 * time.Millisecond, 2 * time.Second
-)
+const maxPause = 50 * time.Millisecond
 
 var errForgotten = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
 
@@ -52,12 +48,12 @@ type attempt struct {
 	// generation is the coordinator's from before the first Prepare.
 	generation uint64
 	// These are as the transaction had them when the attempt began.
-	since     int64
-	yieldsAt  int64
-	patience  time.Duration
-	home      []byte
-	insists   bool
-	homeRange uint64
+	since      int64
+	stoodAside bool
+	patience   time.Duration
+	home       []byte
+	insists    bool
+	homeRange  uint64
 	// own are the legs in the home's range, and held the rest.
 	own, held []*seampb.Leg
 
@@ -86,19 +82,9 @@ func (t *transaction) attempt() {
 	if t.since == 0 {
 		t.since = a.born
 	}
-	a.since, a.patience, a.awaited = t.since, max(t.patience, t.co.pace.patience()), 1
-	if timed, ok := t.caller.Caller.(Timed); ok && len(a.held) > 0 {
-		deadline := timed.Deadline()
-		a.yieldsAt = a.born + int64(min(deadline-a.began, 24*time.Hour)-reserveOf(deadline-t.asked)) // a later one might overflow
-	}
+	a.since, a.stoodAside, a.patience, a.awaited = t.since, t.stoodAside, max(t.patience, t.co.pace.patience()), 1
 	a.prepare(a.held)
 	a.answered(nil)
-}
-
-// reserveOf returns how much of its caller's time a transaction keeps for finishing. In a busy queue,
-// one that waits into that seldom commits, so it is small, and never more than half.
-func reserveOf(allowed time.Duration) time.Duration {
-	return min(max(allowed/8, minReserve), maxReserve, allowed/2)
 }
 
 func (t *transaction) done(result *seampb.TxnResult, err error) {
@@ -151,7 +137,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
 		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists, w.Txn.Generation = part, a.home, a.since, a.insists, a.generation
-		w.Txn.YieldsAt = a.yieldsAt
+		w.Txn.StoodAside = a.stoodAside
 		a.explainName(w.Txn)
 		if a.patience > usualPatience {
 			w.Txn.Patience = int64(a.patience)
@@ -224,7 +210,7 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	}
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
-	w.Txn.Generation, w.Txn.Date = a.generation, a.txn.Date
+	w.Txn.Generation, w.Txn.Date, w.Txn.StoodAside = a.generation, a.txn.Date, a.stoodAside
 	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
 	a.explainName(w.Txn)
 	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
@@ -287,6 +273,9 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.co.hearOf(resp.Txn.Generation)
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
+	case seampb.TxnReply_STAND_ASIDE:
+		a.co.abort(a.id, a.held) // or its Prepares that still wait would each waste a turn
+		a.transaction.since, a.transaction.stoodAside = a.since+resp.Txn.Delay, true
 	case seampb.TxnReply_BARRED:
 		a.co.window.noteBar()
 		a.tookTooLong()

@@ -51,11 +51,6 @@ type Caller interface {
 	Done(*seampb.TxnResult, error)
 }
 
-// Timed is a Caller that knows when it will have expired, by [Cluster.Mono].
-type Timed interface {
-	Deadline() time.Duration
-}
-
 // Coordinator runs the transactions of one process. It is safe for concurrent use.
 type Coordinator struct {
 	cluster    Cluster

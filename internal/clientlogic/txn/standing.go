@@ -16,6 +16,8 @@ const maxStandings = 4096
 type standing struct {
 	// since is its age, which outlasts an attempt.
 	since int64
+	// stoodAside is set once it has given up some of that.
+	stoodAside bool
 	// patience is how long its holds should be left alone, if it is known to be slow.
 	patience time.Duration
 	bars     int

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/holds"
 )
 
 // maxClaims is how many claims one certificate may have in a range.
@@ -53,6 +54,21 @@ func (cs claims) outrank(prepare *seampb.TxnCommand) bool {
 		}
 	}
 	return false
+}
+
+// queueBehind reports whether some call has claimed a hold's keys, and none that is older than the hold.
+func (cs claims) queueBehind(h holds.Hold) (some bool) {
+	for _, own := range cs {
+		for _, c := range own {
+			if !slices.ContainsFunc(c.legs, h.Leg.Meets) {
+				continue
+			} else if c.since < h.Since {
+				return false
+			}
+			some = true
+		}
+	}
+	return some
 }
 
 // meet reports whether two lists of legs, each in order, have a key in common.

@@ -61,6 +61,8 @@ type contention struct {
 	asked map[holds.ID]time.Duration
 	// aborted are attempts that have lately been given up, and may have left a Prepare waiting.
 	aborted map[holds.ID]bool
+	// queues are those whose heads have lately deserted.
+	queues queues
 	// overdue counts, for each home range, the holds whose recovery has long gone unanswered.
 	overdue map[uint64]int
 	// recoveryIsLate is set while some hold is still there though its recovery has had its time.
@@ -86,7 +88,7 @@ type waiting struct {
 // may each come from a new client, and would then always be the youngest.
 func (q *requests) recallAge(c *Call) {
 	step, env := c.Request.Write.Txn, q.replica.env
-	if step.GetFingerprint() == 0 {
+	if step.GetFingerprint() == 0 || step.StoodAside {
 		return
 	}
 	now := env.Peers.Now()
@@ -94,23 +96,6 @@ func (q *requests) recallAge(c *Call) {
 		c.Request = c.Request.CloneVT() // it may have been proposed before
 		c.Request.Write.Txn.Since = since
 	}
-}
-
-// yield makes a Prepare the youngest once its caller is nearly out of time, and reports whether it is. Otherwise a queue that is
-// longer than its callers wait would give each key to one that is about to leave, or has left, and none would commit.
-func (q *requests) yield(c *Call) bool {
-	step := c.Request.Write.Txn
-	if step.GetYieldsAt() == 0 || q.replica.env.Peers.Now() < step.YieldsAt {
-		return false
-	}
-	if step.Since != math.MaxInt64 {
-		c.Request = c.Request.CloneVT() // it may have been proposed before
-		c.Request.Write.Txn.Since = math.MaxInt64
-	}
-	if c.waiting != nil {
-		c.waiting.since = math.MaxInt64
-	}
-	return true
 }
 
 // admitStep returns false if it has dealt with a step of a transaction, which is otherwise
@@ -122,6 +107,10 @@ func (q *requests) admitStep(c Call) bool {
 	if step.Kind == seampb.TxnCommand_INQUIRE { // its bar is kept until the GC threshold has passed its birth
 		latest = max(latest, w.Born)
 	}
+	waited, delay := step.Kind == seampb.TxnCommand_PREPARE && c.waiting != nil, time.Duration(0)
+	if waited {
+		delay = r.leading.contention.queues.delayOf(step, r.env.Peers.Now())
+	}
 	// Only a Prepare or a Commit may be told to be born again. Any answer to the others is taken to mean that they are done.
 	switch early := w.Born > limit && step.Kind <= seampb.TxnCommand_COMMIT; {
 	case early && w.Replay: // which leaves the Commit in doubt
@@ -131,8 +120,10 @@ func (q *requests) admitStep(c Call) bool {
 	case latest > limit:
 		r.clock.WakeIn(followerTimeout)
 		q.parkBlameless(c, "a timestamp or a date of the transaction is ahead of the clock")
-	case step.Kind == seampb.TxnCommand_PREPARE && c.waiting != nil && r.leading.contention.aborted[holds.IDOf(w)]:
+	case waited && r.leading.contention.aborted[holds.IDOf(w)]:
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BARRED}}) // nobody would resolve its holds
+	case delay > 0:
+		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_STAND_ASIDE, Delay: int64(delay)}})
 	case step.Finishes() && r.leading.Transferring():
 		q.park(c, "leadership is being transferred")
 	case step.Finishes() && len(q.writes) < 2*maxWaiting:
@@ -168,8 +159,12 @@ func (q *requests) rangeOf(key []byte) uint64 {
 // finish takes a step that ends a transaction, however busy or full the store is.
 func (q *requests) finish(c Call) {
 	r := q.replica
+	step := c.Request.Write.Txn
+	if step.Kind == seampb.TxnCommand_RESOLVE {
+		q.noteResolve(c.Request.Write)
+	}
 	var delay time.Duration
-	switch step := c.Request.Write.Txn; {
+	switch {
 	case step.Kind == seampb.TxnCommand_CLOSE && len(q.writes) < maxEarlyCloses && c.Request.Footprint() <= earlyCloseBytes:
 		// If it is lost, the leader closes the decisions itself.
 		request := c.Request.CloneVT()

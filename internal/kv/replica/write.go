@@ -40,9 +40,7 @@ type answers struct {
 
 func (q *requests) handleWrite(c Call) {
 	r := q.replica
-	if !q.yield(&c) {
-		q.recallAge(&c)
-	}
+	q.recallAge(&c)
 	w := c.Request.Write
 	r.ration(&c)
 	switch now, sure := r.env.Peers.Time(); {

@@ -155,6 +155,12 @@ type txnCall struct {
 // Transact runs a transaction that is not nested, and judges all that comes of it. The call's
 // response has only its timestamp or its error.
 func (co *Coordinator) Transact(t *seampb.Txn, limit time.Duration, then func(*seampb.Response)) *Call {
+	call := co.newTxnCall(t, limit, then)
+	co.logic.Run(t, call)
+	return call.Call
+}
+
+func (co *Coordinator) newTxnCall(t *seampb.Txn, limit time.Duration, then func(*seampb.Response)) *txnCall {
 	c := co.c
 	call := &txnCall{Call: c.newCall(&seampb.Request{}, then), co: co}
 	call.deadline = c.now + limit
@@ -166,8 +172,7 @@ func (co *Coordinator) Transact(t *seampb.Txn, limit time.Duration, then func(*s
 		c.txns.named[string(text)] = call.oracle
 	}
 	co.waiting = append(slices.DeleteFunc(co.waiting, func(o *txnCall) bool { return o.Response != nil }), call)
-	co.logic.Run(t, call)
-	return call.Call
+	return call
 }
 
 func (t *txnCall) Send(w *seampb.Write, then func(*seampb.Response, error)) {
@@ -196,8 +201,6 @@ func (t *txnCall) giveUpAttempts() {
 		}
 	}
 }
-
-func (t *txnCall) Deadline() time.Duration { return t.deadline }
 
 func (t *txnCall) Expired() error {
 	if t.c.now >= t.deadline {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 func TestTransactions(t *testing.T) {
@@ -88,31 +89,69 @@ func TestTransactionsOfOneAgeDoNotBarEachOther(t *testing.T) {
 
 func TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers(t *testing.T) {
 	t.Parallel()
-	overfillQueue(t, true)
+	overfillQueue(t, func(caller *Coordinator, limit time.Duration, then func(*seampb.Response)) {
+		both := putBoth("")
+		caller.logic.Run(both, punctual{caller.newTxnCall(both, limit, then)})
+	})
+}
+
+func TestSomeTransactionsEndInTimeThoughTheirCallersLeaveWithoutWarning(t *testing.T) {
+	t.Parallel()
+	overfillQueue(t, func(caller *Coordinator, limit time.Duration, then func(*seampb.Response)) {
+		caller.c.After(limit, caller.Kill)
+		caller.Transact(putBoth(""), time.Minute, then)
+	})
+}
+
+// A punctual caller ends its steps at its deadline, as the Go client does then or when it is cancelled.
+// The simulator's others let an attempt that has begun go on.
+type punctual struct{ *txnCall }
+
+func (p punctual) Send(w *seampb.Write, then func(*seampb.Response, error)) {
+	over, late := false, p.Expired()
+	end := func(response *seampb.Response, err error) {
+		if !over {
+			over = true
+			then(response, err)
+		}
+	}
+	if late == nil {
+		if late = errOver; w.Txn.Kind != seampb.TxnCommand_PREPARE {
+			late = txn.ErrUnknownOutcome
+		}
+		p.txnCall.Send(w, end)
+	}
+	p.co.After(max(0, p.deadline-p.c.now), func() { end(nil, late) })
 }
 
 // overfillQueue asks for two keys twice as often as they can be had, so the oldest caller that waits is always about to leave.
-func overfillQueue(t *testing.T, withDeadlines bool) {
+// A few of the early ones have all the time that they need, and must get through while that lasts.
+func overfillQueue(t *testing.T, call func(caller *Coordinator, limit time.Duration, then func(*seampb.Response))) {
 	c := startStill("a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
 	const callers, limit = 300, 3 * time.Second
 	inTime := 0
+	var patient []*Call
 	for i := range callers {
-		began, caller, deadline := c.Now(), c.NewCoordinator(fmt.Sprint("caller", i)), limit
-		if !withDeadlines {
-			deadline = time.Minute
-			c.After(limit, caller.Kill)
-		}
-		caller.Transact(putBoth(""), deadline, func(r *seampb.Response) {
+		began := c.Now()
+		call(c.NewCoordinator(fmt.Sprint("caller", i)), limit, func(r *seampb.Response) {
 			if r.Error == nil && c.Now() <= began+limit && i >= callers/2 {
 				inTime++
 			}
 		})
+		if i%30 == 0 && i < callers/2 {
+			patient = append(patient, c.NewCoordinator(fmt.Sprint("patient", i)).Transact(putBoth(""), time.Minute, nil))
+		}
 		c.RunFor(100 * time.Millisecond)
 	}
-	if inTime < callers/20 {
+	if inTime < callers/20 || c.Err() != nil {
 		t.Errorf("%d of the last %d ended in time: %v", inTime, callers/2, c.Err())
+	}
+	for i, call := range patient {
+		if call.Response == nil || call.Response.Error != nil {
+			t.Errorf("patient caller %d got %v", i, call.Response)
+		}
 	}
 }
 
