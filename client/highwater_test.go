@@ -90,6 +90,36 @@ func TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks(t *testing.T) {
 	}
 }
 
+// Two nodes give out one revision, before a write and after it. The first had heard from the key's range, and the second
+// had not. A caller may have it from either, so nothing that the first remembers lets it pass over the write.
+func TestRevisionThatCoversAKeyAtOneNodeMayNotAtAnother(t *testing.T) {
+	both, ctx := [][]uint64{{1, 2, 3}, {3, 4, 5}}, testContext(t)
+	f, near := withMarks(t, [5]int64{}, [5][][]uint64{both, both, both, nil, nil})
+	f.locked(func() { f.split("m") })
+	revisionAt := func(c *Client) int64 {
+		got, err := c.Get(ctx, []byte("k"), Covering())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return got.Timestamp
+	}
+	before := revisionAt(near)
+	f.locked(func() {
+		slow := f.clock
+		f.clock = before + int64(time.Second)
+		f.put("z", []byte("100"))
+		f.clock = slow
+		for _, n := range f.nodes[1:] {
+			n.highWater = func() *seampb.HighWater { return nil }
+		}
+	})
+	after := revisionAt(f.client(Config{Endpoints: []string{f.nodes[0].addr}}))
+	f.locked(func() { f.clock = before + int64(time.Minute) })
+	if got, err := near.Get(ctx, []byte("z"), At(after), Covering()); after != before || !got.Found && !errors.Is(err, ErrProvisional) {
+		t.Errorf("at %d, given out as %d before, a read missed an acknowledged write: %v", after, before, err)
+	}
+}
+
 // A client notices that a node is back only when it next has a use for it.
 func TestCoveringReadAsksNodesThatWereDownBeforeItDoesWithout(t *testing.T) {
 	const ahead = fakeEpoch + int64(time.Hour)

@@ -13,3 +13,6 @@ Without certificates all callers count as one, so this needed no single large cl
 **The cost.** A hostile caller's Commits may have twice as much work ahead of them. Nothing stored or sent has changed.
 
 **What is left.** While a certificate's Prepares fill the bound, its puts to other keys of that range are refused as overload too.
+
+**A second reader** found nothing, by reading. A Commit is counted once however often it is handled, the steps that end a transaction are never counted, and a refused Commit has not been proposed, so its attempt may abort.
+Commits that themselves wait for holds can fill the second half. Those holds end with their patience, and a Commit waits for a second at most, so that does not last.

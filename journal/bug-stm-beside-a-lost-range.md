@@ -7,18 +7,29 @@ etcd's client then gives up, where the conflict would else have had it begin aga
 
 **The cause.** The read could be answered if every round that gave out that revision had heard from the key's range. But a revision is only a number, and two sides of a partition can give out the same one at different times.
 
-## What was weighed
+## What was tried
+
+Each node was made to remember which stores had answered the round behind each provisional revision that it gave out. A later read through that node was answered if half of its range's voters were among them.
+The expected failure then passed. But `TestRevisionThatCoversAKeyAtOneNodeMayNotAtAnother`, which was written to attack that, read past an acknowledged write: a second node, with a slower clock and
+without word of the range, gave out the same revision after the write. So the change was dropped, and the test was kept.
+
+That rules out every fix that stays within one node. The node that is asked sees the same messages whether or not the other has given out the revision, and must refuse if it has.
+So either no two nodes may give out the same revision, or whoever gives one out must leave word where every later reader will find it. Both need an agreement that spans the cluster, and that holds while any one range is lost.
+Seam has none: all its agreements are those of ranges.
+
+## What else was weighed
 
 | | why not |
 | --- | --- |
 | answer, and leave it to the compare | A function that ends in an error commits nothing, so it would act on a state without an acknowledged write. That was F4. |
 | answer with the key's latest value | It is not the state at the revision. |
-| have the node remember what its round covered, or which connection it told | A client that has endpoints on both sides can get the same revision from each. |
-| put the node, or the silent stores, into the revision's low bits | Stores have no small numbers. A filter that is wide enough to tell them apart makes so many revisions provisional that reads at a time from a program's clock would be refused. |
+| have the node remember which connection it told | A client that has endpoints on both sides can get the same revision from each. |
+| put the node, or the silent stores, into the revision's low bits | Stores have no small numbers. A filter that is wide enough to tell them apart makes so many revisions provisional that reads at a time from a program's clock would be refused. Nor could it name the stores that a range has moved to while it was cut off. |
 | go by how long after the revision the key was written | That trusts the clocks, which is what F4 did. |
 
 One design seems sound, and was not built. A node that can reach most of the cluster's stores first has them note the revision and the stores that were silent, and uses other low bits for it. A later read asks most stores again, and is
 answered if no note leaves out its range's majority. That is a new protocol. It needs notes that outlast a restart, agreement on which stores there are, and the voters that the range had at the time. A mistake in any of those gives a wrong answer, to save a retry.
+And the smaller side of a partition would still be refused.
 
 ## Arithmetic on such a revision
 
