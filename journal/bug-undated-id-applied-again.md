@@ -28,7 +28,7 @@ Such a request leaves a **trace** with everything that it writes, in the same en
 
 ## The tests
 
-`TestRepeatWhoseRequestIDARecoveryLostPaysNothingTwice` and `TestRepeatWaitsForAnAddThatARecoveryLeftUnresolved` are scripts, and `eval/traces_test.go` has the spans, the blurring and the paused call.
+`TestRepeatWhoseRequestIDARecoveryLostPaysNothingTwice` and `TestRepeatWaitsForAnAddThatARecoveryLeftUnresolved` are scripts, as is one for restarts and expiry, and `eval/traces_test.go` has the spans, the blurring and the paused call.
 `TestPiecesOfASpanDeletePassOnWhatARecoveryLost` has the client's part. There are five mutants.
 
 ## What it cost

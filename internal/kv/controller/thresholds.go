@@ -67,7 +67,8 @@ func RequestLimit(s *settings.Settings) int64 { return max(s.RequestMaxBytes, 2*
 
 // TraceLimit is how much of that room may be taken before writes stop leaving their traces in it. Those
 // are then blurred, which refuses nothing until a recovery, and leaves the rest to the key's own IDs.
-func TraceLimit(s *settings.Settings) int64 { return RequestLimit(s) / 4 * 3 }
+// Traces alone never make a range outgrow the room for its snapshot.
+func TraceLimit(s *settings.Settings) int64 { return min(RequestLimit(s), s.SnapshotBudget) / 4 * 3 }
 
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {

@@ -1,13 +1,16 @@
 package scenario
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // startApart has the keys from h on A, B and C, and those before it on A, C and D. To lose A and B costs only the first their majority.
-func startApart(t *testing.T) *Script {
-	s := start(t, Config())
+func startApart(t *testing.T) *Script { return setApart(t, start(t, Config())) }
+
+func setApart(t *testing.T, s *Script) *Script {
 	do(t, s, "transfer a A", "join", "split h", "put a 10", "put h 10", "settle", "drop stay >D (r2|snapshot.*r2)")
 	do(t, s, "leave B", "until-no ^B r1", "stay B", "transfer a A", "transfer h A")
 	return s
@@ -161,5 +164,25 @@ func TestRepeatWaitsForAnAddThatARecoveryLeftUnresolved(t *testing.T) {
 	do(t, s, "crash A,B kill", "release stay deaf", "recover A,B C", "run 1s", "begin Y "+txn, "run 1s", "release resolve", "run 1s")
 	if got := do(t, s, "release inquire", "wait X", "wait Y", "get a"); !strings.HasSuffix(got, "a=11\n") {
 		t.Errorf("it must pay once:\n%s", got)
+	}
+}
+
+// The range that lived has too many traces to tell a new ID from a lost one. It has no record that could expire, and must still forget them in time.
+func TestBlurredTraceOutlastsRestartsAndExpiresWithItsRequestIDs(t *testing.T) {
+	t.Parallel()
+	const archive = "txn id z delete-span b d"
+	cfg := Config()
+	cfg.Settings.RequestKeep = time.Minute
+	s := setApart(t, start(t, cfg))
+	do(t, s, deafenSurvivor, "run 1s")
+	for i := range 70 {
+		do(t, s, fmt.Sprintf("txn id %c%d delete-span b d", 'k'+i/10, i%10))
+	}
+	do(t, s, "put c 1", "crash A,B kill", "release stay deaf", "recover A,B C", "split c", "crash C,D kill", "start C,D")
+	if got := do(t, s, archive, "get c"); !strings.Contains(got, "a recovery") || !strings.HasSuffix(got, "c=1\n") {
+		t.Errorf("it must blame the recovery, and change nothing:\n%s", got)
+	}
+	if got := do(t, s, "run 2m", archive); got != "committed\n" {
+		t.Errorf("once the IDs have expired, it is answered %s", got)
 	}
 }
