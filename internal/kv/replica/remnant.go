@@ -55,6 +55,9 @@ type remnant struct {
 	savedFrom string
 }
 
+// custodyLasts is how long an answer counts. The last part of a span may be answered for hours after the first.
+const custodyLasts = 10 * time.Second
+
 // custody is a voter's word that it has the keys up to an end, and when it was asked.
 type custody struct {
 	end     []byte
@@ -73,7 +76,7 @@ func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 	if span.Empty() || k.savedAt == r.raft.Applied().Index && k.savedFrom <= string(span.Start) {
 		return true
 	}
-	doubts, known := r.doubts(span, since)
+	doubts, known := r.doubts(span, max(since, r.host.Now()-custodyLasts-k.slack))
 	if known && len(doubts) == 0 {
 		return true
 	}

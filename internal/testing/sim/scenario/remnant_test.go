@@ -146,3 +146,17 @@ func TestVotersThatHaveJustDiedDoNotStandInForARemnant(t *testing.T) {
 		t.Errorf("after the recovery, %s", got)
 	}
 }
+
+// C's disk is too full for a remnant, and the voters of its last keys answer long after those of the rest have fallen silent.
+func TestOldWordOfAVoterDoesNotStandInForARemnant(t *testing.T) {
+	t.Parallel()
+	s := startWithASpare(t)
+	do(t, s, "space C full", "drop left >C (r[12]|snapshot)", "drop last C>[AB] r4", "split p", "split t")
+	do(t, s, "drop right >D (r[34]|snapshot.*r[34])", "leave C", "run 20s", "drop first C>[AB] r3", "run 15s", "release last", "run 15s")
+	if got := do(t, s, "stored C x"); got != "C stores x=10\n" {
+		t.Errorf("on an old word, %s", got)
+	}
+	if got := do(t, s, "release first", "run 15s", "status ^C r2"); strings.Contains(got, "live") {
+		t.Errorf("on new words, it still has %s", got)
+	}
+}
