@@ -49,5 +49,13 @@ and its mark left the cluster whole once its node was back. It held up the next 
 The former expected failure is as strict as it was. `TestSuspendedForcedRemovalDoesNotMissAnother` was unchanged, but had come to stop the command at its write-off, so nothing showed that the mark is checked as well, and its mutant had been given to a narrower test.
 `TestForcedRemovalThatWasCalledOffDoesNotGoOnToMissAnother` now stops it at the mark, and the mutant is `mark-is-checked-too`. The change to `force-asks-before-each-try` is sound, since either guard is enough there.
 
-Two gaps were seen by reading, and not reproduced. Ranges may be placed on a store that is written off, so two interrupted removals whose marks are both on silent nodes could later meet in one range. And a range could move wholly
-in the half minute between the answers and the write-off, to voters that then fail to record it and hear no gossip of it.
+## Two more gaps
+
+That reader saw both, and each has since been reproduced and closed.
+
+- **Two stores that were written off could meet in one range**, since placement did not know of write-offs. Had both marks been on silent nodes, their return would have cost the range its majority. A range now adds no second such store,
+  and drops one that is a learner. One alone may still be used, so an interrupted command costs no repair. `TestNext` has the cases, and the mutant is `written-off-stores-stay-apart`.
+- **A range could move wholly between the answers and the write-off**, to voters that did not record it. Unless every other node has recorded it, the command now asks again where the ranges are, and counts only those that have.
+  That can add a second. The test is `TestWriteOffCountsTheVotersThatARangeHasAfterIt`.
+
+A store that becomes a voter later, and a leader that places one, learn of a write-off by gossip, which sends it ahead of the routes and with the facts by which stores are chosen.

@@ -38,6 +38,8 @@ type Store struct {
 	Draining bool
 	// Leaving stores are being decommissioned, and shed their replicas too.
 	Leaving bool
+	// WrittenOff stores may have been declared Gone, on nodes that are now silent.
+	WrittenOff bool
 	// Full stores are short of disk. They take no leaders and no new replicas, and
 	// lose those that they can no longer keep up to date.
 	Full              bool

@@ -40,7 +40,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "it votes no more"}
 		case p.r.Disputed && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "the range is disputed, and needs no repair"}
-		case p.doomed(s), !m.Reachable && s.Status != Live:
+		case p.doomed(s), p.risks(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
 		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && (needsRepair || p.r.SplitWaits):
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
@@ -250,7 +250,7 @@ func (p *plan) addBeside(kept, candidates []*store, least spread) Step {
 	var draw lottery
 	best := 2 * int(least)
 	for _, s := range candidates {
-		if _, has := p.member(s); has || !s.usable() {
+		if _, has := p.member(s); has || !s.usable() || p.risks(s) {
 			continue
 		}
 		near := len(kept) == 0 || p.c.ring.distance(kept[len(kept)-1], s) <= reach

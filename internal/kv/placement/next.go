@@ -127,6 +127,11 @@ func (p *plan) doomed(s *store) bool {
 	return s.Status == Gone || s.Leaving || m.Diverged || m.Exhausted || (s.Status == Dead || s.Full) && !p.reachable(s)
 }
 
+// risks reports whether a store must not join the range, since it and a voter may both turn out to be Gone.
+func (p *plan) risks(s *store) bool {
+	return s.WrittenOff && slices.ContainsFunc(p.voters, func(v *store) bool { return v.WrittenOff && v.Status != Gone && v.ID != s.ID })
+}
+
 func (p *plan) healthy() int { return len(p.voters) - count(p.voters, p.doomed) }
 
 func (p *plan) quorum(voters []*store) bool { return count(voters, p.reachable) > len(voters)/2 }
@@ -143,7 +148,7 @@ func count(stores []*store, match func(*store) bool) (n int) {
 // canAdd reports whether s may be given a new replica of the range.
 func (p *plan) canAdd(s *store) bool {
 	_, has := p.member(s)
-	return s.open() && !has
+	return s.open() && !has && !p.risks(s)
 }
 
 // chooseGoal gives up a move for balance at any sign of trouble. One is that the store
@@ -170,7 +175,7 @@ func (p *plan) canReach(goal []uint64) bool {
 	return len(goal) == Replication && !slices.ContainsFunc(goal, func(id uint64) bool {
 		s := p.store(id)
 		_, has := p.member(s)
-		return p.doomed(s) || !has && !s.open()
+		return p.doomed(s) || !has && !p.canAdd(s)
 	})
 }
 

@@ -20,7 +20,7 @@ func parseStores(text string) (stores []Store) {
 		stores = append(stores, Store{
 			ID: uint64(i + 1), Zone: place[:1], Machine: place[1:],
 			Status:   Status(max(0, slices.IndexFunc([]string{"live", "silent", "dead", "gone"}, has))),
-			Draining: has("draining"), Leaving: has("leaving"), Full: has("full"),
+			Draining: has("draining"), Leaving: has("leaving"), Full: has("full"), WrittenOff: has("off"),
 		})
 	}
 	return stores
@@ -196,6 +196,10 @@ func TestNext(t *testing.T) {
 		{"aligns at the cost of spread", "a1 b2 c3 a4", "1 2 3", []uint64{1, 2, 4}, "A4 J4/3 L! R3!"},
 		{"repairs by aligning", "a1 b2 c3:dead c4 a5", "1 2 3?", []uint64{1, 2, 5}, "A5! J5/3! L! R3!"},
 		{"repairs rather than stay aligned", "a1 b2 c3:dead c4", "1 2 3?", []uint64{1, 2, 3}, "A4! J4/3! L! R3!"},
+		{"takes one store that is written off", "a1 b2 c3:dead c4:off", "1 2 3?", nil, "A4! J4/3! L! R3!"},
+		{"but no second", "a1 b2:off c3:dead c4:off a5", "1 2 3?", nil, "A5! J5/3! L! R3!"},
+		{"though it is a learner already", "a1 b2:off c3:dead c4:off", "1 2 3? 4L", nil, "R4!"},
+		{"nor for a merge", "a1 b2:off c3 c4:off", "1 2 3", []uint64{1, 2, 4}, ""},
 		{"does not align to a silent store", "a1 b2 c3 b4 c5:silent", "1 2 3", []uint64{1, 4, 5}, ""},
 	} {
 		for seed := range uint64(20) {

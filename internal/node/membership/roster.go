@@ -306,7 +306,7 @@ func (r *roster) view(now time.Time) *View {
 		f, u := m.Facts, m.Facts.GetUsage()
 		stores[i] = placement.Store{
 			ID: m.Store, Incarnation: f.GetIncarnation(), Zone: f.GetZone(), Machine: f.GetMachine(),
-			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, Full: f.GetFull(),
+			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, WrittenOff: m.WrittenOff, Full: f.GetFull(),
 			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
 			Shed: u.GetSlowness().GetShed(), ClockFloor: u.GetClockFloor(),
 			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),

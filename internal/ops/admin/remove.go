@@ -298,20 +298,44 @@ func (c *Client) writeOff(ctx context.Context, store uint64, status *seampb.Stat
 		}
 	}
 	wg.Wait()
-	recorded, failure := *canvass, error(nil)
-	recorded.Answers = maps.Clone(canvass.Answers)
+	recorded, failure := map[uint64]bool{}, errors.New("some range has moved to the others")
 	for i, err := range failures {
 		if Code(err) == codes.Aborted {
 			return err
-		} else if err != nil {
-			delete(recorded.Answers, canvass.Nodes[i].Store)
+		} else if n := canvass.Nodes[i]; err != nil {
 			failure = err
+		} else {
+			recorded[n.Store] = canvass.Answers[n.Store] != nil
 		}
 	}
-	if failure != nil && inquiry.MayDeclareGone(store, &recorded) != nil {
+	if !c.areMostVoters(ctx, store, recorded) {
 		return fmt.Errorf("too few nodes have recorded the removal, so repeat it or --cancel it: %w", failure)
 	}
 	return nil
+}
+
+// areMostVoters reports whether some stores are most voters of every range, without another. It asks
+// afresh, since a range may have moved to the rest while those were recording the write-off.
+func (c *Client) areMostVoters(ctx context.Context, without uint64, stores map[uint64]bool) bool {
+	left := func(n *seampb.NodeStatus) bool {
+		return !stores[n.Store] && n.Store != without && n.State != seampb.NodeStatus_GONE
+	}
+	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return false
+		} else if !slices.ContainsFunc(slices.Concat(status.Nodes, status.Departed), left) {
+			return true
+		}
+		canvass, err := c.canvass(ctx, status, new(seampb.InspectRequest))
+		if err != nil {
+			return false
+		}
+		maps.DeleteFunc(canvass.Answers, func(store uint64, _ *seampb.InspectResponse) bool { return !stores[store] })
+		if most := inquiry.MayDeclareGone(without, canvass) == nil; most || time.Since(began) > answerWithin {
+			return most
+		}
+	}
 }
 
 // recorder returns the node that is to check a forced removal and record it first. It must have been told of the write-off.
