@@ -937,3 +937,12 @@ In that case alone it now copies from the older table's middle, which is a misdi
 
 A second reader, who ran nothing, finds it **as strict**: only a set-up that panicked, or copied no bytes, is changed, and every demand stays.
 Such a run is less likely to show the original bug, though, since the bytes from the middle need not line up with the newer table's blocks, and an ordinary checksum then refuses them.
+
+## The STM's levels, and the recovery's shared helper
+
+A second reader, who wrote neither, compared both with `b48ec34`.
+
+| change | verdict |
+| --- | --- |
+| `TestSTM` (`d414976c`) | **As strict.** The accounts, callers, rounds, splits and every demand are the same. Each level now has a cluster of its own, and the three run side by side. They never shared a key or ran together, so no conflict is lost. What is lost is that the later levels met ranges which an earlier one had used. |
+| `recoverUnder` in `chaos/recover_test.go` (`e92a09b0`) | **As strict.** Its loop moved to `recoverRanges` unchanged: the same command, limit and note, and every run's spans are still kept. A failure still ends the test. |

@@ -371,3 +371,9 @@ These are the current counts that succeeded in the three runs of `wide`, each wi
 | N4 | **[Its cause is fixed](bug-wide-counts.md), but `wide` can still fail on starved cores** (P35, X16). The seed that had 2 to 7 counts through each API now had 35 and 36 beside five lanes, and 71 and 73 without them. Every other check held. | Very likely a want of processors, since the same program and faults passed with more room. A count has 4 s. Of those for which 2 s or more were free of faults, 16 of 34 succeeded in the failed run, and 45 of 50 in the other. All but two of the 77 failures ran out of time, and none names the bars that were the old cause, though most name no reason. The attempts were not traced. |
 
 The promises that the list marks "nothing yet" were not checked, nor were the scenarios that the script leaves out. The README's known issues were left to their own tests, and no commit after df6a9a9 was played.
+
+## Why folders that were set aside took 115 s to go
+
+It is no bug. P52 says when such a folder may not be deleted, and not how soon it must be. A damaged store may have any key, so it goes only when one round of questions finds every range with three voters that are up to date. A node asks every 3 s.
+A range that is splitting or merging has, for a moment, a follower that is behind. On three nodes with 50 ranges, that alone failed 1 round of 40 at 5 changes a second, and 31 of 40 when the changes followed each other 10 ms apart.
+That explains such a wait, though the run itself left no log of the refusals. To add up the answers of several rounds would delete on old news, so the rule stays. A node whose disk is nearly full says what is in the way, and an operator may move it.
