@@ -60,7 +60,7 @@ None of these runs was played again with its seed. A later pass of the same scen
 | C1 | The mutants had not been run whole. | [They have been](mutants.md). That entry says on which commit. |
 | C2 | The model had no unsynced log. | With one range, [a disk may stall](recovery-model.md#what-the-model-omits). With two, an append is still durable at once. |
 | C3 | No seed mixed the kinds of fault. | `TestMixedBands` plays six mixes. |
-| C4 | Only seeds with a bad disk tear the engine's files. | Open. |
+| C4 | Only seeds with a bad disk tear the engine's files. | [A test of the engine](bug-torn-log-was-needed-twice.md) now tears them at every write, and one bug is fixed. Other seeds still do not, so that they replay exactly. |
 | C5 | `make threads` never caught two planted races. | Open. They have not been planted again. |
 | C6 | CI plays no `Manual` scenario. | Still so. [The checks of the promises](promise-checks.md) play some, and name them. |
 | C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | Open. |

@@ -51,8 +51,13 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 	case IsTable(name) && fs.failure.Err() != nil:
 		fs.backoff.wait()
 		return nil, fs.failure.Err()
-	case IsTable(name):
+	case IsTable(name) && category == forCompaction:
 		return fs.createTable(name, category)
+	case IsTable(name):
+		if f, err = fs.createTable(name, category); err != nil {
+			return nil, err
+		}
+		return &copiedTable{File: f}, nil
 	case isLog(name):
 		return fs.FS.Create(name, category)
 	case isMarker(fs.PathBase(name)):
@@ -176,6 +181,24 @@ func (fs *failStopFS) Remove(name string) error {
 		return nil
 	}
 	return fs.FS.Remove(name)
+}
+
+// copiedTable is one that Pebble takes in, and could not link. Pebble syncs it last, and ignores
+// the error of closing it, though only that seals a table and makes it durable.
+type copiedTable struct {
+	vfs.File
+	closed bool
+}
+
+func (f *copiedTable) Sync() error     { return f.Close() }
+func (f *copiedTable) SyncData() error { return f.Close() }
+
+func (f *copiedTable) Close() error {
+	if f.closed {
+		return nil
+	}
+	f.closed = true
+	return f.File.Close()
 }
 
 // flushOutput is a table whose errors fail the engine, as well as the flush.

@@ -77,7 +77,9 @@ type Engine struct {
 	behind   writeBehind
 	packs    packs
 	receipts receipts
-	syncs    atomic.Uint64
+	// ingesting is held shared from an ingest until a small step has followed it.
+	ingesting sync.RWMutex
+	syncs     atomic.Uint64
 	pressure
 
 	// Reading.
@@ -142,14 +144,22 @@ func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error 
 		e.failure.Try(func() error { return b.Commit(pebble.NoSync) })
 	} else {
 		e.awaitCompactions()
-		e.receipts.mu.Lock()
-		e.failure.Try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
-		e.receipts.mu.Unlock()
+		if e.mayBypassMemTable(b) {
+			e.ingesting.Lock()
+			defer e.ingesting.Unlock()
+		}
+		e.step(b)
 	}
 	if durability.Sync {
 		return e.syncSteps()
 	}
 	return e.err()
+}
+
+func (e *Engine) step(b *pebble.Batch) {
+	e.receipts.mu.Lock()
+	defer e.receipts.mu.Unlock()
+	e.failure.Try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
 }
 
 // Unflushed is about how many bytes the memtables will take on disk.

@@ -154,3 +154,28 @@ func TestDiskMayFillAtAnyWrite(t *testing.T) {
 		check(t, e.Close())
 	}
 }
+
+// Pebble copies a table that it cannot link.
+func TestAnyWriteOfACopiedTableMayFail(t *testing.T) {
+	t.Parallel()
+	for nth := int32(1); ; nth++ {
+		var writes atomic.Int32
+		disk := vfs.NewCrashableMem()
+		e := must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpLink || op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(op.Path, "db/") && isTable(op.Path) && writes.Add(1) == nth {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "db", Options{}))
+		refusal, vouched := e.Install(receive(t, e, sender(t, sizes["large"]), span("k", "l"), 1<<20), span("k", "l"), nil), e.Durable()
+		_ = e.Close() // it may have failed
+		e, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "db", Options{Vouched: vouched})
+		if err != nil || refusal != nil && !errors.Is(refusal, syscall.ENOSPC) {
+			t.Fatalf("write %d failed, the install said %v, and the next run %v", nth, refusal, err)
+		}
+		equal(t, must(e.HasData(everything)) || refusal != nil, true)
+		if check(t, e.Close()); writes.Load() < nth {
+			return
+		}
+	}
+}

@@ -78,17 +78,35 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := e.Sync(); err != nil {
 		return err
 	}
+	if err := e.ingest([]string{i.path, i.metaPath()}, clear, ingested); err != nil {
+		return err
+	}
+	return e.syncSteps()
+}
+
+// ingest sees to it that a memtable follows the tables in Pebble's log. As it opens, Pebble flushes all that it has
+// replayed, unless that ends in an ingest and a batch that bypassed the memtable. It would then begin a new
+// log while it still needed the last, and the next Open would take a torn end of that one for damage.
+func (e *Engine) ingest(paths []string, clear keys.Span, ingested func()) error {
+	e.ingesting.RLock()
+	defer e.ingesting.RUnlock()
 	lower, upper := storedSpan(clear)
-	if _, err := e.db.IngestAndExcise(context.Background(), []string{i.path, i.metaPath()}, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
+	if _, err := e.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
 		return err
 	}
 	ingested()
 	e.tables.Reshaped()
-	// Or it may go through the log. Either way, a step that no longer lists it vouches for it.
+	// Whether or not it went through the log, a step that no longer lists it vouches for it.
 	b := e.db.NewBatch()
 	defer b.Close()
 	_ = b.Delete(appendReceiptKey(nil, kindSlip, 0), nil) // there is none, but a step must change something
-	return e.commit(b, pebble.Sync)
+	e.step(b)
+	return nil
+}
+
+// mayBypassMemTable errs on the safe side. Pebble draws the line at half a memtable, in which an entry takes some 200 bytes more.
+func (e *Engine) mayBypassMemTable(b *pebble.Batch) bool {
+	return int64(b.Len())+256*int64(b.Count()) >= e.opts.MemTableBytes/4
 }
 
 func (e *Engine) writeMetaTable(path string, meta []MetaWrite, slip []byte) error {
