@@ -24,13 +24,38 @@ The check now passes a damaged table if no such twin could then be read, and the
 A, B and C are a range's voters. In one history A and B acknowledge a write that C misses. In the other they acknowledge a different one, or vote for a new leader. Then the bytes that they last synced are
 destroyed on both. Every disk and message is now the same in both histories, and a read must return different values. So the range must wait for an operator. It has lost its majority as surely as with two dead disks.
 
-## Open: the rest
+## Fixed: the manifest, the key, indexes and the store's own records
 
-A store is still set aside at once for damage to its manifest, its key, its engine's log, or a table that may hold its own records, for a missing table, and for a table of which neither end can be read
-though it opens. Its Raft log is then sound, so in principle it could go on voting. But the descriptors that say in which ranges it votes, and with whom, are in the engine. They would have to be kept twice.
+Each of these was kept once, so one bad page of any ended the store. None of the remedies can take a store back in time.
 
-Two Raft logs that are damaged at different entries could likewise be mended from each other, if each entry's index and term were kept apart from its data. Both need a new format and new rules for votes, and neither was tried.
-`TestTwoStoresThatCannotOpenLeaveRangesTheirMajority` shows the manifest's case, and is expected to fail.
+**A table has a page of parity** in its seal, so that the XOR of all its file's pages is zero. If opening meets a bad page that it cannot do without, that page is rebuilt from the others, the file is written anew, and opening begins again.
+The result counts only if every page then passes the seal, which is salted for that one file. So it is what was written. This covers an index, the footer, the seal itself, and the store's own records, which opening now reads
+for this purpose. A second copy of those records was not built: it would double each write of them, could share a file and its index with the first, and could be older than it. Nor is a bad index simply passed over, since
+opening needs the index of every table that may hold such records. Pages of data are still not rebuilt, as other replicas have them.
+
+**A manifest has a copy.** A record is written to the copy once the manifest has been synced, and Pebble goes on only when both have it. The copy is read only if it has all of the manifest's sound records and more.
+No crash can leave it so, and it is then never older than the manifest. The receipts still judge whatever is read.
+
+**The key** is in its file twice, a page apart. **Pebble's file of options** is no longer read, since the manifest names the comparer too.
+
+A store that needed the parity or the copy drains and is replaced when it can be spared, as for any bad page. A lone node then stops after 3 s, as it does for any, but is whole at its next start.
+
+`TestEngineOpensWithAnyOneBadPageOutsideItsLog` and `TestTwoStoresThatCannotOpenLeaveRangesTheirMajority`, which was the expected failure, fail without this. `TestCopyOfAManifestIsUsedOnlyIfItIsAhead`,
+`TestManifestAndCopyThatBothEndEarlyHideNoLoss` and `TestOneBadPageOfATableIsMendedAndTwoAreNot` hold the other side. [The test of power cuts](bug-torn-log-was-needed-twice.md) shows that no crash is taken for damage to a manifest.
+
+**The cost.** The formats of tables and of the key change, and there is a new file. Each table takes 4 KiB more, and an XOR as it is written. Each change of the manifest takes a second sync, after the first. A start reads the
+store's own records twice. Damage to the parity, the copy or one half of the key goes unnoticed, and harms nothing.
+
+**Changed tests.** The old expected failure now also flips a bit in every table. Two tests that aim at Pebble's footer count back a page further, past the parity. `TestUnreadableSectorsThatAreNeededAreNotWrittenOver` needs a second
+file that opening reads, and now takes the key where it took the options.
+
+## Open: the logs
+
+A store is still set aside at once for damage to its Raft log or its engine's log, for a missing file other than a manifest, for an unreadable sector of its key, and for two bad pages in one table that opening needs.
+`TestTwoStoresWithBadLogsLeaveRangesTheirMajority` shows the first, and is expected to fail.
+
+A log grows with every sync, so parity or a copy would have to be written with every sync too, which doubles the cost of each acknowledged write. Correcting a single bit by a frame's checksum would cost nothing, but could
+turn a torn frame into one that was never written, so it was not done. The next section says why the two stores cannot mend each other.
 
 ## What a second look settled
 
@@ -38,14 +63,11 @@ Two Raft logs that are damaged at different entries could likewise be mended fro
 Take a range that has been idle since. In one history the two frames held nothing of it. In the other each held the same acknowledged entry, which the third voter missed and neither engine had synced. Only records that are kept
 elsewhere could tell these apart, and those would need a write to a second place with every sync. Damage to both places would bring the same case back.
 
-**A second copy of the manifest** would work for the test's single bit, by the trial that mending already makes. It was not built. It would have a store go on by itself on a disk that is known to lose data, and would leave the
-engine's log, the key and the tables with its own records as they are. So that part is still untried, and not impossible.
-
 ## Changed tests
 
-That test damaged a table's first block. Its steps are unchanged in the new test of three nodes, and it now damages the manifest.
+The first expected failure damaged a table's first block. Its steps are unchanged in the test of three nodes for that.
 
 ## A second reader
 
 No test had shown what the other readers make of a table that cannot be opened, and whose versions and deletions hide older ones. `TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight` now does: each fails or is right.
-A bad page in a table's index can still keep a store from opening, since neither end can then be read, and the README now says so. The changed test has its old steps and demands in both its forms.
+The changed test has its old steps and demands in both its forms.

@@ -243,14 +243,38 @@ func TestWritesToTwoBadPlacesLeaveEveryRangeItsMajority(t *testing.T) {
 // logs and votes are sound, and so is nearly all of their data.
 func TestTwoStoresThatFindBadTablesAsTheyOpenLeaveRangesTheirMajority(t *testing.T) {
 	t.Parallel()
-	checkTwoDamagedStarts(t, func(dir string, value []byte) string {
+	checkTwoDamagedStarts(t, func(dir string, value []byte) {
 		path, _, _ := tableWith(t, dir, value)
-		return path
+		flipBitAt(t, path, 100)
 	})
 }
 
-// checkTwoDamagedStarts flips a bit near the beginning of a file, on two stopped nodes that hold a value.
-func checkTwoDamagedStarts(t *testing.T, file func(dir string, value []byte) string) {
+// Each of two nodes has a flipped bit in its manifest, and another near the end of every table, where its own records and the indexes are.
+func TestTwoStoresThatCannotOpenLeaveRangesTheirMajority(t *testing.T) {
+	t.Parallel()
+	checkTwoDamagedStarts(t, func(dir string, _ []byte) {
+		manifests, _ := filepath.Glob(filepath.Join(dir, "store", "state", "MANIFEST-*"))
+		flipBitAt(t, slices.Max(manifests), 100)
+		tables, _ := filepath.Glob(filepath.Join(dir, "store", "state", "*.sst"))
+		for _, path := range tables {
+			flipBitAt(t, path, -6000)
+		}
+	})
+}
+
+// flipBitAt counts a negative offset from the end, as far as the file goes.
+func flipBitAt(t *testing.T, path string, offset int) {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	if offset < 0 {
+		offset = max(len(content)+offset, 0)
+	}
+	content[offset] ^= 1
+	must(t, os.WriteFile(path, content, 0o600))
+}
+
+// checkTwoDamagedStarts harms the folders of two stopped nodes that hold a value.
+func checkTwoDamagedStarts(t *testing.T, harm func(dir string, value []byte)) {
 	const ranges, perRange, size = 4, 20, 16 << 10
 	c := testcluster.Start(t, testcluster.Config{})
 	kv := connect(t, c.Endpoints(), nil)
@@ -262,11 +286,7 @@ func checkTwoDamagedStarts(t *testing.T, file func(dir string, value []byte) str
 	}
 	for i := range 2 {
 		c.Stop(i)
-		path := file(c.Dir(i), blobOf(perRange/2, 1, size))
-		content, err := os.ReadFile(path)
-		must(t, err)
-		content[100] ^= 1
-		must(t, os.WriteFile(path, content, 0o600))
+		harm(c.Dir(i), blobOf(perRange/2, 1, size))
 	}
 	for i := range 2 {
 		c.Restart(i)

@@ -167,7 +167,7 @@ func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 	for _, scars := range []map[string]int64{
 		{"log/*.log": 0},
 		{"state/MANIFEST-*": 0},
-		{"log/*.log": 512 << 10, "state/OPTIONS-*": 0}, // the first is met first, and is not needed
+		{"log/*.log": 512 << 10, "state/KEY": 0}, // the first is met first, and is not needed
 	} {
 		c := testcluster.Start(t, testcluster.Config{Nodes: 1})
 		check, disk := write(t, c), &scarredDisk{FS: vfs.Default}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // A write that fails may leave sectors that can never be read, as on ext4, and a log then
@@ -47,7 +48,7 @@ func (f Folder) mend() error {
 		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(trial.files)) {
-		if err := f.replace(path, trial.files[path]); err != nil {
+		if err := enginefs.Replace(f.FS, path, trial.files[path]); err != nil {
 			return err
 		}
 	}
@@ -92,23 +93,6 @@ func (f Folder) salvage(path string) (content []byte, patched bool, err error) {
 			return nil, false, errDiskAway
 		}
 	}
-}
-
-// replace gives a file new sectors, durably and in one step.
-func (f Folder) replace(path string, content []byte) error {
-	temporary := f.FS.PathJoin(f.FS.PathDir(path), "MENDED")
-	file, err := f.FS.Create(temporary, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, f.FS.Remove(temporary))
-	}
-	if err := f.FS.Rename(temporary, path); err != nil {
-		return err
-	}
-	return f.syncDir(f.FS.PathDir(path))
 }
 
 // patchedFS is a disk on which some files read otherwise.

@@ -2,11 +2,12 @@
 // a disk that fails or fills, and cheaper on one that works. From the top down:
 //
 //   - FS puts off deleting files until the engine is known to be whole.
+//   - manifestFS keeps each manifest twice.
 //   - maskedFS ties the bytes of logs and manifests to their places.
 //   - logFS writes over one old write-ahead log, and keeps no others.
 //   - failStopFS leaves the folder as a crash would have, from the first error on.
 //   - bufferedFS moves tables in large pieces.
-//   - sealedFS ties the pages of tables to their places.
+//   - sealedFS ties the pages of tables to their places, and adds their parity.
 //   - roomFS keeps compactions from taking the last of the disk.
 package enginefs
 
@@ -44,7 +45,7 @@ func New(disk vfs.FS, dir string, key Key, room Room, failure *Failure) *FS {
 	fs := &FS{dir: dir}
 	tables := Sealed(roomFS{disk, dir, room, &fs.Backoff}, key, failure)
 	fs.logs = &logFS{FS: newFailStopFS(tables, failure, &fs.Backoff), failure: failure}
-	fs.FS = maskedFS{fs.logs, key}
+	fs.FS = manifestFS{maskedFS{fs.logs, key}, failure}
 	return fs
 }
 
@@ -83,7 +84,7 @@ func (fs *FS) AllowDeleting() {
 func (fs *FS) DropSpareLog() (reused bool) { return fs.logs.dropSpare(fs.dir) }
 
 // IsReplayed reports whether a file is a log or a manifest, which only Open reads.
-func IsReplayed(base string) bool { return isLog(base) || strings.HasPrefix(base, "MANIFEST-") }
+func IsReplayed(base string) bool { return isLog(base) || strings.HasPrefix(base, manifestPrefix) }
 
 // SyncRecoverable makes the logs and manifests read as they are on the disk. The page cache
 // may hold more: what a killed process wrote, and what a failed sync left there and called

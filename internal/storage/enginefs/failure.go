@@ -50,6 +50,13 @@ func (f *Failure) Met(err error) error {
 	return f.Set(err)
 }
 
+// Outlived tells of damage that the engine has made up for.
+func (f *Failure) Outlived(err error) {
+	if report := f.damaged.Load(); report != nil {
+		(*report)(err)
+	}
+}
+
 // excising reports whether the caller is reading for Pebble to cut a table. That is the one read whose error Pebble
 // takes for the end of the data: it would drop the sound keys on that side of the cut, so the engine must fail before
 // its manifest says so. A cut may be put off until a flush or the next start, so only the stack can tell.

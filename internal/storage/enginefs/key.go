@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -21,26 +20,23 @@ import (
 // Key tells one engine's files from another's. It is no secret.
 type Key uint64
 
-// The key's file holds the key and its hash.
+// The key's file holds the key and its hash, and the same again on its second page.
 const keyFile, newKeyFile = "KEY", "KEY.new"
 
 // ReadKey returns the key of the engine in dir.
 func ReadKey(disk vfs.FS, dir string) (Key, error) {
-	f, err := disk.Open(disk.PathJoin(dir, keyFile))
+	content, err := readFile(disk, disk.PathJoin(dir, keyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, damaged("it has no file %s", keyFile)
 	} else if err != nil {
 		return 0, err
 	}
-	defer f.Close()
-	b, err := io.ReadAll(f)
-	if err != nil {
-		return 0, err
+	for b := range slices.Chunk(content, pageBytes) {
+		if len(b) >= 16 && binary.LittleEndian.Uint64(b[8:]) == xxhash.Sum64(b[:8]) {
+			return Key(binary.LittleEndian.Uint64(b)), nil
+		}
 	}
-	if len(b) != 16 || binary.LittleEndian.Uint64(b[8:]) != xxhash.Sum64(b[:8]) {
-		return 0, damaged("%s has a wrong checksum", keyFile)
-	}
-	return Key(binary.LittleEndian.Uint64(b)), nil
+	return 0, damaged("%s has a wrong checksum", keyFile)
 }
 
 // EnsureKey is ReadKey, but first gives a key to a folder that is empty or missing. The
@@ -62,19 +58,9 @@ func writeKey(disk vfs.FS, dir string) error {
 	if err := makeFolder(disk, dir); err != nil {
 		return err
 	}
-	f, err := disk.Create(disk.PathJoin(dir, newKeyFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
 	b := binary.LittleEndian.AppendUint64(nil, unique())
-	_, err = f.Write(binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b)))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := disk.Rename(disk.PathJoin(dir, newKeyFile), disk.PathJoin(dir, keyFile)); err != nil {
-		return err
-	}
-	return syncFolder(disk, dir)
+	b = binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))
+	return writeVia(disk, disk.PathJoin(dir, newKeyFile), disk.PathJoin(dir, keyFile), slices.Concat(b, make([]byte, pageBytes-len(b)), b))
 }
 
 // makeFolder makes a folder and its parents, durably.

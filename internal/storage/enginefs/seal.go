@@ -1,6 +1,7 @@
 package enginefs
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -12,6 +13,7 @@ import (
 // A table's file holds the table as Pebble wrote it, and then a seal, in little-endian order:
 //
 //	4 bytes for each page   its CRC, XORed with a stream that depends on the salt and the offset
+//	a page                  the parity of all the rest (parity.go)
 //	8 bytes                 the salt, which is random for each file
 //	8 bytes                 a hash of the engine's key, the file's name, the salt and the size
 const (
@@ -33,17 +35,20 @@ func (k Key) footer(base string, salt uint64, size int64) []byte {
 
 func pagesOf(size int64) int64 { return (size + pageBytes - 1) / pageBytes }
 
-// footerAt returns where the footer of a table of that size begins.
-func footerAt(size int64) int64 { return size + sumBytes*pagesOf(size) }
+// parityAt and footerAt return where those parts begin, for a table of that size.
+func parityAt(size int64) int64 { return size + sumBytes*pagesOf(size) }
+func footerAt(size int64) int64 { return parityAt(size) + pageBytes }
+
+func unsealedSize(file int64) int64 {
+	const withSum = pageBytes + sumBytes
+	size := max(file-pageBytes-footerBytes, 0)
+	return max(size-sumBytes*((size+withSum-1)/withSum), 0)
+}
 
 // unsealedInfo describes a table's file less its seal.
 type unsealedInfo struct{ vfs.FileInfo }
 
-func (i unsealedInfo) Size() int64 {
-	const withSum = pageBytes + sumBytes
-	size := max(i.FileInfo.Size()-footerBytes, 0)
-	return max(size-sumBytes*((size+withSum-1)/withSum), 0)
-}
+func (i unsealedInfo) Size() int64 { return unsealedSize(i.FileInfo.Size()) }
 
 // sealedFS seals the tables that are written to it, and hides that from their readers.
 type sealedFS struct {
@@ -87,12 +92,20 @@ func (fs sealedFS) Link(from, to string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(t.Close(), fs.FS.Link(from, to)); err != nil {
+	end := make([]byte, pageBytes+footerBytes)
+	if err := errors.Join(t.fill(end, parityAt(t.size)), t.Close()); err != nil {
 		return err
 	}
+	if err := fs.FS.Link(from, to); err != nil {
+		return err
+	}
+	footer := end[pageBytes:] // a page after the first bytes of the parity, which must follow its change
+	subtle.XORBytes(end, end, footer)
+	copy(footer, fs.key.footer(fs.PathBase(to), t.salt, t.size))
+	subtle.XORBytes(end, end, footer)
 	f, err := fs.FS.OpenReadWrite(to, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = f.WriteAt(fs.key.footer(fs.PathBase(to), t.salt, t.size), footerAt(t.size))
+		_, err = f.WriteAt(end, parityAt(t.size))
 		err = errors.Join(err, f.SyncData(), f.Close())
 	}
 	return fs.failure.Set(err) // or Pebble would copy the table, and might take it for damaged
@@ -105,13 +118,15 @@ type sealer struct {
 	base string
 	salt uint64
 
-	size int64
-	crc  uint32 // of the last page, so far
-	seal []byte
-	err  error
+	size   int64
+	crc    uint32 // of the last page, so far
+	seal   []byte
+	parity parity
+	err    error
 }
 
 func (f *sealer) Write(p []byte) (int, error) {
+	f.parity.add(p, f.size)
 	for rest := p; len(rest) > 0; {
 		n := min(len(rest), int(pageBytes-f.size%pageBytes))
 		f.crc, f.size, rest = crc32.Update(f.crc, castagnoli, rest[:n]), f.size+int64(n), rest[n:]
@@ -138,7 +153,10 @@ func (f *sealer) Close() error {
 		f.endPage()
 	}
 	if f.err == nil {
-		_, f.err = f.File.Write(append(f.seal, f.key.footer(f.base, f.salt, f.size)...))
+		footer := f.key.footer(f.base, f.salt, f.size)
+		f.parity.add(f.seal, f.size)
+		f.parity.add(footer, footerAt(f.size))
+		_, f.err = f.File.Write(slices.Concat(f.seal, f.parity.at(parityAt(f.size)), footer))
 	}
 	if f.err == nil {
 		f.err = f.File.SyncData()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/storage/pagecache"
@@ -53,7 +54,7 @@ func (t *Table) readFooter(key Key, base string) error {
 		return err
 	}
 	if t.salt = binary.LittleEndian.Uint64(footer); !bytes.Equal(footer, key.footer(base, t.salt, t.size)) {
-		return damaged("%s does not have its own seal", t.name)
+		return t.damaged("%s does not have its own seal", t.name)
 	}
 	return nil
 }
@@ -69,14 +70,20 @@ func (t *Table) filled(n int, err error, p []byte, offset int64) error {
 	case n == len(p):
 		return nil
 	case errors.Is(err, io.EOF):
-		return damaged("%s ends before byte %d", t.name, offset+int64(len(p)))
+		return t.damaged("%s ends before byte %d", t.name, offset+int64(len(p)))
+	case pebble.IsCorruptionError(err):
+		return &BadTable{t.name, err}
 	}
 	return err
 }
 
+func (t *Table) damaged(format string, args ...any) error {
+	return &BadTable{t.name, damaged(format, args...)}
+}
+
 // KeepSums spares each later read a second one, and returns the memory that this takes.
 func (t *Table) KeepSums() (int64, error) {
-	t.sums = make([]byte, footerAt(t.size)-t.size)
+	t.sums = make([]byte, parityAt(t.size)-t.size)
 	return int64(len(t.sums)), t.fill(t.sums, t.size)
 }
 
@@ -99,7 +106,7 @@ func (*Table) Fd() uintptr { return vfs.InvalidFd }
 // and returns those from offset on. It leaves the reading to fill, which may decline to wait.
 func (t *Table) ReadPages(buffer *[]byte, offset int64, length int, fill func(f vfs.File, p []byte, offset int64) error) ([]byte, error) {
 	if offset+int64(length) > t.size {
-		return nil, damaged("%s ends before byte %d", t.name, offset+int64(length))
+		return nil, t.damaged("%s ends before byte %d", t.name, offset+int64(length))
 	}
 	from := offset - offset%pageBytes
 	size := int(min(pagesOf(offset+int64(length))*pageBytes, t.size) - from)
@@ -126,7 +133,7 @@ func (t *Table) check(pages []byte, offset int64) error {
 	for ; len(pages) > 0; page++ {
 		n := min(len(pages), pageBytes)
 		if binary.LittleEndian.Uint32(sums) != pageSum(crc32.Checksum(pages[:n], castagnoli), t.salt, page) {
-			return damaged("the page at %d of %s is not what was written there", page*pageBytes, t.name)
+			return t.damaged("the page at %d of %s is not what was written there", page*pageBytes, t.name)
 		}
 		pages, sums = pages[n:], sums[sumBytes:]
 	}

@@ -163,7 +163,7 @@ func TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight(t *testing.T) {
 	check(t, e.Close())
 	for _, name := range tables(sound) {
 		size := int(must(sound.Stat("db/" + name)).Size())
-		for _, at := range []int{100, size - 500, size - 1} {
+		for _, at := range []int{100, size - sealedEnd, size - 1} {
 			disk := sound.CrashClone(vfs.CrashCloneCfg{})
 			rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[at] ^= 1; return b })
 			e, err := Open(disk, "db", options)

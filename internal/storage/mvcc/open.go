@@ -28,12 +28,31 @@ func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine 
 }
 
 // Open opens the engine in dir, and creates it if there is none. Nothing else may be
-// using dir. If the error is ErrDamaged, no file has been deleted.
+// using dir. If the error is ErrDamaged, no file has been deleted. If Options.Damaged is set,
+// a bad page of a table that opening needs is rebuilt from the table's parity, and reported.
 func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	key, err := enginefs.EnsureKey(disk, dir)
 	if err != nil {
 		return nil, openError(dir, err)
 	}
+	for mended := map[string]bool{}; ; {
+		e, err := openOnce(disk, dir, key, opts)
+		bad, ok := errors.AsType[*enginefs.BadTable](err)
+		if !ok || opts.Damaged == nil || mended[bad.Path] {
+			return e, err
+		}
+		switch done, refusal := enginefs.Mend(disk, bad.Path, key); {
+		case refusal != nil:
+			return nil, openError(dir, refusal)
+		case !done:
+			return nil, err
+		}
+		mended[bad.Path] = true
+		opts.Damaged(err)
+	}
+}
+
+func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engine, err error) {
 	e := newEngine(disk, dir, key, opts)
 	if opts.Damaged != nil { // already, since Pebble begins to read in the background
 		e.failure.Survive(opts.Damaged)
@@ -49,6 +68,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	}
 	if err = e.err(); err == nil {
 		err = e.checkTwins()
+	}
+	if err == nil {
+		err = e.readOwnRecords()
 	}
 	var slips []uint64
 	if err == nil {
@@ -76,6 +98,18 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	e.tables.Refresh(e.db) // a store that returns is busiest in its first second
 	e.janitor.start(e.db)
 	return e, nil
+}
+
+// readOwnRecords meets any bad page under the metadata while it can still be mended. The caller will need it all.
+func (e *Engine) readOwnRecords() error {
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{metaPrefix}, UpperBound: []byte{metaPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok; {
+		ok = it.Next()
+	}
+	return it.Close()
 }
 
 // Prove returns ErrDamaged unless the engine in dir is whole up to the step vouched, and

@@ -135,12 +135,15 @@ func addBlocks(t *testing.T, disk *vfs.MemFS, keys string) (path string) {
 	return path
 }
 
+// sealedEnd is how far from the end of a small table's file Pebble's own footer and properties lie.
+const sealedEnd = 4096 + 500
+
 func TestEngineOpensWithABadPageAtEitherEndOfATable(t *testing.T) {
 	t.Parallel()
 	sound := vfs.NewCrashableMem()
 	path := addBlocks(t, sound, "abcdefgh")
 	size := int(must(sound.Stat(path)).Size())
-	for place, at := range map[string]int{"the first block": 100, "the footer": size - 500, "the seal": size - 1} {
+	for place, at := range map[string]int{"the first block": 100, "the footer": size - sealedEnd, "the seal": size - 1} {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})
 		rewrite(t, disk, path, func(b []byte) []byte { b[at] ^= 1; return b })
 		var told atomic.Bool
