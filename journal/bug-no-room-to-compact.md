@@ -103,3 +103,30 @@ level 0, where it usually leaves under 3. That is the open case above. The one h
 **Changed tests.** The load that all the tests of room begin with now waits for the compactions after each memtable, so the machine no longer chooses their backlog. Their data, room, time limits and demands are as they were.
 After that the test of the backlog passed 457 runs on starved cores, mostly with 16 threads, and the others 44 each. A hang is still possible in principle, since Pebble chooses the order of the pieces.
 The earlier changes are sound: the minute is the limit that the other tests have, and the old form of the backlog's test is still there as an expected failure.
+
+## Why the ballast was not enough, and the tests hung
+
+The room that is needed is not one table of each sublevel, but that much for each cut. Pebble takes the deepest piece first, wherever it lies, so each piece leaves half-dead files at both its ends. In the runs that hung, nearly every
+file of level 0 had been cut, and what was dead in them had taken all the room. At worst the need is a second copy of level 0. The rare hangs of the tests were the runs in which the order was bad.
+
+Pebble's own compactions cannot be held back while it is open, so the order cannot be chosen. Three things were done instead.
+
+- **While level 0 has 16 sublevels or more, the ballast grows** to the size of level 0 and what the logs must be left. Then the order does not matter.
+- **Tables of level 0 are smaller,** a 48th of what compactions leave free, so each cut wastes less. Alone this was not enough: a backlog of 15 MiB still hung in 2 of 3 runs, and one of 24 MiB in all 3.
+- **A store with any ballast has at least half of the usual whole,** where it could have a sixth, which was only the logs' share. It has one from 4 GiB on, however large the disk.
+
+With every byte taken, 24 of 24 trials then compacted their backlog and freed half their data within about 2 s. They had up to 60 sublevels and stores down to a 16th of their disks.
+`TestBallastGrowsWithABacklog` fails without the first of the three.
+
+**The cost.** With the default memory a table of level 0 has 8 MiB, where it had 32. A store just above a 16th of a small disk holds back 6% of it, where it held 2%. One that is far behind holds its backlog twice, but only while the disk has room.
+
+**What is left.**
+
+- A store that is too small for ballast frees nothing once less is free than the logs must be left (`TestBacklogIsCompactedWithoutBallast`). On a disk of up to 8 GiB that hardly matters: were all of it deleted, the disk
+  would still count as full. On a larger one it is a choice, since every small node would have to hold back 384 MiB.
+- The ballast cannot grow on a disk with less than two reserves free. If a deep backlog takes most of that, and other files then take the rest, about one run in four hangs (`TestBacklogThatIsLargerThanTheBallastIsCompacted`).
+  Growing it there would have the disk count as full whenever compactions fall behind.
+- Files that take the ballast too, which no store could outlast.
+
+**Changed tests.** Both expected failures now passed in most runs, so they were made harder. The first hung in only a third of its runs with half the reserve free, and now has nothing. The second used to write
+its backlog to a disk with no room, which no real one allows, and now fills a nearly full one. No other test of room has changed.

@@ -3,7 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,10 +16,12 @@ import (
 // keeps some in files of its own, and gives those up when a compaction is refused.
 
 const (
-	// The whole ballast is twice Options.KeepFree, and comes in ballastPieces.
-	// It is at most one part in tablesPerBallast of the tables.
+	// The usual ballast is Options.KeepFree, and one part in tablesPerBallast of the tables up to as much again.
+	// That much comes in ballastPieces.
 	ballastPieces    = 32
 	tablesPerBallast = 4
+	// Tables of level 0 are so small that the ballast has room for one of each sublevel.
+	level0TablesInKeepFree = stallSublevels * 3 / 4
 	// ballastMadeAbove is how many times Options.KeepFree must be free for a piece to be made.
 	ballastMadeAbove = pressedBelow + 1
 	ballastPrefix    = "BALLAST-"
@@ -57,26 +59,31 @@ func (e *Engine) recallBallast() {
 		DropBallast(e.disk, e.dir)
 	}
 	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
-	for piece := range ballastPieces {
-		if slices.Contains(names, e.disk.PathBase(e.ballastPath(piece))) {
-			e.room.ballast.pieces = piece + 1
+	for _, name := range names {
+		if number, ok := strings.CutPrefix(name, ballastPrefix); ok {
+			piece, _ := strconv.Atoi(number)
+			e.room.ballast.pieces = max(e.room.ballast.pieces, piece+1)
 		}
 	}
 }
 
-// tendBallast keeps it in proportion to the tables.
+// tendBallast keeps none for a small store. While compactions are behind it has room for a second copy of
+// level 0, since Pebble takes the pieces in any order, and at worst frees no file before it has rewritten them all.
 func (e *Engine) tendBallast() {
 	if e.opts.KeepFree == 0 || e.err() != nil {
 		return
 	}
-	var tables int64
-	for _, level := range e.db.DebugCurrentVersion().Levels {
+	var tables, bytes int64
+	levels := &e.db.DebugCurrentVersion().Levels
+	for _, level := range levels {
 		tables += int64(level.AggregateSize())
 	}
-	if tables < e.opts.BallastFrom {
-		tables = 0
+	if tables >= e.opts.BallastFrom {
+		if bytes = e.opts.KeepFree + min(e.opts.KeepFree, tables/tablesPerBallast); e.recentSublevels() >= behindSublevels {
+			bytes = max(bytes, e.opts.KeepFree+int64(levels[0].AggregateSize()))
+		}
 	}
-	e.fitBallast(int(min(tables/tablesPerBallast/e.ballastPieceBytes(), ballastPieces)))
+	e.fitBallast(int(bytes / e.ballastPieceBytes()))
 }
 
 // spendBallast gives it all up if a compaction has been refused, and room is still short.

@@ -35,6 +35,22 @@ func TestBacklogThatIsLargerThanTheRoomIsCompacted(t *testing.T) {
 	equal(t, countLarge(t, e), largeKeys)
 }
 
+// Other files take every byte while compactions are far behind. The backlog is over twice the usual ballast.
+func TestBallastGrowsWithABacklog(t *testing.T) {
+	t.Parallel()
+	e, disk := openBallastedFrom(t, 1<<30, 0)
+	disk.stuck.Store(true)
+	for ts := int64(3); e.sublevels() < stallSublevels*3/4; ts++ {
+		putLarge(t, e, 80, largeValue, ts)
+		check(t, flush(e))
+	}
+	e.tendBallast()
+	disk.leave(0)
+	disk.stuck.Store(false)
+	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
+	equal(t, countLarge(t, e), largeKeys)
+}
+
 func buildBacklog(t *testing.T, e *Engine) {
 	for ts := range int64(stallSublevels / 2) {
 		putLarge(t, e, 160, largeValue, 3+ts)

@@ -170,7 +170,7 @@ func (e *Engine) cutRefused() bool {
 
 // hasRoomToCompact is false if not even one table would fit, however it was cut.
 func (e *Engine) hasRoomToCompact() bool {
-	return enginefs.HasRoom(e.disk, e.dir, e.keepFree()+e.tuning.TargetFileSizes[0])
+	return enginefs.HasRoom(e.disk, e.dir, e.keepFree()+e.tuning.TargetFileSizes[1])
 }
 
 // gapBefore returns a span just before all the entries of a stored key's owner. It holds no key.

@@ -30,6 +30,15 @@ type meteredDisk struct {
 	size, peak atomic.Int64
 	// measuring keeps what was used before leave from becoming the peak after it.
 	measuring sync.RWMutex
+	// stuck fails every compaction, so that a backlog builds up whatever room there is.
+	stuck atomic.Bool
+}
+
+func (d *meteredDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" && d.stuck.Load() {
+		return nil, errors.New("compactions are stuck")
+	}
+	return d.FS.Create(name, category)
 }
 
 // leave shrinks the disk until that much is free, and forgets the peak.
@@ -135,7 +144,7 @@ func reclaimUntil(t *testing.T, e *Engine, what string, done func() bool) {
 	defer cancel()
 	for ; !done(); time.Sleep(10 * time.Millisecond) {
 		if err := e.Reclaim(ctx); ctx.Err() != nil {
-			t.Fatalf("waited in vain for %s, with %d bytes of tables: %v", what, e.Metrics().TableBytes, err)
+			t.Fatalf("waited in vain for %s: %v\n%v", what, err, e.db.Metrics())
 		}
 	}
 }

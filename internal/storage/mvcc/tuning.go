@@ -95,6 +95,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		// last two, and their larger tables keep its open files few.
 		o.TargetFileSizes[level] = max(memTable/4, 256<<10) << max(level-4, 0)
 	}
+	if e.opts.KeepFree > 0 {
+		o.TargetFileSizes[0] = min(o.TargetFileSizes[0], max(e.opts.KeepFree/level0TablesInKeepFree, 32<<10))
+	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
 	pointread.Prepare(o, timestampIfAny)
