@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 func TestSpaceLeftDoesNotFlap(t *testing.T) {
@@ -51,5 +52,15 @@ func TestDamagedStoreIsNoReasonToDeleteWhatWasKept(t *testing.T) {
 	sound := soundIn(placement.NewCluster([]placement.Store{{ID: 1}, {ID: 2, Draining: true}}))
 	if !sound(1) || sound(2) || sound(3) {
 		t.Errorf("a well, a damaged and an unknown store count as %v, %v and %v", sound(1), sound(2), sound(3))
+	}
+}
+
+func TestTriesThatLeaveAWedgedEngineBehindAreFew(t *testing.T) {
+	tries := 0
+	for pause, spent := firstReopenPause, time.Duration(0); spent < 7*24*time.Hour; pause = nextPause(pause, mvcc.ErrWedged) {
+		tries, spent = tries+1, spent+pause
+	}
+	if tries > 25 || nextPause(time.Hour, nil) != maxReopenPause {
+		t.Errorf("%d tries in a week, and then a pause of %v", tries, nextPause(time.Hour, nil))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
@@ -166,14 +167,23 @@ func (n *Node) supervise() {
 
 // awaitFirst opens the store that the disk refused at the start.
 func (n *Node) awaitFirst() error {
-	for pause := firstReopenPause; n.instance.Load() == nil && n.rest(pause); pause = min(2*pause, maxReopenPause) {
-		if err := n.openFirst(); err == nil {
+	var err error
+	for pause := firstReopenPause; n.instance.Load() == nil && n.rest(pause); pause = nextPause(pause, err) {
+		if err = n.openFirst(); err == nil {
 			n.cfg.Logger.Info("the store is running", "store", n.StoreID())
 		} else if !refused(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// nextPause has no limit while each try leaves a wedged engine behind, so that there are few of those.
+func nextPause(pause time.Duration, err error) time.Duration {
+	if errors.Is(err, mvcc.ErrWedged) {
+		return 2 * pause
+	}
+	return min(2*pause, maxReopenPause)
 }
 
 // rest is the pause between tries to open a store. It ends early if the disk has
@@ -201,8 +211,9 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
-	for pause := firstReopenPause; n.rest(pause); pause = min(2*pause, maxReopenPause) {
-		var err error
+	var err error
+	for pause := firstReopenPause; n.rest(pause); pause = nextPause(pause, err) {
+		err = nil
 		// After a failed fsync Linux keeps the pages that it could not write, and calls them
 		// clean, so a reopened store would take them for durable.
 		pagecache.Forget(n.path(storeFolder))

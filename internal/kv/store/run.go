@@ -36,7 +36,7 @@ func (r *Running) Failed() <-chan error { return r.runtime.failed }
 const wedgedGrace = 2 * time.Second
 
 // Stop ends the loops, waits for the work in progress, and closes the store. Work that
-// is stuck in a wedged engine is left behind with its memory, and writes nothing more.
+// is stuck in a wedged engine is left behind with its memtables, and writes nothing more.
 func (r *Running) Stop() error {
 	r.stopped.Store(true)
 	r.Engine().Interrupt()
@@ -58,6 +58,7 @@ func (r *Running) Stop() error {
 	case err := <-closed:
 		return err
 	case <-time.After(wedgedGrace):
+		r.Engine().Abandon()
 		return errors.New("some of the store's work is stuck in its failed engine")
 	}
 }

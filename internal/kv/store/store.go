@@ -108,7 +108,9 @@ func Open(cfg Config) (*Store, error) {
 	if err == nil {
 		err = s.openReplicas(cfg, random)
 	}
-	if first := s.failure.Load(); first != nil { // err is then only its consequence
+	if first := s.failure.Load(); first != nil && errors.Is(err, mvcc.ErrWedged) {
+		err = fmt.Errorf("%w (%w)", *first, mvcc.ErrWedged)
+	} else if first != nil { // err is then only its consequence
 		err = *first
 	}
 	if err != nil {
@@ -159,7 +161,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 		// A smaller store would free too little to matter, and may be one of many on its disk.
-		BallastFrom: cfg.DiskBytes / 16,
+		BallastFrom: min(cfg.DiskBytes/16, 4*reserve),
 		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,
 	})
 	if err != nil {

@@ -29,6 +29,8 @@ var (
 	ErrCorrupt = errors.New("mvcc: corrupt data")
 	// ErrDamaged means that the files do not hold what was written to them.
 	ErrDamaged = enginefs.ErrDamaged
+	// ErrWedged is wrapped by the error of an Open that has left Pebble behind, with its memtables and open files.
+	ErrWedged = errors.New("mvcc: the engine is wedged")
 )
 
 // Options configure an Engine. The zero value is a small one.

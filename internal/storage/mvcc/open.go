@@ -140,7 +140,7 @@ func openError(dir string, err error) error {
 	return fmt.Errorf("opening %s: %w", dir, err)
 }
 
-// openPebble gives up on a Pebble that is wedged, and leaves it behind.
+// openPebble gives up on a Pebble that is wedged, and leaves it behind until it gets free.
 func (e *Engine) openPebble() (*pebble.DB, error) {
 	var db *pebble.DB
 	opened := make(chan error, 1)
@@ -151,7 +151,12 @@ func (e *Engine) openPebble() (*pebble.DB, error) {
 	}()
 	select {
 	case <-e.wedged:
-		return nil, e.err()
+		go func() {
+			if <-opened == nil {
+				_ = db.Close() // the engine has failed
+			}
+		}()
+		return nil, fmt.Errorf("%w (%w)", e.err(), ErrWedged)
 	case err := <-opened:
 		switch errno := syscall.Errno(0); {
 		case err == nil:

@@ -208,9 +208,8 @@ func TestInterruptFreesAWriterThatWaitsForCompactions(t *testing.T) {
 	check(t, errors.Join(<-synced, e.Close()))
 }
 
-// The ingest is in the log, and its flush must cut a table that cannot be read.
-func TestOpenGivesUpOnAFlushThatCannotSucceed(t *testing.T) {
-	t.Parallel()
+// unflushedIngest returns a disk with an ingest in the log, and the table that its flush must cut.
+func unflushedIngest(t *testing.T) (disk vfs.FS, old string) {
 	mem := vfs.NewCrashableMem()
 	var hold atomic.Bool
 	release := make(chan struct{})
@@ -225,12 +224,78 @@ func TestOpenGivesUpOnAFlushThatCannotSucceed(t *testing.T) {
 		fill(t, e, prefix, 10, 1)
 	}
 	check(t, flush(e))
-	old := "db/" + tables(mem)[0]
+	old = "db/" + tables(mem)[0]
 	hold.Store(true)
 	installWithMeta(t, e, sender(t, sizes["large"]), "n")
-	disk := mem.CrashClone(vfs.CrashCloneCfg{})
+	return mem.CrashClone(vfs.CrashCloneCfg{}), old
+}
+
+func TestOpenGivesUpOnAFlushThatCannotSucceed(t *testing.T) {
+	t.Parallel()
+	disk, old := unflushedIngest(t)
 	rewrite(t, disk, old, func(b []byte) []byte { b[100] ^= 1; return b })
 	if _, err := Open(disk, "db", Options{}); !pebble.IsCorruptionError(err) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestWedgedOpenLetsGoOfItsFilesOnceTheDiskWorks(t *testing.T) {
+	t.Parallel()
+	disk, old := unflushedIngest(t)
+	var works atomic.Bool
+	files := &countingFS{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == old && !works.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))}
+	if _, err := Open(files, "db", Options{}); !errors.Is(err, ErrWedged) || !errors.Is(err, syscall.EIO) {
+		t.Fatalf("got %v", err)
+	}
+	works.Store(true)
+	for end := time.Now().Add(time.Minute); files.folders.Load() > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the folder is still open")
+		}
+	}
+	check(t, must(Open(disk, "db", Options{})).Close())
+}
+
+// countingFS counts the folders that are open.
+type countingFS struct {
+	vfs.FS
+	folders atomic.Int32
+}
+
+func (fs *countingFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	fs.folders.Add(1)
+	return countedFolder{dir, fs}, nil
+}
+
+type countedFolder struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (f countedFolder) Close() error {
+	f.fs.folders.Add(-1)
+	return f.File.Close()
+}
+
+func TestAbandonedEngineHasNoCachesAndGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	e := must(Open(vfs.NewMem(), "db", Options{CacheBytes: 8 << 20}))
+	fill(t, e, "k", 1000, 1)
+	check(t, flush(e))
+	e.Tidy()
+	e.Abandon()
+	for i := range 1000 {
+		equal(t, must(e.Get(numbered("k", i), never, Tombstones{})).GetModified(), 1)
+	}
+	equal(t, e.Metrics().Lookups, 1000)
+	check(t, e.Close())
 }

@@ -66,3 +66,9 @@ func (e *Engine) ingestFlushFailed(info pebble.FlushInfo) {
 // Wedged is closed if the engine has failed in such a way that a call which is inside it
 // may never return. It writes nothing any more, so its folder may be opened again.
 func (e *Engine) Wedged() <-chan struct{} { return e.wedged }
+
+// Abandon frees the caches of a wedged engine that cannot be closed. Whoever is still inside it does without them.
+func (e *Engine) Abandon() {
+	e.cache.Drop()
+	e.tables.Close()
+}

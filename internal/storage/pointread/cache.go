@@ -77,6 +77,17 @@ func (c *Cache) Yield(bytes int64) {
 	}
 }
 
+// Drop forgets every version, and gives back their memory at once.
+func (c *Cache) Drop() {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		s.end += uint64(len(s.ring)) // as if it had all been written over
+		release(s.ring)
+		s.mu.Unlock()
+	}
+}
+
 // lock returns the key's shard, locked, and its place in it.
 func (c *Cache) lock(hash uint64, key []byte) (*shard, place) {
 	s := &c.shards[hash&uint64(len(c.shards)-1)]
