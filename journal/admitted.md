@@ -51,7 +51,7 @@ None of these runs was played again with its seed. A later pass of the same scen
 | L8 | etcd's client is kept from an address that another cluster holds. | Not undone. That client cannot tell clusters apart, which is [a limit](../docs/irreversible-steps.md). |
 | L9 | No simulated original refutes its copy. | Open. Only the tests of `membership` and `node` play that. |
 | L10 | The proxy ignored errors of `Accept`. | Strict again. |
-| L11 | `overload-etcd` has 12 busy loops. | Open. `overload-etcd-quick` has none, and **failed** its one run, on four cores: 1% of the peak was served, but the driver lagged by more than its timeout. That does not show how the nodes would fare. |
+| L11 | `overload-etcd` has 12 busy loops. | `overload-etcd-quick` has none, and **failed** both its runs, on four cores, where its driver lagged by more than its timeout. With a lighter driver [the same nodes served 88% of their peak or more](overload.md#the-etcd-api-with-no-busy-loops). |
 
 ## Stale or blind checks
 

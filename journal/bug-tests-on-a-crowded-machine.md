@@ -103,3 +103,22 @@ That the host also caused the backlog's failures is an inference.
 
 `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` did fail again, on four cores that it shared with three clusters under the race detector. Reads at all three nodes ran out of time, and none was refused as overload.
 Alone on those cores it passed three times, and kept two of them busy. Its callers give up and call again by a timer, about 12,000 times a second whatever the process can do, so it needs that much. It is unchanged.
+
+## What `bank` and the backlog tests need
+
+A cause was looked for in the product, and none was found. No test was changed.
+
+**`bank`** is bound by its processors. It was played with CI's seed and rate, and made about 550 transfers for each core that it had:
+
+| cores | transfers, of the 1,000 that it needs |
+| --- | --- |
+| 4 | 2,291 |
+| 2 | 1,108, 1,042 and 1,066; and 1,096 before [transactions stood aside](bug-queue-outlasts-its-callers.md) |
+| 1 | 546 |
+
+The two runs that failed in a crowded CI made 613 and 648, and their other counts are also close to those of one core. On four cores, transactions were answered again within a second of the end of each fault.
+On two, a node's profile was flat but for system calls, and it applied about seven writes for each commit, so few attempts were wasted. **Two cores are thus barely enough,** and it must not share those.
+
+**The backlog.** The run of `TestClusterGetsOverTheBacklogOfAnOutage` that failed had cleared its backlog in ten seconds, and carried its load for 25 more. Its pace then fell by half, which no run that had its cores to itself has shown.
+It passed on two cores. The first reproducer of that bug sends a fixed 2,000 transfers a second, and failed on two cores. But with no outage at all, those cores also fell behind that rate within a minute.
+At 1,500 a second they cleared the same outage in ten seconds.

@@ -434,3 +434,20 @@ So neither form tests shedding: these callers are patient, and none is refused. 
   Not built: dropping the entries from memory alone, which would let the follower's lag and its log grow without end.
 - **Connections.** 12,000 idle gRPC connections took a node with `node.memory=512MiB` to 660 MiB. It now takes one for each 256 KiB, and stayed at 185.
 - **One response of the etcd API** could be 1 GiB on any node. It is now a quarter of `node.memory`, if that is less.
+
+## The etcd API with no busy loops
+`overload-etcd-quick` has been played twice, on four cores, and failed both times. The second run served 12% of its peak of 18,500 calls a second. Its driver kept its three cores about 90% busy, and lagged by 4.9 s.
+A request that is a second overdue is counted as failed and never sent, and one that is nearly so arrives with no time left. That says nothing of the nodes.
+
+So the same three nodes, on the same one core, were given a driver that writes HTTP/2 frames itself, with no goroutine for a call. It sent puts, current reads and serializable reads in the ledger's shares, over 72 ranges.
+It gave each call a second, and cancelled it then. It has none of the ledger's swaps, and checks no answer, so it is not part of the project. These are all its floods, in calls a second:
+
+| new calls | a refused call is sent again at once | all that was sent | answered in time | of the peak | of the peak's writes | the longest lag |
+| --- | --- | --- | --- | --- | --- | --- |
+| 62,900 | never | 62,900 | 20,400 | 97% | 99% | 23 ms |
+| 64,300 | never | 64,300 | 26,000 | 121% | 123% | 25 ms |
+| 62,900 | twice | 166,400 | 19,500 | 93% | 93% | 46 ms |
+| 31,400 | until its time is up | 206,500 | 18,500 | 88% | 89% | 57 ms |
+
+No second served fewer than 9,000, there was no failover, and no node took more than 342 MiB. Straight after the last flood, half of the peak was carried again.
+So the nodes do not collapse, even under retries with no pause. The scenario needs more than three cores for etcd's own client, and it is unchanged.
