@@ -24,7 +24,7 @@ A review found two ways for a stranger to stop a cluster that runs with certific
 The receiver keeps a window of 64 numbers for each run of each sender, in memory. After it restarts, a recorded packet can therefore
 be delivered one more time. That is a late packet, which gossip must bear anyway.
 
-memberlist's TCP exchange has the same flaw, but it runs inside mutual TLS and needs a node's certificate.
+memberlist's TCP exchange had the same flaw, for a holder of a node's certificate. Its encryption is [no longer used](bug-gossip-panic.md).
 
 ## Connections
 

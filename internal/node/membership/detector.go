@@ -2,9 +2,12 @@ package membership
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"log"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,6 +33,9 @@ const (
 // name. So a node is called "store@address", packets go by that, and every node
 // claims the same unused IP address. A packet goes by UDP, and also by TCP if its
 // recipient says that it hears none.
+//
+// memberlist is given no key, since a malformed message can panic its decryption. The
+// transport has authenticated all that it reads, and with certificates has encrypted it too.
 type detector struct {
 	m       *Membership
 	list    *memberlist.Memberlist
@@ -50,6 +56,16 @@ func parsePlace(name string) place {
 	return place{store, addr}
 }
 
+// packetKey seals UDP packets, which pass no gate. It differs wherever the gate would tell two nodes apart.
+func (id *Identity) packetKey() []byte {
+	secret := binary.BigEndian.AppendUint64(slices.Clone(id.Key), id.History)
+	for _, recovery := range id.Lineage {
+		secret = binary.BigEndian.AppendUint64(secret, recovery)
+	}
+	key := sha256.Sum256(secret)
+	return key[:]
+}
+
 func startDetector(m *Membership, key []byte) (*detector, error) {
 	d := &detector{m: m, packets: make(chan *memberlist.Packet, 1024), streams: make(chan net.Conn)}
 	d.lastUDP.Store(new(time.Now()))
@@ -68,7 +84,7 @@ func startDetector(m *Membership, key []byte) (*detector, error) {
 	cfg := memberlist.DefaultLANConfig()
 	cfg.Name, cfg.RequireNodeNames = m.self.name(), true
 	cfg.Transport, cfg.Events, cfg.Logger = d, d, log.New(d, "", 0)
-	cfg.SecretKey, cfg.EnableCompression = key, false
+	cfg.EnableCompression = false
 	cfg.TCPTimeout, cfg.SuspicionMult, cfg.SuspicionMaxTimeoutMult, cfg.RetransmitMult = 3*time.Second, 3, 4, 2
 	var err error
 	d.list, err = memberlist.Create(cfg)

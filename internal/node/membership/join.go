@@ -2,12 +2,9 @@ package membership
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -71,12 +68,7 @@ func (m *Membership) enter(saved *Identity, from uint64) error {
 		return err
 	}
 	m.Refresh()
-	secret := binary.BigEndian.AppendUint64(slices.Clone(id.Key), id.History)
-	for _, recovery := range id.Lineage {
-		secret = binary.BigEndian.AppendUint64(secret, recovery)
-	}
-	key := sha256.Sum256(secret)
-	d, err := startDetector(m, key[:])
+	d, err := startDetector(m, id.packetKey())
 	if err != nil {
 		return err
 	}
