@@ -40,9 +40,28 @@ func (n *Node) takeFolder() error {
 		return fmt.Errorf("the data folder %s is in use by another node", n.cfg.Dir)
 	}
 	n.lock = lock
+	if _, err := n.cfg.FS.Stat(n.path(storeFolder)); err != nil {
+		n.syncParents()
+	}
 	n.undeclared = loadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})
 	n.fitToDisk()
 	return nil
+}
+
+// syncParents makes the way to a new data folder outlast a power cut. A parent that refuses is not one that the node has just made.
+func (n *Node) syncParents() {
+	for dir := n.cfg.Dir; dir != n.cfg.FS.PathDir(dir); {
+		dir = n.cfg.FS.PathDir(dir)
+		_ = n.syncDir(dir)
+	}
+}
+
+func (n *Node) syncDir(path string) error {
+	dir, err := n.cfg.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // fitToDisk lowers the settings that could fill a small disk with logs and snapshots alone. The

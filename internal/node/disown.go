@@ -10,8 +10,8 @@ import (
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
-// undeclared lists the damaged stores that were set aside, while they may yet be declared gone. It belongs to
-// the running instance's disown, and between instances to supervise.
+// undeclared lists the damaged stores that were set aside, and the unused ones that were discarded, which have no tenure,
+// while they may yet be declared gone. It belongs to the running instance's disown, and between instances to supervise.
 type undeclared struct {
 	folder membership.Folder
 	stores []*membership.Record
@@ -48,6 +48,9 @@ func labelOf(old *membership.Record) string {
 // disown declares each damaged store gone, once its ranges have replaced it, and none is disputed.
 func (in *instance) disown() {
 	in.n.undeclared.review(func(old *membership.Record) bool {
+		if old.Tenure == nil {
+			return in.members().DisownUnused(old.Store, in.inSomeRange)
+		}
 		settled, gone := in.members().Disown(old, in.replacedBy)
 		if gone {
 			_ = in.n.folder().ReleaseStore(labelOf(old), in.members().ClusterID()) // if it fails, the folder is left to an operator
@@ -56,10 +59,14 @@ func (in *instance) disown() {
 	})
 }
 
+// inSomeRange reports whether the directory has a range that names a store.
+func (in *instance) inSomeRange(store uint64) bool {
+	return slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), func(r *seampb.Route) bool { return r.Range.OnStore(store) != nil })
+}
+
 // replacedBy returns the stores that hold the ranges, if those confirm that they do without a store.
 func (in *instance) replacedBy(store uint64) []uint64 {
-	named := func(r *seampb.Route) bool { return r.Range.OnStore(store) != nil }
-	if slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), named) { // the ranges need not be troubled yet
+	if in.inSomeRange(store) { // the ranges need not be troubled yet
 		return nil
 	}
 	if tiling := in.confirmRanges(); inquiry.MayDisown(store, tiling) == nil {

@@ -8,3 +8,9 @@ func (n *Node) HasHeardGoOn(other *Node) bool {
 
 // Ready is what /readyz says.
 func (n *Node) Ready() error { return n.server.Ready() }
+
+// Founded reports whether the node is in a cluster, with how many replicas, and why a sole voter would wait.
+func (n *Node) Founded() (replicas int, doubt string, founded bool) {
+	in := n.instance.Load()
+	return len(in.store.Replicas()), in.members().Doubt(), in.members().ClusterID() != ""
+}

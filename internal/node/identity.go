@@ -24,11 +24,7 @@ func (n *Node) discardUnused() error {
 	if err := disk.Rename(path, trash); err != nil {
 		return err
 	}
-	dir, err := disk.OpenDir(n.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+	if err := n.syncDir(n.cfg.Dir); err != nil {
 		return err
 	}
 	return disk.RemoveAll(trash)

@@ -90,6 +90,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	}
 	in.id = in.store.ID()
 	if saved.Identity() == nil && in.store.Restarted() && len(in.store.Replicas()) == 0 {
+		n.undeclared.add(&membership.Record{Store: in.id}) // a founder may have let it in as the power failed
 		return nil, errUnused
 	}
 	in.checkSpace()

@@ -47,8 +47,7 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 		return &UnboundError{identity.Cluster}
 	case identity.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to %s, and the folder around it to %s", ErrForeign, identity.Cluster, want.Cluster)
-	// A founder names a new history for its incarnation, and the folder records that before the store does.
-	case want.History != 0 && identity.History != want.History && identity.Incarnation != want.History:
+	case want.History != 0 && identity.History != want.History:
 		return fmt.Errorf("%w: it grew from an old copy of the founder's disk", ErrOrphaned)
 	case !slices.Equal(identity.Lineage, want.Lineage[:min(len(identity.Lineage), len(want.Lineage))]):
 		return fmt.Errorf("%w: it has been through a recovery that the folder around it has not", ErrOrphaned)

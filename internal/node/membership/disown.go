@@ -93,6 +93,23 @@ func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64)
 	return gone, gone
 }
 
+// DisownUnused declares gone a store that this node discarded before it had joined anything, if a founder had let it in
+// and would wait for it for ever. The folder may be a machine image, whose original did join. So the store
+// must have been let in at this very address, and never been heard of since. It reports whether the matter is settled.
+func (m *Membership) DisownUnused(store uint64, inSomeRange func(store uint64) bool) (settled bool) {
+	if !m.Informed() {
+		return false
+	}
+	m.mu.Lock()
+	known := m.protocol.record(store)
+	m.mu.Unlock()
+	if known.Tenure != nil || known.Facts.GetAddr() != m.self.addr || inSomeRange(store) {
+		return true
+	}
+	m.hear([]*Record{{Store: store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}})
+	return m.save() == nil
+}
+
 // storesAt returns the stores that answer at an address, and an error unless every host of that name
 // has answered or has refused the connection.
 func (m *Membership) storesAt(addr string) (stores []uint64, doubt error) {

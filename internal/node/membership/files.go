@@ -150,6 +150,11 @@ func (f Folder) Install(id, saved *Identity, st Store) (*Identity, error) {
 			return nil, err
 		}
 	}
+	if id.Founding {
+		if err := f.beginPeers(id); err != nil {
+			return nil, err
+		}
+	}
 	if err := st.Affiliate(store.Affiliation{Cluster: id.Cluster, History: id.History, Lineage: id.Lineage}); err != nil || !id.Founding {
 		return id, err
 	}
@@ -161,6 +166,15 @@ func (f Folder) Install(id, saved *Identity, st Store) (*Identity, error) {
 	id = id.CloneVT()
 	id.Founding = false
 	return id, f.Bind(id)
+}
+
+// beginPeers lists the founder alone, unless the folder has a list of its cluster. That comes before the store
+// is bound, so that every later crash leaves a founder which is known to have let nobody in.
+func (f Folder) beginPeers(id *Identity) error {
+	if saved, err := Load(f.FS, f.Dir); err != nil || saved.records.Cluster == id.Cluster {
+		return err
+	}
+	return f.Save(&Records{Cluster: id.Cluster, Store: id.Founder, Records: []*Record{{Store: id.Founder}}})
 }
 
 func (id *Identity) complete() bool { return id.GetCluster() != "" && len(id.Key) == keySize }

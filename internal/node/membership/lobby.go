@@ -91,7 +91,8 @@ func (s *Protocol) Address(g *Greeting, p Peer, dialed string) {
 // surveys then wait for that peer, so one whose terms rule the cluster out is not told.
 func (s *Protocol) letIn(p Peer) {
 	if len(s.roster.entries) == 1 {
-		s.meetStore(p.Store)
+		s.hear(&Record{Store: p.Store, Facts: &Facts{Version: 1, Addr: p.Addr}})
+		s.vital = s.roster.position
 	}
 }
 
