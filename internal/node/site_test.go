@@ -344,14 +344,15 @@ func (s *site) ailment(machines ...*machine) string {
 		if err != nil {
 			return err.Error()
 		}
-		well := 0
+		well, seen := 0, ""
 		for _, n := range status.GetNodes() {
+			seen += fmt.Sprintf("; %s is %v, and %d of its replicas wait", n.Addr, n.State, n.Waiting)
 			if n.State == seampb.NodeStatus_LIVE && n.Waiting == 0 && slices.Contains(storesOf(machines...), n.Store) {
 				well++
 			}
 		}
 		if well < len(machines) || status.Ranges == 0 || status.UnderReplicated+status.Unavailable > 0 {
-			return fmt.Sprintf("%s sees %d of %d nodes well, and %d of %d ranges unavailable", m.addr, well, len(machines), status.GetUnavailable(), status.GetRanges())
+			return fmt.Sprintf("%s sees %d of %d nodes well, and %d of %d ranges unavailable%s", m.addr, well, len(machines), status.GetUnavailable(), status.GetRanges(), seen)
 		}
 	}
 	return ""

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	// seekers is about how many nodes look for one missing store in a tick, and
 	// the most stores that one node looks for.
 	seekers = 3
+	// greetingsAtOnce is the most that a node has under way to an address where it seeks a store.
+	greetingsAtOnce = 4
 	// A node that misses nobody still greets a seed in about one tick of so many: the
 	// name may lead to another part of the cluster by now.
 	idleSeedTicks = 25
@@ -296,11 +299,36 @@ func (m *Membership) seekMissing() {
 	}
 	sought := 0
 	for addr := range missing { // in random order
-		if sought < seekers && rand.IntN(max(len(m.roster.alive), 1)) < seekers {
+		if sought < seekers && rand.IntN(max(len(m.roster.alive), 1)) < seekers && m.seek(addr) {
 			sought++
-			m.wg.Go(func() { m.meet(m.ctx, addr) })
 		}
 	}
+}
+
+// search is the greetings that are under way to one address.
+type search struct {
+	greetings int
+	nextAt    time.Time
+}
+
+// seek begins to meet whoever is at addr, and reports whether it did. A slow greeting goes on beside the next, since its
+// packets may be lost. But its peer may be starved, so each puts the next off for longer. The caller holds mu.
+func (m *Membership) seek(addr string) bool {
+	s, now := cmp.Or(m.searches[addr], new(search)), time.Now()
+	if s.greetings == greetingsAtOnce || now.Before(s.nextAt) {
+		return false
+	}
+	s.greetings++
+	s.nextAt, m.searches[addr] = now.Add(time.Duration(s.greetings)*tick), s
+	m.wg.Go(func() {
+		m.meet(m.ctx, addr)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if s.greetings--; s.greetings == 0 {
+			delete(m.searches, addr)
+		}
+	})
+	return true
 }
 
 // meet greets addr, and introduces whoever is there to the failure detector. It
@@ -312,7 +340,7 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 	}
 	m.mu.Lock()
 	cluster, ours := w.Identity.GetCluster(), m.ClusterID()
-	if _, seed := m.seeds[addr]; seed && cluster == ours {
+	if _, seed := m.seeds[addr]; seed && peer.Cluster == ours { // one that joins by this greeting needs another, to end a doubt
 		m.seeds[addr] = peer.Store
 	}
 	at := place{peer.Store, peer.Addr}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,4 +123,45 @@ func TestStoreThatIsDeclaredGoneAsItRunsIsCutOff(t *testing.T) {
 	}
 	agree(hosts[:1], "the mark", hosts[1].store, has(placement.Gone))
 	eventually(t, "it to be told", func() bool { return len(hosts[1].Fenced()) > 0 })
+}
+
+// The hello of a node that is in no cluster yet does not show a sole voter that its --join address leads to a member.
+func TestSeedThatJoinsByAGreetingIsNotTakenToHaveBeenFound(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 2)
+	founder, seed := form(hosts[:1])[0], hosts[1]
+	seed.only = founder.ClusterID()
+	founder.start(seed)
+	founder.mu.Lock()
+	founder.protocol.self.Company = []string{seed.addr}
+	founder.mu.Unlock()
+	seed.start()
+	eventually(t, "the founder to stop looking for its seed", func() bool {
+		founder.mu.Lock()
+		defer founder.mu.Unlock()
+		if founder.seeds[seed.addr] != founder.protocol.found[seed.addr] && founder.seeds[seed.addr] != 0 {
+			t.Error("it will greet its seed again only by chance, and is in doubt until then")
+		}
+		return founder.seeds[seed.addr] != 0
+	})
+}
+
+func TestGreetingsToASlowNodeDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 2)
+	member, slow := form(hosts[:1])[0], hosts[1]
+	var calls atomic.Int32
+	slow.start()
+	slow.cfg.Endpoint.Handle(transport.Lane_GREETING, func(c *transport.Conn) {
+		if c.Peer.Store == member.store && c.Receive(new(Greeting), maxGreeting) == nil {
+			calls.Add(1)
+			<-t.Context().Done()
+		}
+	})
+	began := time.Now()
+	member.start(slow)
+	time.Sleep(15 * tick)
+	if got := calls.Load(); got > greetingsAtOnce+1 && time.Since(began) < greetingTimeout { // and one to locate its original
+		t.Errorf("%d greetings wait for an answer", got)
+	}
 }

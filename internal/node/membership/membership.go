@@ -90,6 +90,7 @@ type Membership struct {
 	pending  urgency           // of the changes that are not in the view yet
 	spread   chan struct{}     // closed when records should go out
 	seeds    map[string]uint64 // the store found at each, or 0
+	searches map[string]*search
 	cursors  map[uint64]*Cursor
 	// informedBy has the stores whose news has once been read to its end.
 	informedBy map[uint64]bool
@@ -118,7 +119,8 @@ func newMembership(cfg Config) *Membership {
 		lodge: make(chan struct{}, 1), lodged: map[uint64][]*Trust{}, unlodged: map[uint64]bool{},
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
-		seeds:    map[string]uint64{}, cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
+		seeds:    map[string]uint64{}, searches: map[string]*search{},
+		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
 	}
 	m.roster = m.protocol.roster
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -88,13 +88,10 @@ func (m *Membership) stayInTouch(ctx context.Context, p place) {
 			m.exchangeNews(ctx, c)
 		} else {
 			// It may have been wiped, or know that we are gone. The failure detector
-			// would take seconds to miss it. A slow greeting goes on beside the next try.
-			brief, done := context.WithTimeout(ctx, 2*tick)
-			m.wg.Go(func() {
-				defer done()
-				m.meet(m.ctx, p.addr)
-			})
-			<-brief.Done()
+			// would take seconds to miss it.
+			m.mu.Lock()
+			m.seek(p.addr)
+			m.mu.Unlock()
 		}
 	}
 }
