@@ -1,17 +1,26 @@
-# A founding that was interrupted twice left a cluster with no range
+# Power cuts during `seam init` left a cluster that never served
 
-**How it showed.** A review of [the fix for a second founding](bug-founded-again.md) stopped the founder at each write of `CLUSTER`. After one power cut during `seam init`, and a second during the restart,
-the nodes formed a cluster with no range, and `seam init` said that it was already initialized. It had never held data. A founder with no other node refused to start.
+**How it showed.** The power was cut before each step of a founding, on disks that keep only what was synced, and then again before each step of the restart. No cluster had held data, except perhaps in the third case.
 
-**The cause.** A founder begins a new history at each reboot, which the folder records before the store does. A stop between the two made the store look like one of another history, and it was set aside.
-Its successor used to finish the founding, but now only the store that began one may.
+1. After two cuts, and after three once that was mended, the nodes formed a cluster with no range. A founder with no other node refused to start.
+2. After one cut between the last write of `CLUSTER` and the first of `PEERS`, the founder waited for `seam init --force`.
+3. After one cut just as the first other node was let in, the founder waited for ever for a store that no longer existed. A lone node that had served for years could meet this as it got its first peer.
+4. The whole data folder could vanish, if the node had just made it.
 
-**The fix.** A store is not set aside for a history that is named for its own last incarnation (`store/affiliation.go`). Only that store can have begun it.
+**The causes.** A founder that has let nobody in begins a new history at each reboot, which the folder records before the store does. `PEERS` is what shows it to be such a founder, and that was written last. Without it
+the store looked like one of another history, and was set aside (1), or the folder looked like one that had lost its peers (2).
+A founder records the first store that it lets in before it sends the key, and a reboot discards a store that has yet to record its cluster (3). And nothing synced the folders above the data folder (4), though ext4 and XFS hide that.
 
-**The test** is `TestFoundingIsFinishedThoughASecondPowerCutInterruptsItToo`. **It cost** nothing.
+**The fixes.** The founder lists itself in `PEERS` before it binds its store (`membership/files.go`). That replaced the first fix, an exception in the store's check of its history, which covered only one reboot.
 
-**What is left.** By the code, a third power cut, after the store has opened and before it has recorded the next history, would do as the second did. That was not tried. The folders, which hold no data, must then be emptied.
-A power cut between the last write of `CLUSTER` and the first of `PEERS` makes the founder wait for `seam init --force`, as one that has lost its list of peers does. Its log says so.
+A node lists each store that it discards in `DAMAGED`, and once it has joined declares one gone if the founder knows of it (`membership/disown.go`). The folder may be a machine image whose original did join.
+So the store must have been let in at this very address, have no tenure in the roster, and be in no range. That is wrong only if the founder is put back to the moment of letting it in, and the other machine to before it joined, which leaves the very disks of the power cut.
 
-**A second reader** tried to break the fix by reading, and could not. A history is named only for the incarnation that begins it, so a store that newly passes is that founder's, or a copy of it from before it recorded the name, and holds an earlier state of the same history.
-Such a copy still meets the checks of its cluster, its lineage and its sync counter, as any old disk does, and a copy that was started without a matching counter has a new random incarnation and is set aside as before.
+A node syncs the folders above its own before it makes a store.
+
+**The tests** are in `internal/node/founding_test.go`, and each failed without its fix. `TestFounderEndsWithItsRangeWhereverItsPowerIsCutThreeTimes` tries every sequence of steps.
+`TestThreeNodesEndWholeWhicheverFileAPowerCutComesBefore` is a system test. It was also run once with a cut before every sync, and three shapes of `--join` lists: all 294 clusters became whole, unaided or by a plain repeat of `init`.
+
+**What it cost.** One more file is written in a founding, and one at each reboot of a node that has joined nothing. A founder now records the address of the first store that it lets in. No format changed.
+
+**What is left.** If the node that was being let in returns at another address, or with another disk, its old store is left to `seam node remove --force`, like any wiped one. `seam status` names it.

@@ -18,3 +18,4 @@ Clusters of one to four nodes had their power cut, before this fix and after it.
 
 One wait is new. While no store but the leader's can write `PEERS`, as when all disks are full, its ranges serve nothing after a power cut, where they used to. They go on by themselves once one has room, and each such node logs that it cannot save its list of peers.
 That is the price of the fix, since the note would be on no disk that outlasts the leader. No existing test was changed.
+It is no dead end: `TestClusterGoesOnAfterAPowerCutOnceItsDisksHaveRoomForTheirPeers` gives the room back. A store stops taking writes while its disk still has a reserve, so only other files can leave none for `PEERS`, and removing those needs nothing of Seam.

@@ -36,7 +36,17 @@ away, then the clone and the third have the same memory, disks and messages in b
 
 ## X10: init on a wiped node
 
-**Fixed** while a seed is merely stopped, and **impossible** once the seeds are all wiped: see [F20](f20-init-on-a-wiped-node.md#a-second-reader).
+**Fixed** while a seed is merely stopped ([F20](f20-init-on-a-wiped-node.md)), and while a running member can reach a wiped seed: it greets its missing seeds five times a second, [whoever else is missing](bug-greetings-and-seeds.md).
+
+**Impossible** once the seeds are all wiped and no member's call arrives. In one history A, B and C are new, and name only each other in `--join`. In the other they had a cluster with D and E, and were wiped; D and E are stopped, cut off, or slower
+than any given wait. The three have the same empty folders, command lines and messages, and get the same `seam init`. To found no cluster in both is against P47, and no wait is long enough, since D's call may always come just after it.
+So the second that `init` waits proves nothing and permits nothing. What lets it go on is the operator's word that there is no cluster, and the wait only catches some cases in which that word is wrong.
+Only something outside the folders can tell the two apart, which is what `--cluster` is for.
+
+## A store's line cannot be shortened
+
+A store's record keeps where its disk ended at each reboot, and whether a quorum took that on trust. In one history a reboot of long ago was a power cut. In the other it was a restore, and the only node that heard the disk get further has been away ever since.
+The cluster is the same in both until that node returns, and must then [refuse in the second](bug-backups-keep-serving.md). Nor does the word of every known store end this, since the old disk may have forgotten the witness. So no note can be dropped. A hello and a greeting have room for about 30,000.
 
 ## X12: what a node has not heard
 

@@ -2,8 +2,14 @@ package node_test
 
 import (
 	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -52,6 +58,28 @@ func TestRebootingInTurnStopsNoRange(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The ranges wait until a second store has saved a note of the disks that they take on trust.
+func TestClusterGoesOnAfterAPowerCutOnceItsDisksHaveRoomForTheirPeers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.powerOff(all...)
+	var room atomic.Bool
+	for _, m := range all {
+		m.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "PEERS.new") && !room.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}
+	s.start(all...)
+	eventually(t, "a log to say why", func() bool { return s.warned("cannot save the list of peers") != "" })
+	s.expectOnly("no answer", 2*time.Second, all...)
+	room.Store(true)
+	s.expect("old", all...)
 }
 
 // The node has since become a voter, and its range cannot record its restart while another voter is down.

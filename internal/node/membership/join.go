@@ -24,10 +24,11 @@ const (
 	greetingTimeout = greetingWait + 3*time.Second
 	maxGreeting     = 1 << 20
 	// seekers is about how many nodes look for one missing store in a tick, and
-	// the most stores that one node looks for.
+	// the most seeds, and the most other stores, that one node looks for.
 	seekers = 3
-	// greetingsAtOnce is the most that a node has under way to an address where it seeks a store.
-	greetingsAtOnce = 4
+	// A node that seeks a store has so many greetings at most under way to its address, one from every other tick.
+	// That outlasts a dial whose packets are lost.
+	greetingsAtOnce, greetingsApart = 8, 3 * tick / 2
 	// A node that misses nobody still greets a seed in about one tick of so many: the
 	// name may lead to another part of the cluster by now.
 	idleSeedTicks = 25
@@ -283,6 +284,11 @@ func (m *Membership) seekMissing() {
 	} else if m.detector.Load().joining.Load() && len(m.roster.alive) <= 1 { // a newcomer is about to hear of everybody
 		return
 	}
+	m.seekAmong(view)
+}
+
+// seekAmong gives the seeds a share of their own, since a wiped one founds another cluster if nobody calls. The caller holds mu.
+func (m *Membership) seekAmong(view *View) {
 	missing := map[string]bool{}
 	for _, member := range view.Members {
 		// One that was removed is not expected back. If it does run, it will seek us.
@@ -297,10 +303,10 @@ func (m *Membership) seekMissing() {
 			missing[addr] = true
 		}
 	}
-	sought := 0
+	sought := map[bool]int{}
 	for addr := range missing { // in random order
-		if sought < seekers && rand.IntN(max(len(m.roster.alive), 1)) < seekers && m.seek(addr) {
-			sought++
+		if _, seed := m.seeds[addr]; sought[seed] < seekers && rand.IntN(max(len(m.roster.alive), 1)) < seekers && m.seek(addr) {
+			sought[seed]++
 		}
 	}
 }
@@ -312,14 +318,14 @@ type search struct {
 }
 
 // seek begins to meet whoever is at addr, and reports whether it did. A slow greeting goes on beside the next, since its
-// packets may be lost. But its peer may be starved, so each puts the next off for longer. The caller holds mu.
+// packets may be lost. But its peer may be starved, so they are few. The caller holds mu.
 func (m *Membership) seek(addr string) bool {
 	s, now := cmp.Or(m.searches[addr], new(search)), time.Now()
 	if s.greetings == greetingsAtOnce || now.Before(s.nextAt) {
 		return false
 	}
 	s.greetings++
-	s.nextAt, m.searches[addr] = now.Add(time.Duration(s.greetings)*tick), s
+	s.nextAt, m.searches[addr] = now.Add(greetingsApart), s
 	m.wg.Go(func() {
 		m.meet(m.ctx, addr)
 		m.mu.Lock()

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -160,8 +161,25 @@ func TestGreetingsToASlowNodeDoNotPileUp(t *testing.T) {
 	})
 	began := time.Now()
 	member.start(slow)
-	time.Sleep(15 * tick)
+	time.Sleep(25 * tick)
 	if got := calls.Load(); got > greetingsAtOnce+1 && time.Since(began) < greetingTimeout { // and one to locate its original
 		t.Errorf("%d greetings wait for an answer", got)
+	}
+}
+
+// A wiped seed waits only a second for its old peers before it lets init found another cluster.
+func TestSeedIsSoughtAtEveryTickHoweverManyStoresAreMissing(t *testing.T) {
+	t.Parallel()
+	hosts := newHosts(t, 2)
+	member, seed := form(hosts[:1])[0], hosts[1]
+	for store := range uint64(300) {
+		member.hear([]*Record{facts(1+store, fmt.Sprintf("127.0.%d.%d:1", 1+store/100, 1+store%100), 1)})
+	}
+	member.Refresh()
+	member.mu.Lock()
+	defer member.mu.Unlock()
+	member.seeds[seed.addr] = 0
+	if member.seekAmong(member.View()); member.searches[seed.addr] == nil {
+		t.Error("it greeted only the others")
 	}
 }
