@@ -35,6 +35,7 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 		outages []outage
 		bound   bool
 	)
+	s.settings.LogMaxBytes = 1 << 20 // since each outage copies the log's files
 	for i, m := range machines {
 		m.dir, m.fs = "/new/data", errorfs.Wrap(disks[i], errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock() // which holds up every machine's next step
@@ -95,9 +96,12 @@ func (s *site) cutAgainAndAgain(founder *machine, from outage, times int) {
 func TestFounderEndsWithItsRangeWhereverItsPowerIsCutThreeTimes(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	lone := s.add(1)
+	lone, times := s.add(1), 3
+	if testing.Short() {
+		times = 2
+	}
 	for _, cut := range s.cutsOfAFounding(lone) {
-		s.cutAgainAndAgain(lone[0], cut, 3)
+		s.cutAgainAndAgain(lone[0], cut, times)
 	}
 }
 
