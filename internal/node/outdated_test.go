@@ -46,6 +46,14 @@ func (s *site) restoreTogether(machines []*machine, backups []string) {
 	s.awaitWhole(machines...)
 }
 
+// letOnlyHear lets news pass only between a witness and one voter. The voters can still hold an election,
+// which makes each sync its log. One that restarts alone may have nothing to write.
+func (s *site) letOnlyHear(witness, voter *machine) {
+	s.setCuts(func(a, b *machine, lane transport.Lane) bool {
+		return a == witness && !onlyGossip(lane) || lane == transport.Lane_NEWS && !(a == witness && b == voter || a == voter && b == witness)
+	})
+}
+
 // awaitOutdated waits until a node says that it refuses all requests.
 func awaitOutdated(t *testing.T, n *node.Node) {
 	t.Helper()
@@ -153,13 +161,13 @@ func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
 	t.Parallel()
 	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
 	witness := witnesses[0]
-	s.setCuts(func(_, _ *machine, lane transport.Lane) bool { return !onlyGossip(lane) })
-	s.start(witness)
+	s.letOnlyHear(witness, voters[2])
+	s.start(append(voters, witness)...)
 	for _, m := range slices.Backward(voters) {
-		s.start(m)
+		s.letOnlyHear(witness, m)
 		witness.hearGoOn(m)
-		m.kill()
 	}
+	s.kill(voters...)
 	s.isolate(witness)
 	s.start(voters[2])
 	for i, m := range voters {
@@ -236,9 +244,10 @@ func TestDiskThatWasTrustedBesideAnOldOneStopsTheClusterOnceItIsShownToBeOld(t *
 	t.Parallel()
 	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
 	witness := witnesses[0]
-	s.setCuts(func(_, _ *machine, lane transport.Lane) bool { return !onlyGossip(lane) })
-	s.start(voters[1], witness)
+	s.letOnlyHear(witness, voters[1])
+	s.start(voters[0], voters[1], witness)
 	witness.hearGoOn(voters[1])
+	s.kill(voters[:2]...)
 	s.isolate(witness)
 	voters[1].replaceDisk(backups[1])
 	s.start(voters[0], voters[2])
