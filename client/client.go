@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -142,6 +143,8 @@ type Client struct {
 	marks      markRounds
 
 	coordinator *txn.Coordinator
+	// coordinators has those of limited callers, by their shares.
+	coordinators sync.Map
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_           [64]byte

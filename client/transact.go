@@ -36,7 +36,21 @@ func (c *Client) GoTransact(ctx context.Context, txn *seampb.Txn, done func(*sea
 		done(nil, errTooManyPending)
 		return
 	}
-	c.coordinator.Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
+	c.coordinatorFor(ctx).Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
+}
+
+// coordinatorFor gives each limited caller of a client in a node a coordinator of its own. In a shared
+// one, the transactions that it keeps waiting for its own keys would fill the window and the queue.
+func (c *Client) coordinatorFor(ctx context.Context) *txn.Coordinator {
+	if c.config.Share == nil || c.config.Limited == nil || !c.config.Limited(ctx) {
+		return c.coordinator
+	}
+	share := c.config.Share(ctx)
+	own, ok := c.coordinators.Load(share)
+	if !ok {
+		own, _ = c.coordinators.LoadOrStore(share, txn.New(txnCluster{c}))
+	}
+	return own.(*txn.Coordinator)
 }
 
 // Settle waits until the transactions that have been answered hold no keys any more. A

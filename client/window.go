@@ -129,8 +129,7 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 	return refused
 }
 
-// shareShift puts a call's share in the top bits of its tag.
-const shareShift = 48
+const shareShift = seampb.ShareShift
 
 // shares gives each caller of a client in a node the windows that a client of its own would have.
 // So calls that wait, however many and however new, hold back only their own caller's.

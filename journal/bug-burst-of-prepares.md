@@ -12,9 +12,7 @@ Each leg is compared with every hold on its keys and every held span, so the wor
 
 **The cost.** One certificate can have about 5,000 legs of Prepares on their way in one range, and fewer beside many Commits or on a key that many hold. While a range has holds, each write takes one more search of them. Nothing stored or sent has changed.
 
-**What is left.** Such a client still takes most of a worker for as long as it goes on, since the processor is not shared fairly. On two crowded cores, another client's put waited for seconds beside thousands of its waiting scans, beside a flood of
-malformed batches, or beside Commits that each read 2 MiB. Memory stayed within the plan.
-The etcd callers of one node count as one certificate at another.
+**What was left.** Such a client could still keep another's put waiting for seconds, and the etcd callers of one node counted as one certificate at another. [Both are fixed](bug-processor-shares.md).
 
 ## A second reader
 

@@ -12,7 +12,7 @@ With one certificate or none, the windows are as they were.
 
 **The tests** are `TestCallsThatWaitHoldBackOnlyTheirOwnCallers`, and `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` under the tag `system`.
 
-**The cost.** With many certificates, a node may owe another 512 calls of each kind for each of them. Two certificates in 65,536 share their windows. At the other node, the calls still count as the first node's.
+**The cost.** With many certificates, a node may owe another 512 calls of each kind for each of them. Two certificates in 65,536 share their windows. At the other node, a limited caller's calls [now count as its own](bug-processor-shares.md).
 
 ## A second reader
 

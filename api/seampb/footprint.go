@@ -33,3 +33,6 @@ func (c *TxnCommand) parts() int {
 	}
 	return parts
 }
+
+// ShareShift is where, in a tag, the client inside a node says for which of its callers a request is.
+const ShareShift = 48

@@ -42,7 +42,7 @@ func (n *Node) serveHTTP() error {
 	mux.Handle("/", n.require("an unlimited", (*certs.Grant).SeesAll, console.New(n.surveyor)))
 
 	n.http = &http.Server{
-		Handler: oneRequestForStrangers(mux), ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
+		Handler: n.ration(mux), ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
 		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	listener := net.Listener(n.web)
@@ -80,12 +80,19 @@ func (n *Node) seatCallers() func(net.Conn, http.ConnState) {
 	}
 }
 
-// oneRequestForStrangers makes a caller without a certificate pay a handshake for each
-// request, and handshakes are rationed.
-func oneRequestForStrangers(next http.Handler) http.Handler {
+// ration makes a caller without a certificate pay a handshake for each request, and handshakes
+// are rationed. The requests of one with a certificate take turns.
+func (n *Node) ration(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS != nil && certs.RoleOf(r.TLS) == "" {
 			w.Header().Set("Connection", "close")
+		} else if r.TLS != nil {
+			done, err := n.server.AwaitHTTPTurn(r.Context(), r.TLS)
+			if err != nil {
+				http.Error(w, "the connection has ended", http.StatusServiceUnavailable)
+				return
+			}
+			defer done()
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -245,6 +245,9 @@ func (a *Account) Crowded() bool { return a.CrowdedBy(a.Held()) }
 // CrowdedBy is Crowded for a caller that knows what is held.
 func (a *Account) CrowdedBy(held int64) bool { return held > allowance && a.pool.Used() > a.pool.limit }
 
+// Roomy reports whether the pool is still some way from dropping connections at once.
+func (a *Account) Roomy() bool { return a.pool.Used() < a.pool.Largest() }
+
 // Limit is that of the account's pool.
 func (a *Account) Limit() int64 { return a.pool.limit }
 

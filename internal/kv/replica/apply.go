@@ -21,7 +21,7 @@ const maxHandled = 4 << 20
 // Apply puts committed entries in the batch, up to one that involves another
 // replica. Call it on the worker; commit the batch and call Publish next.
 func (r *Replica) Apply(b *mvcc.Batch) error {
-	if r.raft.Paused() && r.raft.PassOver() {
+	if r.backlogged = false; r.raft.Paused() && r.raft.PassOver() {
 		r.publish()
 	}
 	if !r.raft.CanApply() {
@@ -31,6 +31,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	scanned := false // there is no telling how long that took, so it ends the range's round
 	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
 		if scanned || r.data.Handled-handled > maxHandled {
+			r.backlogged = true
 			r.host.Schedule(r)
 			break
 		}
@@ -72,6 +73,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 	r.saveProgress(b)
 	return nil
 }
+
+// Backlogged reports whether the last Apply left entries for lack of time. Call it on the worker.
+func (r *Replica) Backlogged() bool { return r.backlogged }
 
 // writesOf returns the writes in the next entry to apply, or nil. They last until it is next
 // called. It changes nothing, so an entry that it refuses is not half applied.

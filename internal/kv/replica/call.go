@@ -56,6 +56,12 @@ func (c *Call) Certificate() any {
 	return nil
 }
 
+// TakesTurns reports whether the call is from a certificate that may not write every key.
+func (c *Call) TakesTurns() bool {
+	to, ok := c.To.(interface{ Unlimited() bool })
+	return ok && !to.Unlimited() && c.Certificate() != nil
+}
+
 // unlimited reports whether a scan's step is from a caller that may write every key, and on behalf of no other.
 func (c *Call) unlimited() bool {
 	to, ok := c.To.(interface{ Unlimited() bool })

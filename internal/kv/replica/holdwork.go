@@ -21,6 +21,8 @@ const (
 	movesPerComparison = 8
 	// A hold has its own copy of its home, and counts once more for each homeBytes of that.
 	homeBytes = 256
+	// A read that waits is compared anew after every entry, and so outside any turn. A limited caller's counts lookedAgain times.
+	lookedAgain = 8
 	// The calls are counted afresh after recountEvery, or after recountSoon if that may spare one its refusal.
 	recountEvery, recountSoon = time.Second, 10 * time.Millisecond
 )
@@ -44,16 +46,20 @@ func (w workAhead) leavesNoRoomFor(step *seampb.TxnCommand) bool {
 	return total >= maxComparisons
 }
 
-func (w *workAhead) add(set *holds.Set, request *seampb.Request) {
-	step := request.Write.GetTxn()
+func (w *workAhead) add(set *holds.Set, c *Call) {
+	request, step := c.Request, c.Request.Write.GetTxn()
 	legs := step.GetLegs()
 	if request.Read != nil {
 		legs = []*seampb.Leg{legOf(request.Read)}
 	} else if step == nil {
 		legs = []*seampb.Leg{eval.LegOf(request.Write)}
 	}
+	times := int64(1)
+	if request.Read != nil && c.TakesTurns() {
+		times = lookedAgain
+	}
 	for _, l := range legs {
-		w.legs, w.compared = w.legs+1, w.compared+set.Comparisons(l)
+		w.legs, w.compared = w.legs+times, w.compared+times*set.Comparisons(l)
 		if step == nil || step.Kind != seampb.TxnCommand_PREPARE {
 			continue
 		}
@@ -86,7 +92,7 @@ func (q *requests) admitWork(c *Call) bool {
 func (hw *holdWork) count(set *holds.Set, c *Call) {
 	who := c.Certificate()
 	w := hw.byCertificate[who]
-	w.add(set, c.Request)
+	w.add(set, c)
 	hw.byCertificate[who] = w
 }
 

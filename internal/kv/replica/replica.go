@@ -35,6 +35,8 @@ type Replica struct {
 	span keys.Span
 	// changed is set from applying a change until it is published.
 	changed bool
+	// backlogged is set if applying stopped for lack of time.
+	backlogged bool
 	// spanDeletes is how much of data.Tombstones the engine has.
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords

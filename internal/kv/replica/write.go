@@ -190,10 +190,14 @@ func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
 // putOff takes writes that their entry had no time for, on any replica.
 func (q *requests) putOff(calls []Call) {
 	for _, c := range calls {
-		if q.replica.host.Now() < c.since+parkTimeout {
-			q.retries = append(q.retries, c)
-		} else {
+		switch {
+		case q.replica.host.Now() >= c.since+parkTimeout:
 			q.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
+		case c.TakesTurns(): // it needs another, or its like would be first in every entry
+			c.counted = false
+			q.replica.host.Resubmit(c)
+		default:
+			q.retries = append(q.retries, c)
 		}
 	}
 }

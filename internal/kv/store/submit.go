@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxInboxCalls bounds the calls waiting for a worker.
+	// maxInboxCalls bounds the calls waiting for a worker, besides those that take turns.
 	maxInboxCalls = 32 << 10
 	// routeGroup is how many calls are routed without taking memory.
 	routeGroup = 64
@@ -127,6 +127,8 @@ func (s *Store) enqueue(calls []assignedCall) {
 			for _, c := range calls[first:] {
 				switch {
 				case !mine(c):
+				case c.TakesTurns():
+					in.limited = append(in.limited, c)
 				case len(in.calls) >= maxInboxCalls:
 					refused = append(refused, c.Call)
 				default:

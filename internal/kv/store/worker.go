@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,7 @@ type worker struct {
 	active               []*replica.Replica
 	replays              []*raftgroup.Group
 	replayAllowance      int
+	turns                turns
 
 	scratch  replica.Scratch
 	batch    *mvcc.Batch
@@ -72,7 +74,8 @@ type inbox struct {
 	// bulk is visits, which come by the thousand. A few are made in each round.
 	bulk     []visit
 	messages []delivery
-	calls    []assignedCall
+	// limited is the calls that must wait for their turns.
+	calls, limited []assignedCall
 	// bytes is the size of the log entries in messages.
 	bytes int
 	// since is when the first of it arrived.
@@ -102,7 +105,7 @@ type assignedCall struct {
 }
 
 func (in *inbox) empty() bool {
-	return len(in.posts)+len(in.bulk)+len(in.messages)+len(in.calls) == 0
+	return len(in.posts)+len(in.bulk)+len(in.messages)+len(in.calls)+len(in.limited) == 0
 }
 
 func newWorker(s *Store, loop int, seed uint64) *worker {
@@ -218,6 +221,8 @@ func (w *worker) takeInputs() time.Duration {
 	clear(visits)
 	w.bulk = w.bulk[len(visits):]
 	w.deliver(in.messages)
+	w.turns.add(w.now, in.limited)
+	in.calls = w.turns.take(w.now, in.calls)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Handle(c.Call) })
 	var due [maxTimers]timer
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
@@ -225,7 +230,8 @@ func (w *worker) takeInputs() time.Duration {
 	clear(in.posts)
 	clear(in.messages)
 	clear(in.calls)
-	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0]}
+	clear(in.limited)
+	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0], limited: in.limited[:0]}
 	return in.since
 }
 
@@ -284,6 +290,9 @@ func (w *worker) nextRound() time.Duration {
 	if w.gatherUntil != 0 {
 		next = w.gatherUntil
 	}
+	if w.turns.waiting {
+		next = min(next, w.turns.nextAt)
+	}
 	if len(w.timers) > 0 {
 		next = min(next, w.timers[0].at)
 	}
@@ -314,7 +323,11 @@ func (s *Store) runExclusively(steps []func() error) error {
 
 // abandon answers the calls that no replica has taken.
 func (w *worker) abandon() {
-	for _, c := range w.inbox.calls {
+	calls := slices.Concat(w.inbox.calls, w.inbox.limited)
+	for _, lane := range w.turns.lanes {
+		calls = append(calls, lane.calls...)
+	}
+	for _, c := range calls {
 		w.resubmits = append(w.resubmits, c.Call)
 	}
 	for _, c := range w.resubmits {

@@ -55,6 +55,15 @@ func (c *conn) holdNow(part *int, now int) {
 	*part = now
 }
 
+// holdFetched counts what the reader has fetched ahead, and reports whether it may fetch more. Reading
+// ahead can be done without, so it must never be why connections are dropped, or go on after this one was.
+func (c *conn) holdFetched(size int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holdNow(&c.ledger.fetched, size)
+	return c.ctx.Err() == nil && c.ledger.account.Roomy()
+}
+
 // crowds reports whether the connection should be given no more. It runs under mu.
 func (c *conn) crowds() bool { return c.ledger.account.CrowdedBy(c.ledger.held) }
 

@@ -157,7 +157,11 @@ func (r *reader) refuse(id uint32) {
 // from its arrival, and the queue of a reader that is behind would lie mostly in the
 // client's socket, where its age cannot be seen. So it is fetched into memory.
 type intake struct {
-	nc      net.Conn
+	nc net.Conn
+	// turn is held from each Read that returns something until the next.
+	turn Turn
+	// hold, unless it is nil, is told how much has been fetched, and reports whether there is room for more.
+	hold    func(fetched int) bool
 	arrived time.Time // of what Read last returned
 	ahead   []chunk
 	size    int
@@ -165,6 +169,8 @@ type intake struct {
 	fellBehind time.Time
 	taken      int
 }
+
+func (c *conn) newIntake() intake { return intake{nc: c.nc, turn: TurnIn(c.ctx), hold: c.holdFetched} }
 
 // remaining returns how long what has been fetched will take, at the pace so far.
 func (in *intake) remaining(now time.Time) time.Duration {
@@ -179,7 +185,18 @@ type chunk struct {
 	arrived time.Time
 }
 
-func (in *intake) Read(p []byte) (n int, err error) {
+func (in *intake) Read(p []byte) (int, error) {
+	in.turn.End()
+	n, err := in.next(p)
+	if err == nil {
+		if err = in.turn.Take(); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+func (in *intake) next(p []byte) (n int, err error) {
 	if len(in.ahead) == 0 {
 		n, err = in.nc.Read(p)
 		if in.arrived = time.Now(); n >= busyRead {
@@ -202,7 +219,7 @@ func (in *intake) Read(p []byte) (n int, err error) {
 func (in *intake) fetch() {
 	for in.size < maxAhead {
 		unread := socket.Unread(in.nc)
-		if unread < busyRead {
+		if unread < busyRead || in.hold != nil && !in.hold(in.size) {
 			return
 		}
 		data := make([]byte, min(unread, maxFetch))

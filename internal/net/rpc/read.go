@@ -49,7 +49,7 @@ type reader struct {
 }
 
 func (c *conn) read(opening string) {
-	r := &reader{conn: c, intake: intake{nc: c.nc}, decoder: decoder{limit: tableSize}}
+	r := &reader{conn: c, intake: c.newIntake(), decoder: decoder{limit: tableSize}}
 	r.in = bufio.NewReaderSize(&r.intake, 2*frameSize)
 	r.parser = http2.NewFramer(nil, r.in)
 	r.parser.SetMaxReadFrameSize(frameSize)
@@ -136,6 +136,7 @@ func (r *reader) run() {
 				}
 			}
 			r.heard.Store(true)
+			r.intake.turn.End()
 			r.handOver(r.intake.size)
 		}
 		if err := r.takeNext(b); err != nil && !r.survives(err) {
@@ -197,6 +198,7 @@ func (r *reader) survives(err error) bool {
 }
 
 func (r *reader) end(err error) {
+	r.intake.turn.End()
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		r.fail(http2.ErrCode(code))
 	} else if e, ok := errors.AsType[http2.StreamError](err); ok {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ const (
 	inspectReport
 	historyReport
 	routesReport
+	httpReport
 	reports
 
 	reportsAtOnce = 4
@@ -34,7 +36,7 @@ const (
 // A caller is one certificate, over all of its connections and both APIs. Shares and turns
 // go by it, so more connections or streams buy none. Without certificates everyone is one caller.
 type caller struct {
-	// share is a hash of its serial number, which it does not choose.
+	// share is a hash of its serial number, which it does not choose, but for limitedShare.
 	share uint16
 	// unlimited is set if it may write every key.
 	unlimited bool
@@ -44,6 +46,8 @@ type caller struct {
 	turns    [reports]chan struct{}
 	// decoders has a place for each of its large gRPC messages that is being decoded.
 	decoders chan struct{}
+	// processors has a place for each of its connections and streams that is at work on what it has sent. It is nil if the caller is unlimited.
+	processors chan struct{}
 	// holds is what it may still add to transactions' holds that have used up their share.
 	holds *rate.Limiter
 
@@ -55,11 +59,18 @@ type caller struct {
 func newCaller(plan memory.Plan, unlimited bool) *caller {
 	c := &caller{unlimited: unlimited, holds: rate.NewLimiter(rate.Limit(float64(plan.HoldRation)/rationTime.Seconds()), int(plan.HoldRation))}
 	c.decoders = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	if !unlimited {
+		c.processors = make(chan struct{}, runtime.GOMAXPROCS(0))
+	}
 	for i := range c.turns {
 		c.turns[i] = make(chan struct{}, reportsAtOnce)
 	}
 	return c
 }
+
+// limitedShare is set in the share of a limited caller. Another node's client puts the share in
+// the tags of the calls that it passes on, and so they count as that caller's here too.
+const limitedShare = 1
 
 // rationTime is how long a caller's ration of holds must last it: as long as a hold is left to its coordinator.
 const rationTime = 5 * time.Second
@@ -73,14 +84,16 @@ type callers struct {
 }
 
 // enter counts a connection, until leave.
-func (cs *callers) enter(state *tls.ConnectionState, plan memory.Plan, unlimited bool) *caller {
+func (cs *callers) enter(serial string, plan memory.Plan, unlimited bool) *caller {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	serial := serialOf(state)
 	c := cs.bySerial[serial]
 	if c == nil {
 		if c = newCaller(plan, unlimited); serial != "" {
-			c.share = uint16(xxhash.Sum64String(serial))
+			c.share = uint16(xxhash.Sum64String(serial)) &^ limitedShare
+		}
+		if !unlimited {
+			c.share |= limitedShare
 		}
 		cs.bySerial[serial] = c
 		cs.count.Add(1)
@@ -143,6 +156,20 @@ func (s *Server) ShareIn(ctx context.Context) uint16 { return s.callerIn(ctx).sh
 
 // LimitedIn reports whether that caller may not write every key.
 func (s *Server) LimitedIn(ctx context.Context) bool { return !s.callerIn(ctx).unlimited }
+
+// AwaitHTTPTurn waits until a request at the HTTP port may be answered. Its connection must have a seat.
+func (s *Server) AwaitHTTPTurn(ctx context.Context, state *tls.ConnectionState) (done func(), _ error) {
+	s.callers.mu.Lock()
+	c := s.callers.bySerial[serialOf(state)]
+	s.callers.mu.Unlock()
+	switch {
+	case c == nil:
+		return nil, net.ErrClosed
+	case c.unlimited:
+		return func() {}, nil
+	}
+	return s.awaitTurn(context.WithValue(ctx, callerKey{}, c), httpReport)
+}
 
 // awaitTurn waits until the caller may have a report built.
 func (s *Server) awaitTurn(ctx context.Context, r report) (done func(), _ error) {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/net/rpc"
 )
 
 // seat returns the context of a new connection under a certificate.
@@ -85,5 +87,88 @@ func TestSmallNestedRequestIsWeighedByItsParts(t *testing.T) {
 	data, _ := codec{}.Append(nil, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}})
 	if weight, err := (codec{}).Weigh(data, new(pb.TxnRequest)); err != nil || weight < compares*int64(unsafe.Sizeof(pb.Compare{})) {
 		t.Errorf("%d compares in %d bytes weigh %d: %v", compares, len(data), weight, err)
+	}
+}
+
+// handed is a stream that has one batch, and then stays open.
+type handed struct {
+	ctx   context.Context
+	batch chan *seampb.RequestBatch
+}
+
+func (h handed) Context() context.Context       { return h.ctx }
+func (handed) Send(*seampb.ResponseBatch) error { return nil }
+
+func (h handed) Recv() (*seampb.RequestBatch, error) {
+	select {
+	case batch := <-h.batch:
+		return batch, nil
+	case <-h.ctx.Done():
+		return nil, h.ctx.Err()
+	}
+}
+
+// hand serves one batch from a caller with a grant.
+func (f *fixture) hand(who *caller, grant certs.Grant, batch *seampb.RequestBatch) *memory.Account {
+	account := f.pool.Open("", false, func() {}, time.Now())
+	ctx := memory.WithAccount(certs.WithGrant(context.WithValue(f.Context(), callerKey{}, who), &grant), account)
+	conn := handed{rpc.WithTurns(ctx, who.processors), make(chan *seampb.RequestBatch, 1)}
+	conn.batch <- batch
+	go f.serveStream(conn)
+	return account
+}
+
+func TestMoreStreamsBuyALimitedCallerNoMoreProcessors(t *testing.T) {
+	f := newFixture(t, 0)
+	guest, other := newCaller(f.cfg.Memory, false), newCaller(f.cfg.Memory, false)
+	for range cap(guest.processors) { // its other streams are at work
+		guest.processors <- struct{}{}
+	}
+	account := f.hand(guest, certs.Grant{Role: certs.Client}, batchOf(1, true))
+	f.hand(other, certs.Grant{Role: certs.Client}, batchOf(1, true))
+	(<-f.fake.writes)()
+	for account.Held() == 0 && len(f.fake.writes) == 0 { // a batch that waits is charged
+		time.Sleep(time.Millisecond)
+	}
+	if len(f.fake.writes) > 0 {
+		t.Fatal("a request reached the store without a turn")
+	}
+	<-guest.processors
+	(<-f.fake.writes)()
+}
+
+// ticketStore hands the test each request's ticket.
+type ticketStore struct {
+	*fakeStore
+	tickets chan *ticket
+}
+
+func (s ticketStore) Submit(reqs []*seampb.Request, to Responder) {
+	for range reqs {
+		s.tickets <- to.(*ticket)
+	}
+}
+
+// Otherwise one etcd caller could use up, at a range's leader, the shares of all that use the same node.
+func TestCallsThatANodePassesOnCountAsTheirLimitedCallers(t *testing.T) {
+	for role, want := range map[certs.Role]int{certs.Node: 3, certs.Client: 1} {
+		f := newFixture(t, 0)
+		store := ticketStore{f.fake, make(chan *ticket, 5)}
+		f.Attach(store, nil)
+		batch, sender := batchOf(5, true), f.callers.enter("sender", f.cfg.Memory, true)
+		for i, serial := range []string{"a", "b", "sender", "a", "b"} {
+			batch.Requests[i].Tag |= uint64(f.callers.enter(serial, f.cfg.Memory, false).share) << seampb.ShareShift
+		}
+		f.hand(sender, certs.Grant{Role: role}, batch)
+		callers := map[any]bool{}
+		for range 5 {
+			ticket := <-store.tickets
+			if callers[ticket.Certificate()] = true; ticket.Unlimited() != (ticket.caller == sender) {
+				t.Errorf("from a %s, a limited caller's call is unlimited", role)
+			}
+		}
+		if len(callers) != want {
+			t.Errorf("from a %s, the calls count as those of %d callers; want %d", role, len(callers), want)
+		}
 	}
 }

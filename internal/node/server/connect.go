@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -78,8 +79,9 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
 	}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
-	who := s.callers.enter(state, s.cfg.Memory, grant.Unlimited())
+	who := s.callers.enter(serialOf(state), s.cfg.Memory, grant.Unlimited())
 	ctx = rpc.WithDecoders(rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder), who.decoders)
+	ctx = rpc.WithTurns(ctx, who.processors)
 	s.metrics.Connections.Add(1)
 	return memory.WithAccount(ctx, account), func() {
 		drop()
@@ -127,6 +129,8 @@ type framed struct {
 	held, uncharged int64
 	// decoded is their part of Server.decoded.
 	decoded int64
+	// turn is the reader's, and is held from the decoding of a frame until its requests are in the store.
+	turn rpc.Turn
 
 	sending sync.Mutex
 }
@@ -138,6 +142,7 @@ func (s *Server) serveFrames(ctx context.Context, c *transport.Client) {
 	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer), account: memory.AccountOf(ctx)}
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	defer f.cancel()
+	f.turn = rpc.TurnIn(f.ctx)
 	context.AfterFunc(f.ctx, func() {
 		c.SetDeadline(time.Now()) // TLS's farewell must not wait for a write
 		c.Close()
@@ -206,6 +211,9 @@ func (f *framed) read() ([]byte, error) {
 
 func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
 	batch := new(seampb.RequestBatch)
+	if err := f.turn.Take(); err != nil {
+		return nil, err
+	}
 	weight, err := codec{}.Weigh(data, batch)
 	if err != nil {
 		return nil, err
@@ -213,17 +221,31 @@ func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
 	if f.uncharged += weight; f.uncharged > memory.ConnectionBytes/2 { // or it is counted with the connection itself
 		weight, f.held, f.uncharged = f.uncharged, f.held+f.uncharged, 0
 		f.account.Charge(weight)
-		if err := f.s.decoded.Acquire(f.ctx, weight); err != nil {
+		if err := f.awaitDecoded(weight); err != nil {
 			return nil, err
 		}
-		f.decoded += weight
 	}
 	return batch, codec{}.Decode(data, batch)
 }
 
+func (f *framed) awaitDecoded(weight int64) error {
+	if !f.s.decoded.TryAcquire(weight) {
+		f.turn.End()
+		if err := f.s.decoded.Acquire(f.ctx, weight); err != nil {
+			return err
+		}
+	}
+	f.decoded += weight
+	return cmp.Or(f.ctx.Err(), f.turn.Take())
+}
+
 func (f *framed) answerRoutes(data []byte) error {
 	var req seampb.RoutesRequest
-	if err := req.UnmarshalVT(data); err != nil {
+	if err := f.turn.Take(); err != nil {
+		return err
+	}
+	err := req.UnmarshalVT(data)
+	if f.turn.End(); err != nil {
 		return err
 	}
 	resp, err := f.s.Routes(f.ctx, &req)

@@ -1,11 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
+	"strconv"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,6 +16,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/net/rpc"
 )
 
 const (
@@ -44,6 +48,7 @@ type stream struct {
 	account *memory.Account
 	wake    chan struct{} // for the sender
 	room    chan struct{} // for the reader
+	turn    *rpc.Turn     // the reader's
 
 	mu       sync.Mutex
 	queue    []sizedResponse
@@ -82,6 +87,11 @@ func (s *Server) serveStream(conn batches) error {
 	defer s.metrics.Streams.Add(-1)
 	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), caller: s.callerIn(conn.Context()), account: memory.AccountOf(conn.Context())}
 	st.wake, st.room = make(chan struct{}, 1), make(chan struct{}, 1)
+	if f, ok := conn.(*framed); ok {
+		st.turn = &f.turn
+	} else {
+		st.turn = new(rpc.TurnIn(st.ctx))
+	}
 	defer st.discard()
 	defer context.AfterFunc(s.presentEra(), func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
@@ -112,6 +122,7 @@ func (st *stream) receive(conn batches) error {
 	var reads, writes []*seampb.Request
 	in := gatherer{conn: conn}
 	defer in.release()
+	defer st.turn.End()
 	for {
 		// It waits here, and never with a batch in hand, which would be many times the size that it came in.
 		if err := st.awaitRoom(conn.Context()); err != nil {
@@ -126,11 +137,11 @@ func (st *stream) receive(conn batches) error {
 		st.mu.Lock()
 		st.holding, st.pinged = holding, st.pinged || pinged
 		st.mu.Unlock()
-		if err := st.witness(conn.Context(), batch.Questions); err != nil {
+		if err := st.witness(conn.Context(), batch); err != nil {
 			return err
 		}
 		for part := range slices.Chunk(batch.Requests, writeGroup) {
-			if err := conn.Context().Err(); err != nil {
+			if err := st.awaitTurn(batch); err != nil {
 				return err
 			}
 			reads, writes = st.sort(part, reads[:0], writes[:0])
@@ -139,10 +150,25 @@ func (st *stream) receive(conn batches) error {
 			clear(reads)
 			clear(writes)
 		}
+		st.turn.End()
 		if err := st.answer(conn); err != nil {
 			return err
 		}
 	}
+}
+
+// awaitTurn comes before work on a batch. While that waits it is charged in full, since a small one was not weighed by its parts.
+func (st *stream) awaitTurn(batch *seampb.RequestBatch) error {
+	if st.turn.Try() {
+		return st.ctx.Err()
+	}
+	var size int64
+	for _, req := range batch.Requests {
+		size += int64(req.Footprint())
+	}
+	st.account.Charge(size)
+	defer st.account.Release(size)
+	return st.turn.Take()
 }
 
 // sort divides requests into writes and the rest. It deals itself with those that
@@ -172,22 +198,41 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 	return reads, writes
 }
 
+// submit may reorder the slice.
 func (st *stream) submit(reqs []*seampb.Request, writes bool) {
-	if t := st.admit(reqs, writes); t != nil {
-		t.submit(reqs)
+	slices.SortStableFunc(reqs, func(a, b *seampb.Request) int { return cmp.Compare(st.passedOnFor(a), st.passedOnFor(b)) })
+	for len(reqs) > 0 {
+		n := 1
+		for n < len(reqs) && st.passedOnFor(reqs[n]) == st.passedOnFor(reqs[0]) {
+			n++
+		}
+		if t := st.admit(reqs[:n], writes); t != nil {
+			t.submit(reqs[:n])
+		}
+		reqs = reqs[n:]
 	}
 }
 
-// admit returns a ticket for all of reqs, or refuses them all. One stream may take
-// half of the node's budget. One that asks for little is served though that is used up.
+// passedOnFor returns the share of the limited caller for whom another node has sent a request, or 0.
+func (st *stream) passedOnFor(req *seampb.Request) uint16 {
+	if share := uint16(req.Tag >> seampb.ShareShift); share&limitedShare != 0 && st.grant.Role == certs.Node {
+		return share
+	}
+	return 0
+}
+
+// admit returns a ticket for all of reqs, which are one caller's, or refuses them all. One stream may take half of
+// the node's budget, unless it is a node's and so carries many callers. One that asks for little is served though that is used up.
 func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
-	if len(reqs) == 0 {
-		return nil
+	who := st.caller
+	if share := st.passedOnFor(reqs[0]); share != 0 {
+		who = st.s.callers.enter("share "+strconv.Itoa(int(share)), st.s.cfg.Memory, false)
+		defer st.s.callers.leave(who, time.Now())
 	}
 	n, cost := int64(len(reqs)), st.s.budget.price(reqs)
 	out := &outlet{st: st, share: cost.all / n, writes: writes}
 	st.mu.Lock()
-	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2
+	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2 && st.grant.Role != certs.Node
 	st.inFlight += n * out.share
 	modest := st.inFlight <= st.s.budget.limit/modestShare
 	st.mu.Unlock()
@@ -196,7 +241,7 @@ func (st *stream) admit(reqs []*seampb.Request, writes bool) *ticket {
 		return nil
 	}
 	if !greedy {
-		if t := st.s.admit(st.caller, cost, writes, modest, out); t != nil {
+		if t := st.s.admit(who, cost, writes, modest, out); t != nil {
 			return t
 		}
 	}
@@ -212,6 +257,7 @@ func (st *stream) awaitRoom(ctx context.Context) error {
 		if !full {
 			return nil
 		}
+		st.turn.End()
 		signal(st.wake) // for any words
 		select {
 		case <-st.room:

@@ -160,6 +160,7 @@ type relayed struct {
 }
 
 func (r relayed) Certificate() any { return r.t.Certificate() }
+func (r relayed) Unlimited() bool  { return r.t.Unlimited() }
 func (r relayed) Caller() any      { return r.t.Caller() }
 
 func (r relayed) Respond(resp *seampb.Response) {

@@ -26,9 +26,9 @@ func (s *Server) Witness(questions []*seampb.Question) []*seampb.Word {
 }
 
 // witness queues the answers to questions. The caller must wake the sender.
-func (st *stream) witness(ctx context.Context, questions []*seampb.Question) error {
-	for part := range slices.Chunk(questions, writeGroup) {
-		if err := cmp.Or(st.awaitRoom(ctx), ctx.Err()); err != nil {
+func (st *stream) witness(ctx context.Context, batch *seampb.RequestBatch) error {
+	for part := range slices.Chunk(batch.Questions, writeGroup) {
+		if err := cmp.Or(st.awaitRoom(ctx), st.awaitTurn(batch)); err != nil {
 			return err
 		}
 		words, size := st.s.Witness(part), int64(len(part))*wordSize
