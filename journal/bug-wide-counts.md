@@ -41,9 +41,7 @@ Without those it passed with 73 and 71, and a new seed passed with 71 and 57.
 **The cost.** While such scans keep stalling, a write can wait for a second again and again, where it was a quarter of that. In the starved runs, from a fifth fewer puts to a tenth more were done.
 
 **What is left.** Most attempts that still failed on starved cores took longer than the second for which any fence holds. So the full `wide` can still fail `sufficient` on such cores, as it did once in the seventh check.
-The wide scans of a certificate that only reads, or has a prefix, fare as before.
-That is the known issue `limited-wide-scans`, and `TestLimitedCallersSlowWideScansGetThroughToo` is its expected failure. No fix was built. A range cannot tell such a scan that a fault has stalled from
-one that stalls on purpose. Bars that are kept for each certificate would still hit a caller whose own scans were stalled.
+The wide scans of a certificate that only reads, or has a prefix, had [a fix of their own](bug-limited-wide-scans.md).
 
 ## Changed tests
 

@@ -31,6 +31,10 @@ const (
 	// barred only once they are owed unlimitedOwed, which scans that take their rests do not come to.
 	unlimitedOwed = 3 * maxHold
 
+	// For the same reason a bar is not served if it can be paid for with time that the range has lately had without one, up
+	// to maxSaved. So stalls that come now and then spoil no other scan, and stalls without end get no more than they did.
+	maxSaved = 30 * time.Second
+
 	// Those figures are for a range whose commits take up to promptCommit.
 	promptCommit = 4 * time.Millisecond
 	// A fence must outlast the slowest commit in its scan's span, and then a round trip.
@@ -76,6 +80,8 @@ type fences struct {
 	evenAt, barredUntil time.Duration
 	// briefUntil is when a wait may be long again.
 	briefUntil time.Duration
+	// The time since savedFrom can pay for bars. A new leader has none saved, or each would hand out more. 0 saves nothing.
+	savedFrom time.Duration
 }
 
 type fence struct {
@@ -90,7 +96,7 @@ func (f *fences) allowedAt(unlimited bool) time.Duration {
 	if unlimited {
 		return f.evenAt - unlimitedOwed
 	}
-	return f.barredUntil
+	return max(f.barredUntil, f.allowedAt(true))
 }
 
 // put adds a fence that was asked for at some time. It may be repeated. One that finds no room is
@@ -137,14 +143,31 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	waited := now - f.blockedAt
 	f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
 	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
+	barredUntil, briefUntil := f.barredUntil, f.briefUntil
 	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, maxHold); f.evenAt-now >= maxOwed {
-		f.barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)
+		barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)
 	}
 	if excess := min(waited, maxHold) - commits.hold(longWait); !brief && excess > 0 {
-		f.briefUntil = f.evenAt + longFactor*excess
+		briefUntil = f.evenAt + longFactor*excess
 	} else if brief && excess >= 0 {
-		f.barredUntil = max(f.barredUntil, f.briefUntil)
+		barredUntil = max(barredUntil, briefUntil)
+	}
+	if until := max(barredUntil, briefUntil); until > now && !f.payFor(until, now) {
+		f.barredUntil, f.briefUntil = barredUntil, briefUntil
 	}
 	f.list, f.blockedAt = f.list[:0], 0
 	return 0
+}
+
+// payFor spends the time from the start of a wait until the end of its bars, and reports whether so much
+// was saved. If it was not, those bars are served, and nothing is saved before they end.
+func (f *fences) payFor(until, now time.Duration) bool {
+	if f.savedFrom == 0 {
+		return false
+	}
+	if f.savedFrom = max(f.savedFrom, now-maxSaved) + until - f.blockedAt; f.savedFrom <= now {
+		return true
+	}
+	f.savedFrom = until
+	return false
 }

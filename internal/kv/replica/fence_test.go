@@ -70,6 +70,35 @@ func TestFencesThatNeverRestAreSeldomLong(t *testing.T) {
 	}
 }
 
+// Whatever a reader asks for, and whether or not it pauses to let the range save.
+func TestSavedTimeBuysAReaderNoLargerShare(t *testing.T) {
+	const ms, span = time.Millisecond, 10 * time.Minute
+	for _, hold := range []time.Duration{3 * ms, 90 * ms, longWait, 400 * ms, maxHold} {
+		for _, pause := range []time.Duration{0, 3 * time.Second, maxSaved} {
+			f := fences{savedFrom: time.Hour}
+			var blocked, long, waited time.Duration
+			for now := time.Hour; now < time.Hour+span; now += ms {
+				if now%(pause+10*time.Second) >= pause && now >= f.allowedAt(false) && len(f.list) == 0 {
+					f.put(1, false, now, hold, now)
+				}
+				if f.holdUntil(now, 0) != 0 {
+					blocked, waited = blocked+ms, waited+ms
+					continue
+				}
+				if waited > longWait {
+					long += waited - longWait
+				}
+				if waited = 0; f.evenAt-now > unlimitedOwed+maxHold {
+					t.Fatalf("fences of %v, pauses of %v: the writers are owed %v", hold, pause, f.evenAt-now)
+				}
+			}
+			if blocked > span/2+unlimitedOwed || long > span/5*3/4+maxHold {
+				t.Errorf("fences of %v, pauses of %v: writers waited for %v, and for %v beyond what is brief", hold, pause, blocked, long)
+			}
+		}
+	}
+}
+
 func TestUnlimitedCallerTooLeavesWritersHalfTheTime(t *testing.T) {
 	var f fences
 	var blocked time.Duration

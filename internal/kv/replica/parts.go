@@ -41,6 +41,7 @@ func (o forRaft) Elected() {
 	r.leading = &leadership{Controller: controller.New(controller.Config{
 		Env: &r.env.Env, Pacing: r.env.Pacing, Host: r.host, Clock: &r.clock, Group: &r.raft, Range: forController{r}, Meter: &r.meter,
 	})}
+	r.leading.fences.savedFrom = r.host.Now()
 }
 
 func (o forRaft) RoleChanged() {

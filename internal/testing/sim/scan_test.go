@@ -83,6 +83,11 @@ func TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling(t *testing.T) {
 	scanWidelyAmongStalls(t, true)
 }
 
+func TestLimitedCallersSlowWideScansGetThroughToo(t *testing.T) {
+	t.Parallel()
+	scanWidelyAmongStalls(t, false)
+}
+
 func scanWidelyAmongStalls(t *testing.T, unlimited bool) {
 	names := strings.Fields("a b c d e f g h")
 	c := startStill(names...)
