@@ -1,16 +1,50 @@
-# A wrong leader is copied over both followers before any check
+# A wrong leader was copied over both followers before any check
 
-This is open, as the known issue `copied-before-a-check`.
+A part of this is still open, as the known issue `copied-before-a-check`.
 
-## How it shows
+## How it showed
 
-Bad memory changes a value on the leader. Both followers are then moved to other stores, or fall behind and get snapshots. All three now agree, every later check passes, and reads return the wrong value.
+Bad memory changed a value on the leader. Both followers were then moved to other stores, or fell behind and got snapshots. All three now agreed, every later check passed, and reads returned the wrong value.
 One of 250 random scripts with a wrong value ended so. `TestWrongLeaderIsFoundOutThoughItsFollowersMove` shows it with no outage at all, by removing two nodes.
 
 ## The cause
 
-A snapshot is taken on its sender's word. A check follows it, but comes after the next move, waits for its turn at 4 MB a second, and needs three healthy voters.
-Only [a difference that has been seen](bug-difference-without-a-verdict.md) holds anything back.
+A snapshot was taken on its sender's word. A check followed it, but came after the next move, waited for its turn at 4 MB a second, and needed three healthy voters.
+
+## The fix
+
+Making a copy destroys nothing. The step that cannot be undone is losing the last voter that is no copy of the leader. So the leader now checks the voters before any of them is dropped, and as soon as one has been refilled.
+
+That check does not wait for its turn, has a queue of its own for its digests, and takes whichever voters are well, even if they are two. It has done its work once a voter that is no copy agrees with the leader, so one that is paused or slow holds nothing up.
+If none does, the leader waits for them all, but only for 10 s beyond its own digest, and a minute in all. A voter whose store is gone is dropped at once.
+A learner that is there when a difference is found may be a copy of the wrong replica, so it is dropped.
+Removing a node is also how an operator settles a dispute. One that this check brings out would thus be settled at once, against the voter that was to go. So a removal that began before the dispute strikes out no opinion, and waits.
+
+A check before each learner is added was tried first. It needed three digests, so a paused or full voter was never replaced, and it missed a fault between the check and the snapshot.
+
+## Outages that overlap
+
+A follower that is away when the other is refilled gives no digest, and when it returns the two have no entry in common. But every value that was written in its time, and that the snapshot can still be asked for, must be on it, and the same.
+If the snapshot's history reaches back to that time, it must also lack no value that the follower then had. So a voter compares those as the chunks arrive, with each replica that the snapshot covers.
+Its time ends before its first undecided hold, and a range that was rebuilt since is left out. A refusal counts as two digests that differ.
+
+It is done only if no other voter is well, up to date and no copy of the leader. Otherwise that one is the better witness, since it has every key, and a wrong follower is simply overwritten, as before.
+To look for false alarms, the simulator was also run with every voter comparing every snapshot.
+
+## Tests
+
+They are in `scenario/vouch_test.go` and `mvcc/compare_test.go`. The mutants are `vouched-before-a-drop`, `vouched-after-a-copy`, `copy-vouches-for-nobody`, `tainted-learner`, `earlier-removal-says-nothing`, `last-witness-compares` and `contradicted-leader-stops`.
+
+## Changed tests
+
+The first script of `recover_with_transactions` looked for a hold one second after a recovery, and now looks after three. It expects the same. The Resolve is sent by the simulator's caller, whose route still names a dead leader, and which
+retries random nodes after random pauses. The new check changed those draws, and the Resolve arrived after 1.4 s. With eleven other seeds it still arrives within the second. No check was open at the time.
+
+## What it cost
+
+Each voter reads the range once more for every move and every refill, and sooner than before. The move, and any split or merge of that range, waits for two of those digests. A repair can wait 10 s if the leader's only other voter gives none.
+A voter that compares a snapshot reads its old data once. If it is the wrong one itself, and the third is down, the range now waits for the third, where it used to heal by luck.
+`Change` has the new field `urgent`, `RangeState` has `tainted`, which a verdict sets, and `Party` has `was_leaving`. A leader asks its voters for their sources by a new control message. A snapshot's header has `compare`, and its refusal `differs`.
 
 ## No rule covers every case
 
@@ -18,12 +52,10 @@ A and B take some adds to a counter while C is away. B goes down, and A's counte
 There is another history, with no fault and with one add of a different amount, in which all three stores now hold the same as in this one. A rule that refuses either snapshot here refuses it there, and so stops a range that has a
 healthy majority, or leaves it short for good. Only a log that is never truncated could tell the two apart. That part is a limit in the README.
 
-## Two rules would cover most of the rest
+## What is left
 
-1. **Check before copying.** While two voters are up to date, compare them before a snapshot is sent or a learner is added. That covers moves, and restarts in turn.
-2. **Compare while installing.** A live key of a snapshot that was last written before the receiver's own closed timestamp must be on the receiver too, and the same. That needs no common entry, and covers
-   outages that overlap, for the keys that did not change. It must leave out keys that were held and ranges that were rebuilt, and it needs a new refusal that opens a dispute. A false alarm would stop a healthy range until an operator came. It was not built.
+A replica is compared only with a snapshot of its own keys. One that missed the check, and was replaced while it was away, is dropped unseen when it returns. So are the keys beyond a snapshot, if the range has split meanwhile.
+`TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` shows the first. It takes a wrong leader, and outages of both followers that overlap, or that follow so closely that the check after the first refill did not end.
 
-The first was tried for moves: a range was checked, ahead of its turn, before each learner was added. That named the wrong leader in the test, and so found [another bug](bug-diverged-leader-with-no-successor.md).
-But nine tests then failed, most of them since a range was no longer repaired or moved. A voter that is paused, or has no room for its snapshot, gives no digest, and is just the one that must be replaced. So the rule needs a check by two
-replicas, and a bounded wait. It also adds three digests to every move, including those that a merge needs. It is the next thing to try.
+Refusing to replace such a replica would leave healthy ranges short for as long as a node is dead. Comparing it on its return needs a new exchange of keys with each range that now holds some of them, and a dispute with a party that is no member of those ranges.
+A false alarm there would stop ranges that are whole, so it was not built. The comparison also leaves out holds, decisions and the records of request IDs, which only a digest covers.

@@ -30,7 +30,7 @@ It asked that each follower have the right value or a copy. It now asks that B h
 
 Such a range refuses reads until the third replica is back, even if its leader was the right one. A repair can wait 10 s. Nothing that is stored or sent has changed, and no entry applies differently.
 
-A difference is still forgotten if the leader changes within those 10 s, or if a change to the range was under way as the digests came. See also [what is copied before any check](bug-copied-before-a-check.md).
+A change of leader within those 10 s [was a further bug](bug-difference-forgotten-by-the-next-leader.md). See also [what is copied before any check](bug-copied-before-a-check.md).
 
 ## A second reader
 

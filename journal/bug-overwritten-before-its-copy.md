@@ -32,10 +32,10 @@ To send no snapshot at all while digests differ would have stopped a range for u
 
 Such a snapshot waits for the copy. A replica that was overwritten before its verdict keeps a second, needless one. Nothing that is stored or sent has changed.
 
-A snapshot that set out before the difference was known is not called back. A wrong leader that overwrites both followers before any check ends [still leaves three replicas that agree](bug-copied-before-a-check.md).
+A snapshot that set out before the difference was known is not called back. A wrong leader that overwrites both followers before any check ends [is another bug](bug-copied-before-a-check.md).
 
 ## A second reader
 
 Scripts in the simulator added a nearly full disk, a restart, a dead node, a move and a split between the difference and its verdict. The range went on answering with replicas that were known to differ, and for ever if the third
-could keep no copy. [That is fixed](bug-difference-without-a-verdict.md). A replica that can keep no copy still gets no snapshot, and is not replaced even if there is a spare node, until an operator makes room.
-Status calls its range under-replicated or unavailable, and its node's log says why. No other way to stay down was found.
+could keep no copy. [That is fixed](bug-difference-without-a-verdict.md). A replica that can keep no copy gets no snapshot [until an operator makes room or removes its node](bug-no-room-for-a-copy.md).
+No other way to stay down was found.

@@ -99,21 +99,24 @@ const (
 	Trouble_DISPUTED Trouble_Kind = 8
 	// They have just sent away a caller that they kept waiting.
 	Trouble_REFUSING Trouble_Kind = 9
+	// From any replica: it is not refilled or removed until it has kept a copy of its data, and cannot.
+	Trouble_NO_COPY Trouble_Kind = 10
 )
 
 // Enum value maps for Trouble_Kind.
 var (
 	Trouble_Kind_name = map[int32]string{
-		0: "LEADERLESS",
-		1: "WAITING",
-		2: "HALTED",
-		3: "DIVERGED",
-		4: "BEHIND",
-		5: "STALLED",
-		6: "FROZEN",
-		7: "FULL",
-		8: "DISPUTED",
-		9: "REFUSING",
+		0:  "LEADERLESS",
+		1:  "WAITING",
+		2:  "HALTED",
+		3:  "DIVERGED",
+		4:  "BEHIND",
+		5:  "STALLED",
+		6:  "FROZEN",
+		7:  "FULL",
+		8:  "DISPUTED",
+		9:  "REFUSING",
+		10: "NO_COPY",
 	}
 	Trouble_Kind_value = map[string]int32{
 		"LEADERLESS": 0,
@@ -126,6 +129,7 @@ var (
 		"FULL":       7,
 		"DISPUTED":   8,
 		"REFUSING":   9,
+		"NO_COPY":    10,
 	}
 )
 
@@ -2449,12 +2453,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
-	"\fBADLY_SPREAD\x10\x03\"\x81\x02\n" +
+	"\fBADLY_SPREAD\x10\x03\"\x8e\x02\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x12\n" +
-	"\x04term\x18P \x01(\x04R\x04term\"\x88\x01\n" +
+	"\x04term\x18P \x01(\x04R\x04term\"\x95\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
@@ -2469,7 +2473,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x06\x12\b\n" +
 	"\x04FULL\x10\a\x12\f\n" +
 	"\bDISPUTED\x10\b\x12\f\n" +
-	"\bREFUSING\x10\t\"\xa3\x06\n" +
+	"\bREFUSING\x10\t\x12\v\n" +
+	"\aNO_COPY\x10\n" +
+	"\"\xa3\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

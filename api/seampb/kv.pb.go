@@ -2085,7 +2085,9 @@ type ReplicaInfo struct {
 	// The replica has every write up to this. It is before closed while a transaction holds a key that it may write, or its request ID.
 	Complete int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How often, as leader, it has kept reads or writes waiting until it had to send them away.
-	Timeouts      uint64 `protobuf:"varint,80,opt,name=timeouts,proto3" json:"timeouts,omitempty"`
+	Timeouts uint64 `protobuf:"varint,80,opt,name=timeouts,proto3" json:"timeouts,omitempty"`
+	// It has been asked to keep a copy of its data, which is in doubt, and cannot.
+	NoCopy        bool `protobuf:"varint,81,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2286,6 +2288,13 @@ func (x *ReplicaInfo) GetTimeouts() uint64 {
 		return x.Timeouts
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetNoCopy() bool {
+	if x != nil {
+		return x.NoCopy
+	}
+	return false
 }
 
 type RoutesRequest struct {
@@ -2974,7 +2983,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xdc\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf5\x05\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -3003,7 +3012,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12'\n" +
 	"\x0flogged_outgoing\x18F \x01(\x04R\x0eloggedOutgoing\x12\x1a\n" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
-	"\btimeouts\x18P \x01(\x04R\btimeouts\"\xc4\x01\n" +
+	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
+	"\ano_copy\x18Q \x01(\bR\x06noCopy\"\xc4\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

@@ -543,6 +543,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LoggedOutgoing = m.LoggedOutgoing
 	r.Complete = m.Complete
 	r.Timeouts = m.Timeouts
+	r.NoCopy = m.NoCopy
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1586,6 +1587,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.Timeouts != that.Timeouts {
+		return false
+	}
+	if this.NoCopy != that.NoCopy {
 		return false
 	}
 	if len(this.OldDisks) != len(that.OldDisks) {
@@ -3410,6 +3414,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.NoCopy {
+		i--
+		if m.NoCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Timeouts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timeouts))
 		i--
@@ -4747,6 +4763,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.Timeouts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timeouts))
+	}
+	if m.NoCopy {
+		n += 3
 	}
 	if len(m.OldDisks) > 0 {
 		l = 0
@@ -9225,6 +9244,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCopy = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64
@@ -14725,6 +14764,26 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCopy = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -32,43 +33,94 @@ type consistencyCheck struct {
 	until             time.Duration
 	// answers are by store.
 	answers map[uint64]*wire.Digest
-	missed  bool
-	// differs is set if they show a difference that the log does not know of. The check then ends in a verdict.
-	differs bool
+	// missed are the stores that will give none.
+	missed []uint64
+	urgent bool
+	// second is set if it began with a difference in the log.
+	second bool
 }
 
 // checkConsistency takes a check one step on, and reports whether it proposed a change.
 func (ctl *Controller) checkConsistency() bool {
-	c := ctl.check
-	if c == nil {
+	c := ctl.openCheck()
+	switch {
+	case c == nil:
 		return ctl.beginCheck()
-	}
-	overdue := c.missed || ctl.clock.Now() >= c.until
-	if c.generation != ctl.desc().Generation || overdue && !c.differs {
+	case len(c.answers) == placement.Replication, ctl.state().Disputed && len(ctl.awaited()) == 0 && ctl.state().Verdict(c.answers) != nil:
+		return ctl.judge(c)
+	case len(c.missed) > 0 || ctl.clock.Now() >= c.until:
 		ctl.abandonCheck()
 		return ctl.beginCheck()
 	}
-	if silent := ctl.unanswered(); len(silent) > 0 && !overdue {
-		for _, store := range silent {
-			ctl.tell(store, ctl.desc().Id, &wire.Control{DigestQuestion: &wire.Digest{Index: c.index}})
-		}
-		return false
-	}
-	ctl.check, ctl.checkingSince = nil, 0
-	return ctl.judge(c)
+	ctl.askForDigests()
+	return false
 }
 
-// owesVerdict reports whether the open check has shown a difference. Any change to the range would spoil it.
-func (ctl *Controller) owesVerdict() bool { return ctl.check != nil && ctl.check.differs }
+// openCheck returns nil if there is none, or if a change to the range has spoilt it.
+func (ctl *Controller) openCheck() *consistencyCheck {
+	if ctl.check != nil && ctl.check.generation != ctl.desc().Generation {
+		ctl.abandonCheck()
+	}
+	return ctl.check
+}
+
+func (ctl *Controller) askForDigests() {
+	for _, store := range ctl.unanswered() {
+		ctl.tell(store, ctl.desc().Id, &wire.Control{DigestQuestion: &wire.Digest{Index: ctl.check.index}})
+	}
+}
 
 func (ctl *Controller) unanswered() []uint64 {
 	return slices.DeleteFunc(ctl.desc().Voters(), func(store uint64) bool { return ctl.check.answers[store] != nil })
 }
 
+// awaited returns the stores that can be expected to answer the open check, and have not.
+func (ctl *Controller) awaited() []uint64 {
+	return slices.DeleteFunc(ctl.unanswered(), func(store uint64) bool {
+		return !ctl.canDigest(store) || slices.Contains(ctl.check.missed, store)
+	})
+}
+
+// canDigest reports whether a voter's store is well, and can reach the end of the log.
+func (ctl *Controller) canDigest(store uint64) bool {
+	return store == ctl.env.Store || ctl.env.Peers.Health(store) == peers.Healthy && !ctl.group.LacksLog(ctl.desc().OnStore(store).Replica)
+}
+
+// sawDifference reports whether two voters are known to differ, with no verdict yet.
+func (ctl *Controller) sawDifference() bool {
+	return len(ctl.differing) > 0 || len(ctl.state().Differing) > 0
+}
+
+// seekVerdict reports whether one is owed. Any other change to the range would spoil it.
+func (ctl *Controller) seekVerdict() bool {
+	s := ctl.state()
+	left := func(p *wire.Party) bool { return !slices.Contains(s.Range.Voters(), p.Store) }
+	if len(s.Differing) > 0 || s.Disputed || s.Diverged != 0 || slices.ContainsFunc(ctl.differing, left) {
+		ctl.differing = nil
+	}
+	if !ctl.sawDifference() || s.Range.Joint() {
+		return false
+	}
+	switch c := ctl.openCheck(); {
+	case s.Reshaping():
+	case c != nil && len(c.answers) == placement.Replication:
+		ctl.judge(c)
+	case len(s.Differing) == 0:
+		ctl.propose(&wire.Change{Generation: s.Range.Generation, Differing: ctl.differing})
+	case c == nil:
+		ctl.proposeCheck(true, tieTimeout)
+	case ctl.clock.Now() >= c.until, len(ctl.unanswered()) == len(c.missed), c.second && len(ctl.awaited()) == 0:
+		ctl.judge(c)
+	default:
+		ctl.askForDigests()
+	}
+	return true
+}
+
 // abandonCheck has another begin, and says so if they keep coming to nothing.
 func (ctl *Controller) abandonCheck() {
 	now := ctl.clock.Now()
-	if now >= ctl.checkingSince+checkTimeout {
+	if ctl.checkingSince != 0 && now >= ctl.checkingSince+checkTimeout {
 		ctl.logger().Warn("consistency checks of this range do not end", "unanswered", ctl.unanswered())
 		ctl.checkingSince = 0
 	}
@@ -82,12 +134,14 @@ func (ctl *Controller) beginCheck() bool {
 	if m.checkAt == 0 {
 		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(2*int64(ctl.env.Settings.RangeCheckEvery)))
 	}
-	if now < m.checkAt || !ctl.state().Checkable() || ctl.desc().Joint() || len(ctl.desc().Members) != placement.Replication {
+	s, voters := ctl.state(), ctl.desc().Voters()
+	if now < m.checkAt || !s.Checkable() || s.Range.Joint() || len(voters) != placement.Replication || s.LearnerStore() != 0 && !s.Disputed {
 		return false
 	}
-	for _, m := range ctl.desc().Members {
-		store, _ := ctl.env.Cluster().Store(m.Store)
-		if dismissed := ctl.state().Disputed && store.Leaving; dismissed || m.Learner || ctl.env.Peers.Health(m.Store) != peers.Healthy {
+	for _, id := range voters {
+		store, _ := ctl.env.Cluster().Store(id)
+		dismissed := s.Disputed && store.Leaving && !s.Party(s.Range.OnStore(id).Replica).GetWasLeaving()
+		if dismissed || ctl.env.Peers.Health(id) != peers.Healthy {
 			return false
 		}
 	}
@@ -96,12 +150,25 @@ func (ctl *Controller) beginCheck() bool {
 	if free := ctl.pacing.checkedUntil.Load(); int64(now) < free || !ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now+cost)) {
 		return false
 	}
-	if !ctl.propose(&wire.Change{Check: true}) {
+	return ctl.proposeCheck(false, checkTimeout)
+}
+
+// proposeCheck replaces any open check, and reports whether it could.
+func (ctl *Controller) proposeCheck(urgent bool, timeout time.Duration) bool {
+	if !ctl.propose(&wire.Change{Check: true, Urgent: urgent}) {
 		return false
 	}
-	m.checkAt, ctl.checkingSince, ctl.keptBy = 0, cmp.Or(ctl.checkingSince, now), nil
+	now := ctl.clock.Now()
+	if !urgent || ctl.state().LearnerStore() == 0 { // or that has yet to be compared
+		ctl.meter.checkAt = 0
+	}
+	if !urgent {
+		ctl.checkingSince = cmp.Or(ctl.checkingSince, now)
+	}
+	ctl.keptBy = nil
 	ctl.check = &consistencyCheck{
-		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + checkTimeout, answers: map[uint64]*wire.Digest{},
+		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + timeout, answers: map[uint64]*wire.Digest{},
+		urgent: urgent, second: ctl.sawDifference(),
 	}
 	return true
 }
@@ -113,30 +180,39 @@ func checkCost(rangeBytes, storeBytes int64) time.Duration {
 }
 
 func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
-	switch c := ctl.check; {
-	case c == nil || answer.Index != c.index || ctl.desc().OnStore(store) == nil:
-	case answer.Missed:
-		c.missed = true
-	default:
-		for _, other := range c.answers {
-			if other.Sum != answer.Sum && !ctl.state().Disputed {
-				ctl.sawDifference, c.differs, c.until = true, true, min(c.until, ctl.clock.Now()+tieTimeout)
-			}
+	c, desc := ctl.check, ctl.desc()
+	if c == nil || answer.Index != c.index || !slices.Contains(ctl.unanswered(), store) || slices.Contains(c.missed, store) {
+		return
+	}
+	if answer.Missed {
+		c.missed = append(c.missed, store)
+	} else {
+		c.answers[store] = answer
+	}
+	for _, m := range desc.Members {
+		if other := c.answers[m.Store]; other != nil && !answer.Missed && other.Sum != answer.Sum && !ctl.state().Disputed && !ctl.sawDifference() {
+			ctl.differing, ctl.meter.checkAt = rangestate.Opposed(m, desc.OnStore(store)), ctl.clock.Now()
+			c.until = min(c.until, ctl.clock.Now()+tieTimeout)
 		}
-		if c.answers[store] = answer; len(c.answers) == placement.Replication {
-			ctl.ReconcileIn(0)
-		}
+	}
+	if c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited()) == 0) || ctl.sawDifference() || len(c.answers) == placement.Replication {
+		ctl.ReconcileIn(0)
 	}
 }
 
-// judge reports whether it proposed a change.
+// judge ends a check that has a verdict, and reports whether it proposed a change.
 func (ctl *Controller) judge(c *consistencyCheck) bool {
 	ctl.env.Counters.ConsistencyChecks.Add(1)
-	ctl.sawDifference = len(c.answers) < placement.Replication
+	ctl.check, ctl.checkingSince = nil, 0
 	verdict := ctl.state().Verdict(c.answers)
+	for _, p := range verdict.Parties {
+		if store, _ := ctl.env.Cluster().Store(p.Store); store.Leaving && !ctl.state().Disputed {
+			p.WasLeaving = true
+		}
+	}
 	if verdict.Dispute == wire.Change_CLOSE {
 		for _, store := range ctl.desc().Voters() {
-			if answer := c.answers[store]; len(answer.Sources) > 1 {
+			if answer := c.answers[store]; len(c.answers) == placement.Replication && len(answer.Sources) > 1 {
 				ctl.tell(store, ctl.desc().Id, &wire.Control{DigestAgreed: answer})
 			}
 		}
@@ -152,7 +228,9 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 		return false
 	}
 	ctl.keptBy = nil
-	ctl.propose(verdict)
+	if ctl.propose(verdict) {
+		ctl.differing = nil
+	}
 	ctl.meter.checkAt = ctl.clock.Now() // in case the entry comes to nothing
 	return true
 }
@@ -161,7 +239,11 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 // asked to keep a copy, and so is any while nothing shows whose digest was the wrong one.
 func (ctl *Controller) MayOverwrite(replica uint64) bool {
 	s := ctl.state()
-	inDoubt := replica == s.Diverged || ctl.sawDifference
+	if s.Range.Replica(replica).Store == ctl.objection() {
+		return false
+	}
+	ctl.askForSources(replica)
+	inDoubt := replica == s.Diverged || ctl.sawDifference() || s.Disputed && s.Party(replica) == nil
 	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!inDoubt || ctl.HasKept(replica))
 }
 
@@ -173,16 +255,22 @@ func (ctl *Controller) HasKept(replica uint64) bool {
 // holdsBack reports whether a step must wait, because it could destroy the right copy.
 func (ctl *Controller) holdsBack(step placement.Step) bool {
 	s := ctl.state()
-	if step.Action == placement.Transfer {
+	if step.Action == placement.Transfer || step.Action == placement.Remove && s.Range.OnStore(step.Store).Replica == s.Tainted {
 		return false
 	}
 	if s.Disputed {
 		outgoing := s.Party(s.Range.OnStore(step.Outgoing).GetReplica())
-		return !step.Repair || outgoing != nil && !outgoing.Kept
+		store, _ := ctl.env.Cluster().Store(step.Outgoing)
+		return !step.Repair || outgoing != nil && (!outgoing.Kept || outgoing.WasLeaving && store.Status < placement.Dead)
 	}
-	// A silent store's replica goes only once another has replaced it.
 	m := s.Range.Replica(s.Diverged)
-	return m != nil && ctl.env.Peers.Health(m.Store) != peers.Silent && !ctl.hasKept(m.Replica, m.Store)
+	if m == nil {
+		return false
+	}
+	// A replica that can give no copy goes only once another has replaced it: one whose store is silent, or is full and being removed.
+	store, _ := ctl.env.Cluster().Store(m.Store)
+	replacing := step.Action != placement.EnterJoint || step.Store != 0
+	return ctl.env.Peers.Health(m.Store) != peers.Silent && !ctl.hasKept(m.Replica, m.Store) && !(store.Full && store.Leaving && replacing)
 }
 
 // tendDispute has each party keep a copy of its data, and dismisses those whose stores an operator has
@@ -190,8 +278,10 @@ func (ctl *Controller) holdsBack(step placement.Step) bool {
 func (ctl *Controller) tendDispute() bool {
 	s := ctl.state()
 	for _, p := range s.Parties {
-		switch store, _ := ctl.env.Cluster().Store(p.Store); {
-		case store.Status == placement.Gone, store.Leaving && p.Kept:
+		switch store, known := ctl.env.Cluster().Store(p.Store); {
+		case p.WasLeaving && known && !store.Leaving:
+			return ctl.propose(s.NoteStaying(p))
+		case store.Status == placement.Gone, store.Leaving && p.Kept && !p.WasLeaving:
 			ctl.meter.checkAt = ctl.clock.Now()
 			return ctl.propose(s.Dismiss(p, store.Status != placement.Gone))
 		case !p.Kept && ctl.hasKept(p.Replica, p.Store):

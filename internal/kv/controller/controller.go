@@ -4,7 +4,7 @@
 //
 // A Controller reads facts and proposes changes, one at a time. What a change does is package
 // rangestate's business, and package placement is the policy on where replicas belong. Only the
-// decision on a merge (merge.go) and the verdict of a consistency check (consistency.go) bear
+// decision on a merge (merge.go) and the verdict of a consistency check (consistency.go, vouch.go) bear
 // on safety. Any other mistake costs at worst a wasted entry.
 //
 // It belongs to its replica's worker.
@@ -34,9 +34,11 @@ type Group interface {
 	HasLoggedChanges() bool
 	Review()
 	StepDownIfStuck()
+	StepDownWithout(store uint64) bool
 	HasQuorum() bool
 	ReachableVoters() []uint64
 	CaughtUp(replica uint64) bool
+	LacksLog(replica uint64) bool
 	LacksRoom(replica uint64) bool
 	SnapshotIsDue() bool
 	StalledFor(replica uint64) time.Duration
@@ -151,8 +153,13 @@ type Controller struct {
 	check       *consistencyCheck
 	// checkingSince is when the first of the checks began that have not ended, or 0.
 	checkingSince time.Duration
-	// sawDifference is set from two digests that differ until a verdict on all three, even if their check is abandoned.
-	sawDifference bool
+	// differing are two voters that have been seen to differ, until the log has that.
+	differing []*wire.Party
+	vouching  vouching
+	// sources are what each store has said of its data's since the last snapshot.
+	sources map[uint64]*wire.Digest
+	// objector is the store that last refused a snapshot, since its own data differs, until there is a verdict.
+	objector uint64
 	// keptBy are the replicas that have kept a copy of their data since the last check or verdict.
 	keptBy []uint64
 }
@@ -162,7 +169,7 @@ func New(c Config) *Controller {
 	now := c.Clock.Now()
 	return &Controller{
 		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, replica: c.Range, meter: c.Meter,
-		since: now, moves: moves{settledAt: now + reconcileInterval/2},
+		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2},
 	}
 }
 
@@ -185,6 +192,8 @@ func (ctl *Controller) Step(c *wire.Control) {
 		ctl.proposeThaw(c.Origin, c.Thaw)
 	case c.DigestAnswer != nil:
 		ctl.takeDigest(c.Origin, c.DigestAnswer)
+	case c.SourcesAnswer != nil:
+		ctl.sources[c.Origin] = c.SourcesAnswer
 	case c.CopyKept != 0:
 		ctl.takeKept(c.CopyKept)
 	case c.IdsWanted != 0:

@@ -147,6 +147,9 @@ func (m *Meter) NoteSplit(now time.Duration, right *Meter) {
 	if m.splitAt = now; right == nil {
 		return
 	}
+	if m.checkAt != 0 && m.checkAt <= now {
+		right.checkAt = now
+	}
 	if right.splitAt, right.busyAt = now, m.busyAt; m.hot.Load() {
 		m.rate.Store(m.rate.Load() / 2)
 		right.rate.Store(m.rate.Load())

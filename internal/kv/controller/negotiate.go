@@ -173,7 +173,8 @@ func (ctl *Controller) answerMergeQuestion(from uint64, question *wire.MergeTerm
 	answer := ctl.terms(question.ByHand)
 	mover := chooseMover(ctl.env.Cluster(), question, answer)
 	switch partner := ctl.engagedTo(); {
-	case partner != 0 && partner != left.Id, !ctl.state().Steady(), ctl.changing(), !bytes.Equal(left.End, ctl.desc().Start):
+	case partner != 0 && partner != left.Id, !ctl.state().Steady(), ctl.changing(), !bytes.Equal(left.End, ctl.desc().Start),
+		ctl.seeksVoucher() && rangestate.Mergeable(left, ctl.desc()):
 		answer.Refusal, answer.Passing = "is in the middle of another change", true
 	case mover == placement.Blocked:
 		answer.Refusal = "is on other stores, and neither range can move"

@@ -75,6 +75,9 @@ func (ctl *Controller) reconcile() (idle bool) {
 		ctl.group.StepDownIfStuck()
 		return false
 	}
+	if ctl.objection() != 0 && ctl.group.StepDownWithout(ctl.objection()) { // or it would serve reads, and log no verdict
+		return false
+	}
 	if !ctl.group.HasQuorum() || ctl.failIfRolledBack() {
 		return false
 	}
@@ -115,8 +118,11 @@ func (ctl *Controller) beginChange() (idle bool) {
 		step = placement.Step{}
 	}
 	switch {
-	case ctl.owesVerdict():
-		ctl.checkConsistency()
+	case ctl.seekVerdict():
+	case ctl.awaitsVoucher(step):
+		if state.LearnerStore() != 0 && state.Steady() {
+			ctl.seekMerge() // which keeps a move that is for a merge on its course
+		}
 	case !step.Repair && ctl.yieldsToScans():
 	case step.Action == placement.AddLearner && ctl.SplitsFirst():
 		ctl.split()

@@ -134,11 +134,26 @@ func (g *Group) Needs(store uint64) bool {
 	return f.pressed || g.members.Count(g.credible(able), 0, g.goneMembers()) == quorum.Short
 }
 
+// StepDownWithout ends the term of a leader that can commit nothing until a store has had a snapshot, and reports whether it did.
+func (g *Group) StepDownWithout(store uint64) bool {
+	needs := g.Needs(store)
+	if needs {
+		g.stepDown()
+	}
+	return needs
+}
+
 // SnapshotFoundNoRoom is told that a store has refused a snapshot for want of room.
 func (g *Group) SnapshotFoundNoRoom(store uint64) {
 	if f := g.followerOn(store); f != nil {
 		f.cramped = true
 	}
+}
+
+// LacksLog reports whether a follower can go no further without a snapshot.
+func (g *Group) LacksLog(replica uint64) bool {
+	f := g.leader.follower(replica)
+	return f != nil && (f.neededAt != 0 || f.offered)
 }
 
 // LacksRoom reports whether a follower cannot catch up, since its disk has no room for a snapshot beside its old data.

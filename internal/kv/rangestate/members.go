@@ -63,6 +63,9 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 		if member.Replica == next.Diverged {
 			next.Diverged = 0
 		}
+		if member.Replica == next.Tainted {
+			next.Tainted = 0
+		}
 		next.Incarnations.Set(member.Replica, 0)
 		desc.Members = slices.DeleteFunc(desc.Members, func(m *seampb.Member) bool { return m == member })
 	}

@@ -47,7 +47,7 @@ func (s State) Initialized() bool { return s.RangeState != nil }
 func (s State) Reshaping() bool { return s.Merge != nil || s.Frozen != nil || len(s.Splits) > 0 }
 
 // Steady reports whether the range is free to merge.
-func (s State) Steady() bool { return s.Checkable() && !s.Disputed }
+func (s State) Steady() bool { return s.Checkable() && !s.Disputed && len(s.Differing) == 0 }
 
 // Apply returns the state after the change in the entry at a position.
 func (s State) Apply(c *wire.Change, at Position) State {
@@ -76,6 +76,8 @@ func (s State) Apply(c *wire.Change, at Position) State {
 		return s.changeMembers(c, at)
 	case c.Diverged != 0, c.Dispute != wire.Change_UNCHANGED:
 		return s.judge(c)
+	case len(c.Differing) > 0:
+		return s.noteDifference(c)
 	case len(c.Thresholds.GetRequestMarks()) > 0:
 		next := s.edit()
 		next.RequestMarks = c.Thresholds.RequestMarks

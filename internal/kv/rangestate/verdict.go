@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// A consistency check that finds a difference ends in one of two ways (R22).
+// A difference between two replicas is logged as soon as it is seen, so that any leader owes a verdict on it.
+// That is one of two (R22).
 //
 // If two replicas agree independently, the third is named in the log as diverged. From
 // then on it serves nothing and passes nothing on, whoever leads and whatever restarts, and
@@ -17,7 +19,7 @@ import (
 // Otherwise the range is disputed, and no replica tells what it holds. The log names the parties,
 // each with its opinion, and any of them may be the only right one. So an opinion is never outvoted,
 // overwritten or outlived: it stands until the replicas come to agree by themselves, or until the store of
-// each party that holds it is gone or leaving, which is how an operator says whom to doubt.
+// each party that holds it is gone or begins to leave, which is how an operator says whom to doubt.
 //
 // Replicas whose holds differ would not apply the same writes. So a disputed range takes none until a further
 // check has shown that only its keys differ. That stays true, as no new hold or decision can be made meanwhile.
@@ -31,8 +33,25 @@ func (s State) judge(c *wire.Change) State {
 	}
 	next := s.edit()
 	next.Diverged, next.Disputed, next.Parties = c.Diverged, c.Dispute == wire.Change_OPEN, c.Parties
-	next.OnlyKeysDiffer = c.OnlyKeysDiffer
+	next.OnlyKeysDiffer, next.Differing = c.OnlyKeysDiffer, nil
+	if learner := s.Range.OnStore(s.LearnerStore()); learner != nil && (next.Diverged != 0 || next.Disputed && !s.Disputed) {
+		next.Tainted = learner.Replica
+	}
 	return next
+}
+
+func (s State) noteDifference(c *wire.Change) State {
+	if !s.Steady() || !s.expectedBy(c) {
+		return s
+	}
+	next := s.edit()
+	next.Differing = c.Differing
+	return next
+}
+
+// Opposed returns two members as parties that differ.
+func Opposed(a, b *seampb.Member) []*wire.Party {
+	return []*wire.Party{{Replica: a.Replica, Store: a.Store, Opinion: a.Replica}, {Replica: b.Replica, Store: b.Store, Opinion: b.Replica}}
 }
 
 // HoldsInDoubt reports whether the members may have different holds, decisions or thresholds.
@@ -46,24 +65,28 @@ func (s State) Party(replica uint64) *wire.Party {
 	return nil
 }
 
-// Verdict returns what follows from the digests of the range's three members, which are by store.
-// Two that differ are enough for a dispute. The third member is then no party.
+// Verdict returns what follows from the digests of the range's voters, which are by store, or nil if nothing does.
+// Two that differ are enough for a dispute. The third voter is then no party.
 func (s State) Verdict(digests map[uint64]*wire.Digest) *wire.Change {
-	members, parties := s.Range.Members, s.unheard()
+	members := slices.DeleteFunc(slices.Clone(s.Range.Members), func(m *seampb.Member) bool { return digests[m.Store] == nil })
+	parties := s.unheard()
+	if len(members) < placement.Replication && (s.Disputed || len(members) < 2 || digests[members[0].Store].Sum == digests[members[1].Store].Sum) {
+		return s.verdictOfFew(members, digests)
+	}
 	for i, m := range members {
 		own, a, b := digests[m.Store], digests[members[(i+1)%len(members)].Store], digests[members[(i+2)%len(members)].Store]
 		switch {
-		case len(digests) < len(members), len(parties) > 0, a.Sum != b.Sum:
+		case len(parties) > 0, a.Sum != b.Sum:
 		case own.Sum == a.Sum:
 			return s.ending(0)
 		case independent(a, b):
 			return s.ending(m.Replica)
 		}
 	}
-	members = slices.DeleteFunc(slices.Clone(members), func(m *seampb.Member) bool { return digests[m.Store] == nil })
 	for _, m := range members {
 		first := slices.IndexFunc(members, func(o *seampb.Member) bool { return digests[o.Store].Sum == digests[m.Store].Sum })
-		parties = append(parties, &wire.Party{Replica: m.Replica, Store: m.Store, Opinion: members[first].Replica, Kept: s.Party(m.Replica).GetKept()})
+		old := s.Party(m.Replica)
+		parties = append(parties, &wire.Party{Replica: m.Replica, Store: m.Store, Opinion: members[first].Replica, Kept: old.GetKept(), WasLeaving: old.GetWasLeaving()})
 	}
 	verdict, state := s.disputing(parties), digests[members[0].Store].StateSum
 	verdict.OnlyKeysDiffer = s.Disputed && state != 0 &&
@@ -71,11 +94,37 @@ func (s State) Verdict(digests map[uint64]*wire.Digest) *wire.Change {
 	return verdict
 }
 
+// verdictOfFew is Verdict for fewer than three digests that show no new difference. Two that vouch for each other
+// outvote a third voter that was seen to differ from one of them. Nothing less takes back what was seen.
+func (s State) verdictOfFew(heard []*seampb.Member, digests map[uint64]*wire.Digest) *wire.Change {
+	if len(heard) == 2 && Vouches(digests[heard[0].Store], digests[heard[1].Store]) && len(s.unheard()) == 0 {
+		seen := slices.Concat(s.Differing, s.Parties)
+		for _, p := range seen {
+			alone := !slices.ContainsFunc(seen, func(o *wire.Party) bool { return o != p && o.Opinion == p.Opinion })
+			if digests[p.Store] == nil && alone && len(seen) > 1 && s.Range.Replica(p.Replica) != nil {
+				return s.ending(p.Replica)
+			}
+		}
+		if len(s.Differing) > 0 {
+			return s.ending(0)
+		}
+	}
+	if len(s.Differing) > 0 {
+		return s.disputing(s.edit().Differing)
+	}
+	return nil
+}
+
+// Vouches reports whether two digests show each other to be right.
+func Vouches(a, b *wire.Digest) bool {
+	return a != nil && b != nil && a.Sum == b.Sum && independent(a, b)
+}
+
 // unheard returns the parties whose opinion no member holds. They were replaced while they were away.
 func (s State) unheard() (parties []*wire.Party) {
 	for _, p := range s.Parties {
 		if !slices.ContainsFunc(s.Range.Members, func(m *seampb.Member) bool { return s.Party(m.Replica).GetOpinion() == p.Opinion }) {
-			parties = append(parties, &wire.Party{Replica: p.Replica, Store: p.Store, Opinion: p.Replica, Kept: p.Kept})
+			parties = append(parties, &wire.Party{Replica: p.Replica, Store: p.Store, Opinion: p.Replica, Kept: p.Kept, WasLeaving: p.WasLeaving})
 		}
 	}
 	return parties
@@ -90,6 +139,13 @@ func independent(a, b *wire.Digest) bool {
 func (s State) NoteKept(p *wire.Party) *wire.Change {
 	next := s.edit()
 	next.Party(p.Replica).Kept = true
+	return s.disputing(next.Parties)
+}
+
+// NoteStaying returns the change by which a party's store is known to be leaving no more.
+func (s State) NoteStaying(p *wire.Party) *wire.Change {
+	next := s.edit()
+	next.Party(p.Replica).WasLeaving = false
 	return s.disputing(next.Parties)
 }
 

@@ -53,7 +53,8 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
 		}
-		if r.checker.due = e.Change.GetCheck(); r.checker.due {
+		if e.Change.GetCheck() {
+			r.checker.due = e.Change
 			break
 		}
 		scanned = slices.ContainsFunc(writes.GetWrites(), eval.Scans)
@@ -248,7 +249,7 @@ func (r *Replica) afterApply(before *View) {
 	r.changed = false
 	r.raft.ReleaseApplied()
 	r.checkpoint()
-	if r.checker.due {
+	if r.checker.due != nil {
 		r.checker.takeDigest()
 	}
 	if changed {

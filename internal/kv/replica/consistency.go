@@ -18,11 +18,11 @@ import (
 type checker struct {
 	replica *Replica
 	lineage lineage
-	// due is set from applying a check's entry until the state that it left is pinned.
-	due bool
-	// digest is of the last check that was taken up. It has no sum while digesting is set.
+	// due is a check's entry, from when it is applied until the state that it left is pinned.
+	due *wire.Change
+	// digest is of the last check that was taken up. It has no sum while digesting is set, to that job's urgency.
 	digest    *wire.Digest
-	digesting bool
+	digesting Urgency
 	keeping   keeping
 }
 
@@ -48,11 +48,14 @@ func (c *checker) noteDamagedEntry(w metaWriter, index uint64) {
 }
 
 // takeDigest pins the state at a check's entry, and hashes it in the background. It passes over
-// the checks of earlier leaders, which nobody waits for.
+// the checks of earlier leaders, which nobody waits for. Nor does anybody ask a learner.
 func (c *checker) takeDigest() {
 	r := c.replica
-	applied := r.raft.Applied()
-	if c.due = false; c.digesting || applied.Term != r.raft.Term() {
+	applied, urgency := r.raft.Applied(), Checking
+	if c.due.Urgent {
+		urgency = Vouching
+	}
+	if c.due = nil; c.digesting >= urgency || applied.Term != r.raft.Term() || r.desc().Replica(r.ID()).GetLearner() {
 		return
 	}
 	data, ok := r.pin()
@@ -64,15 +67,18 @@ func (c *checker) takeDigest() {
 	if r.rangeState.Disputed {
 		digest.StateSum = rest
 	}
-	c.digesting = r.host.Digest(&digestJob{View: data, thresholds: r.data.Thresholds(), report: func(sum uint64) {
+	queued := r.host.Digest(urgency, &digestJob{View: data, thresholds: r.data.Thresholds(), report: func(sum uint64) {
 		r.host.Post(func() {
-			if c.digesting, digest.Sum = false, rest+sum; r.raft.Running() && r.raft.HasLeader() {
+			if c.digest != digest { // an urgent one has overtaken it
+				return
+			}
+			if c.digesting, digest.Sum = Idle, rest+sum; r.raft.Running() && r.raft.HasLeader() {
 				c.answerDigest(r.raft.LeaderStore(), digest)
 			}
 		})
 	}})
-	if c.digesting {
-		c.digest, c.lineage.answered = digest, digest
+	if queued {
+		c.digest, c.digesting, c.lineage.answered = digest, urgency, digest
 	}
 }
 
@@ -80,7 +86,7 @@ func (c *checker) takeDigest() {
 func (c *checker) answerDigest(store uint64, q *wire.Digest) {
 	r, answer := c.replica, c.digest
 	switch taken := answer.GetIndex() == q.Index; {
-	case r.View().Applied < q.Index, taken && c.digesting:
+	case r.View().Applied < q.Index, taken && c.digesting != Idle:
 		return
 	case !taken:
 		answer = &wire.Digest{Index: q.Index, Missed: true}
@@ -114,8 +120,9 @@ func (c *checker) takeVerdict(before rangestate.State) {
 		})
 	case r.rangeState.Disputed && !before.GetDisputed():
 		r.host.AfterSync(func() { r.logger().Error("this range's replicas differ, and it answers nothing until that is settled") })
-	case !r.doubted() && before.GetDisputed():
-		c.keeping = keeping{busy: c.keeping.busy}
+	case !r.doubted() && len(r.rangeState.Differing) == 0 && (before.GetDisputed() || len(before.GetDiffering()) > 0):
+		c.keeping.done = false
+		r.noCopy.Store(false)
 	}
 }
 
@@ -157,7 +164,7 @@ type Keeper func(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at in
 
 // keeping is how far a replica has got with that.
 type keeping struct {
-	busy, done, complained bool
+	busy, done bool
 }
 
 // keepCopy answers once the copy is durable. The question is repeated until then.
@@ -188,6 +195,7 @@ func (c *checker) keepCopy(store, replica uint64) {
 					c.cannotKeep(err.Error())
 					return
 				}
+				r.noCopy.Store(false)
 				r.logger().Error("kept a copy of this replica's data, which is in doubt", "kept", path)
 				c.keepCopy(store, replica)
 			})
@@ -196,8 +204,7 @@ func (c *checker) keepCopy(store, replica uint64) {
 }
 
 func (c *checker) cannotKeep(why string) {
-	if k := &c.keeping; !k.complained {
-		k.complained = true
+	if !c.replica.noCopy.Swap(true) {
 		c.replica.logger().Error("this replica stays as it is until a copy of its data can be kept", "why", why)
 	}
 }

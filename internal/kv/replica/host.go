@@ -56,7 +56,7 @@ type Host interface {
 	// pins the data and returns the job, or nil.
 	Background(urgency Urgency, start func() Job)
 	// Digest queues a job that has pinned its data already. If too many wait, it closes the job and reports false.
-	Digest(Job) bool
+	Digest(Urgency, Job) bool
 	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
 	// store calls PinSnapshot, and in the end SnapshotEnded.
 	OfferSnapshot(r *Replica, store uint64)
@@ -79,6 +79,8 @@ const (
 	Idle Urgency = iota
 	// Checking jobs are digests, which keep their data pinned while they wait.
 	Checking
+	// Vouching jobs are the digests that a range's other changes wait for.
+	Vouching
 	// Reclaiming jobs give back the room of deleted data.
 	Reclaiming
 	// Urgent jobs hold up a split or a merge.

@@ -68,6 +68,8 @@ type front struct {
 	meter controller.Meter
 	// timeouts counts what NoteTimeout is told of.
 	timeouts atomic.Uint64
+	// noCopy is set while the replica owes a copy of its data that it cannot keep.
+	noCopy atomic.Bool
 }
 
 // leadership is what a replica has only while it leads, for one term.
@@ -125,6 +127,8 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.reportFrozen(c.Origin)
 	case c.DigestQuestion != nil:
 		r.checker.answerDigest(c.Origin, c.DigestQuestion)
+	case c.SourcesQuestion:
+		r.tell(c.Origin, r.rangeID, &wire.Control{SourcesAnswer: &wire.Digest{Sources: r.checker.lineage.from(r.env.Store)}})
 	case c.DigestAgreed != nil:
 		r.checker.takeAgreement(c.DigestAgreed)
 	case c.KeepCopy != 0:
@@ -217,7 +221,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
 		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
 	}
-	info.OldDisks = r.raft.OldDisks()
+	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.noCopy.Load()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing
 	info.Complete = cmp.Or(v.Holds.Unstored(), v.Closed) // R28

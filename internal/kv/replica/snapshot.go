@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -44,8 +46,38 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 		return nil, nil
 	}
 	h.RangeState, h.Progress, h.Attachment = r.rangeState.RangeState, new(r.progress()), Attachment{r.data.Tombstones, r.data.Holds}.encode()
-	h.Sources = r.checker.lineage.from(r.env.Store)
+	h.Sources, h.Compare = r.checker.lineage.from(r.env.Store), r.leading.NeedsWitness(store)
 	return h, data
+}
+
+// CompareWith returns nil unless a snapshot must follow from the replica's data, where they overlap. Call it exclusively.
+func (r *Replica) CompareWith(h *wire.SnapshotHeader, attachment Attachment) *mvcc.Comparison {
+	if !r.state.HasData() || r.diverged() || r.data.GCThreshold > h.Progress.GcThreshold {
+		return nil
+	}
+	desc := h.RangeState.Range
+	earlier := r.desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
+	rebuilt := slices.ContainsFunc(h.Progress.Lost, func(g *wire.Gap) bool { return g.Generation > r.desc().Generation })
+	if !earlier || rebuilt {
+		return nil
+	}
+	data, err := r.env.Engine.Pin(r.span.Intersect(desc.Span()), r.data.Tombstones)
+	if err != nil {
+		r.host.Fail(err)
+		return nil
+	}
+	complete := r.data.Closed
+	if unstored := r.data.Holds.Holds().Unstored(); unstored != 0 { // R28
+		complete = min(complete, unstored-1)
+	}
+	return data.Compare(complete, attachment.tombstones, h.Progress.GcThreshold)
+}
+
+// SnapshotContradicted is told that a store has refused a snapshot, as its own data differs. Call it on the worker.
+func (r *Replica) SnapshotContradicted(store uint64) {
+	if r.raft.Leads() {
+		r.leading.TakeObjection(store)
+	}
 }
 
 // BeginSnapshot stops the replica, destroys those that the snapshot subsumes, and returns
@@ -60,6 +92,7 @@ func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment Attachment, s
 	attachment.holds.Arrived(r.host.Now())
 	r.checker.lineage = descendsFrom(h.Sources)
 	r.checker.keeping.done = false // any copy is of other data
+	r.noCopy.Store(false)
 	r.beginInstall(&records, installation{
 		state: rangestate.State{RangeState: h.RangeState}, data: dataFrom(h.Progress, attachment),
 		at: rangestate.Position{Index: h.Progress.Index, Term: h.Progress.Term}, leaderTerm: h.Term,

@@ -222,8 +222,9 @@ func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},
-		NoRoom: func() { w.Post(func() { r.Raft().SnapshotFoundNoRoom(store) }) },
-		Ended:  func(installed bool) { w.Post(func() { r.Raft().SnapshotEnded(store, installed) }) },
+		NoRoom:  func() { w.Post(func() { r.Raft().SnapshotFoundNoRoom(store) }) },
+		Differs: func() { w.Post(func() { r.SnapshotContradicted(store) }) },
+		Ended:   func(installed bool) { w.Post(func() { r.Raft().SnapshotEnded(store, installed) }) },
 	}
 	c.Post(func() { c.sender.Offer(offer) })
 }

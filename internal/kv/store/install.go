@@ -11,7 +11,9 @@ import (
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
+	"github.com/seamkv/seam/internal/kv/snapshot/transfer"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // A follower that missed merges gets a snapshot wider than itself, which covers
@@ -54,6 +56,51 @@ func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, don
 			s.control.Post(func() { done(nil) })
 		})
 	})
+}
+
+func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)) {
+	w := s.workerOf(h.RangeState.Range.Id)
+	w.Post(func() {
+		w.exclusively(func() error {
+			found := &witness{store: s.Store}
+			if attachment, err := replica.DecodeAttachment(h.Attachment); err == nil { // or it will not be installed
+				for _, held := range s.index.overlapping(h.RangeState.Range.Span()) {
+					if c := held.Value.CompareWith(h, attachment); c != nil {
+						found.comparisons = append(found.comparisons, c)
+					}
+				}
+			}
+			pinned(found)
+			return nil
+		})
+	})
+}
+
+// witness holds a snapshot against each replica that it overlaps (R22). Data that cannot be read says nothing against it.
+type witness struct {
+	store       *Store
+	comparisons []*mvcc.Comparison
+}
+
+func (w *witness) Add(chunk []byte) error {
+	for _, c := range w.comparisons {
+		if err := c.Add(chunk); errors.Is(err, mvcc.ErrDiffers) {
+			w.store.env.Logger.Error("a snapshot is refused, as it contradicts this store's data", "error", err)
+			return err
+		} else if err != nil {
+			w.store.readFailed(err)
+			w.Close()
+			break
+		}
+	}
+	return nil
+}
+
+func (w *witness) Close() {
+	for _, c := range w.comparisons {
+		c.Close()
+	}
+	w.comparisons = nil
 }
 
 // withPlan calls act exclusively if the snapshot can be installed, and refused if not.

@@ -31,13 +31,13 @@ func (w *worker) Background(urgency replica.Urgency, start func() replica.Job) {
 	q.startNext(0)
 }
 
-// maxDigests bounds the digests that wait, and so what they pin.
-const maxDigests = 16
+// maxDigests bounds the digests that wait, and so what they pin. The urgent ones follow snapshots, and come as many at once.
+var maxDigests = [...]int{replica.Checking: 16, replica.Vouching: 128}
 
-func (w *worker) Digest(job replica.Job) bool {
-	q := &w.store.jobs[replica.Checking]
+func (w *worker) Digest(urgency replica.Urgency, job replica.Job) bool {
+	q := &w.store.jobs[urgency]
 	q.mu.Lock()
-	fits := len(q.resting) < maxDigests
+	fits := len(q.resting) < maxDigests[urgency]
 	if fits {
 		q.resting = append(q.resting, job)
 	}
@@ -46,7 +46,7 @@ func (w *worker) Digest(job replica.Job) bool {
 		job.Close()
 		return false
 	}
-	w.Background(replica.Checking, func() replica.Job { return q.wake(job) })
+	w.Background(urgency, func() replica.Job { return q.wake(job) })
 	return true
 }
 

@@ -89,7 +89,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.jobs = [...]jobQueue{
 		replica.Idle: {pace: idlePace, slots: 1}, replica.Checking: {pace: idlePace, slots: 1},
-		replica.Reclaiming: {pace: reclaimPace, slots: 1}, replica.Urgent: {pace: urgentPace, slots: 2},
+		replica.Vouching: {pace: urgentPace, slots: 2}, replica.Reclaiming: {pace: reclaimPace, slots: 1}, replica.Urgent: {pace: urgentPace, slots: 2},
 	}
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))
 	s.env.Boot = random.Uint64() | 1

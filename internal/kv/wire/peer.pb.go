@@ -915,6 +915,9 @@ type Control struct {
 	// From the leader to the diverged replica with this ID, and its answer once the copy is durable.
 	KeepCopy uint64 `protobuf:"varint,61,opt,name=keep_copy,json=keepCopy,proto3" json:"keep_copy,omitempty"`
 	CopyKept uint64 `protobuf:"varint,62,opt,name=copy_kept,json=copyKept,proto3" json:"copy_kept,omitempty"`
+	// From the leader to a voter, and its answer, which has only the sources.
+	SourcesQuestion bool    `protobuf:"varint,75,opt,name=sources_question,json=sourcesQuestion,proto3" json:"sources_question,omitempty"`
+	SourcesAnswer   *Digest `protobuf:"bytes,76,opt,name=sources_answer,json=sourcesAnswer,proto3" json:"sources_answer,omitempty"`
 	// From a voter's store that has no replica yet to another, and its answer to the process that asked.
 	CustodyQuestion *Custody `protobuf:"bytes,63,opt,name=custody_question,json=custodyQuestion,proto3" json:"custody_question,omitempty"`
 	CustodyAnswer   *Custody `protobuf:"bytes,64,opt,name=custody_answer,json=custodyAnswer,proto3" json:"custody_answer,omitempty"`
@@ -1076,6 +1079,20 @@ func (x *Control) GetCopyKept() uint64 {
 		return x.CopyKept
 	}
 	return 0
+}
+
+func (x *Control) GetSourcesQuestion() bool {
+	if x != nil {
+		return x.SourcesQuestion
+	}
+	return false
+}
+
+func (x *Control) GetSourcesAnswer() *Digest {
+	if x != nil {
+		return x.SourcesAnswer
+	}
+	return nil
 }
 
 func (x *Control) GetCustodyQuestion() *Custody {
@@ -1548,7 +1565,9 @@ type Transfer struct {
 	// In an offer, the most that the snapshot holds. In a NEXT, about how large a chunk may be.
 	Bytes int64 `protobuf:"varint,40,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// A refusal is because the receiver's disk has no room for the snapshot.
-	NoRoom        bool `protobuf:"varint,41,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom bool `protobuf:"varint,41,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	// A refusal is because the receiver's own data contradicts the snapshot.
+	Differs       bool `protobuf:"varint,42,opt,name=differs,proto3" json:"differs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1665,13 @@ func (x *Transfer) GetNoRoom() bool {
 	return false
 }
 
+func (x *Transfer) GetDiffers() bool {
+	if x != nil {
+		return x.Differs
+	}
+	return false
+}
+
 type SnapshotHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replica IDs, and the sender's term.
@@ -1663,7 +1689,9 @@ type SnapshotHeader struct {
 	// The sender's boot, which the acknowledgement is for (R35).
 	FromBoot uint64 `protobuf:"fixed64,7,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
 	// A range commits nothing until this is installed.
-	Needed        bool `protobuf:"varint,8,opt,name=needed,proto3" json:"needed,omitempty"`
+	Needed bool `protobuf:"varint,8,opt,name=needed,proto3" json:"needed,omitempty"`
+	// No other voter can vouch for the sender, so the receiver holds the snapshot against what it replaces.
+	Compare       bool `protobuf:"varint,61,opt,name=compare,proto3" json:"compare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1792,13 @@ func (x *SnapshotHeader) GetFromBoot() uint64 {
 func (x *SnapshotHeader) GetNeeded() bool {
 	if x != nil {
 		return x.Needed
+	}
+	return false
+}
+
+func (x *SnapshotHeader) GetCompare() bool {
+	if x != nil {
+		return x.Compare
 	}
 	return false
 }
@@ -1933,7 +1968,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alearner\x18\x1e \x01(\bR\alearner\"\xfd\a\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\xe5\b\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
@@ -1954,7 +1989,9 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\x129\n" +
 	"\rdigest_agreed\x18< \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAgreed\x12\x1b\n" +
 	"\tkeep_copy\x18= \x01(\x04R\bkeepCopy\x12\x1b\n" +
-	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\x12@\n" +
+	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\x12)\n" +
+	"\x10sources_question\x18K \x01(\bR\x0fsourcesQuestion\x12;\n" +
+	"\x0esources_answer\x18L \x01(\v2\x14.seam.wire.v1.DigestR\rsourcesAnswer\x12@\n" +
 	"\x10custody_question\x18? \x01(\v2\x15.seam.wire.v1.CustodyR\x0fcustodyQuestion\x12<\n" +
 	"\x0ecustody_answer\x18@ \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\"\x7f\n" +
 	"\x06Digest\x12\x14\n" +
@@ -1992,7 +2029,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x06claims\x18\x02 \x03(\x04R\x06claims\"A\n" +
 	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06denied\x18\x02 \x03(\rR\x06denied\"\xe8\x02\n" +
+	"\x06denied\x18\x02 \x03(\rR\x06denied\"\x82\x03\n" +
 	"\bTransfer\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.seam.wire.v1.Transfer.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x124\n" +
@@ -2002,7 +2039,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
 	"\x05bytes\x18( \x01(\x03R\x05bytes\x12\x17\n" +
-	"\ano_room\x18) \x01(\bR\x06noRoom\"X\n" +
+	"\ano_room\x18) \x01(\bR\x06noRoom\x12\x18\n" +
+	"\adiffers\x18* \x01(\bR\adiffers\"X\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\t\n" +
 	"\x05CHUNK\x10\x01\x12\n" +
@@ -2011,7 +2049,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x04NEXT\x10\x03\x12\r\n" +
 	"\tINSTALLED\x10\x04\x12\v\n" +
 	"\aREFUSED\x10\x05\x12\b\n" +
-	"\x04WAIT\x10\x06\"\xc2\x02\n" +
+	"\x04WAIT\x10\x06\"\xdc\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -2025,7 +2063,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\asources\x18< \x03(\x04R\asources\x12\x1a\n" +
 	"\bpressing\x18F \x01(\bR\bpressing\x12\x1b\n" +
 	"\tfrom_boot\x18\a \x01(\x06R\bfromBoot\x12\x16\n" +
-	"\x06needed\x18\b \x01(\bR\x06needed\"I\n" +
+	"\x06needed\x18\b \x01(\bR\x06needed\x12\x18\n" +
+	"\acompare\x18= \x01(\bR\acompare\"I\n" +
 	"\aIDGrant\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
@@ -2093,19 +2132,20 @@ var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	7,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
 	7,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
 	7,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	10, // 23: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
-	10, // 24: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
-	17, // 25: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	19, // 26: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 27: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	14, // 28: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	20, // 29: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	21, // 30: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	7,  // 23: seam.wire.v1.Control.sources_answer:type_name -> seam.wire.v1.Digest
+	10, // 24: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
+	10, // 25: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
+	17, // 26: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	19, // 27: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 28: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	14, // 29: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	20, // 30: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	21, // 31: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }

@@ -382,8 +382,12 @@ type RangeState struct {
 	Parties  []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
 	// A check during the dispute has shown that the members differ only in their keys and those keys' records.
 	OnlyKeysDiffer bool `protobuf:"varint,62,opt,name=only_keys_differ,json=onlyKeysDiffer,proto3" json:"only_keys_differ,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Two voters that have been seen to differ, until there is a verdict.
+	Differing []*Party `protobuf:"bytes,63,rep,name=differing,proto3" json:"differing,omitempty"`
+	// A learner that may have been filled from the wrong replica, until it is removed.
+	Tainted       uint64 `protobuf:"varint,64,opt,name=tainted,proto3" json:"tainted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -500,6 +504,20 @@ func (x *RangeState) GetOnlyKeysDiffer() bool {
 	return false
 }
 
+func (x *RangeState) GetDiffering() []*Party {
+	if x != nil {
+		return x.Differing
+	}
+	return nil
+}
+
+func (x *RangeState) GetTainted() uint64 {
+	if x != nil {
+		return x.Tainted
+	}
+	return 0
+}
+
 // Party is a replica whose data may be the right one in a dispute. It need no longer be a member.
 type Party struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +526,9 @@ type Party struct {
 	// Equal for parties whose data is alike, and never 0.
 	Opinion uint64 `protobuf:"varint,3,opt,name=opinion,proto3" json:"opinion,omitempty"`
 	// It has written its data to a file.
-	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	// Its store has been leaving since before the dispute, so that is nobody's word on whom to doubt.
+	WasLeaving    bool `protobuf:"varint,5,opt,name=was_leaving,json=wasLeaving,proto3" json:"was_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +587,13 @@ func (x *Party) GetOpinion() uint64 {
 func (x *Party) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *Party) GetWasLeaving() bool {
+	if x != nil {
+		return x.WasLeaving
 	}
 	return false
 }
@@ -1604,8 +1631,12 @@ type Change struct {
 	Check bool `protobuf:"varint,62,opt,name=check,proto3" json:"check,omitempty"`
 	// With OPEN, it replaces the RangeState's.
 	OnlyKeysDiffer bool `protobuf:"varint,63,opt,name=only_keys_differ,json=onlyKeysDiffer,proto3" json:"only_keys_differ,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Becomes the RangeState's.
+	Differing []*Party `protobuf:"bytes,64,rep,name=differing,proto3" json:"differing,omitempty"`
+	// With check: the range's other changes wait for it.
+	Urgent        bool `protobuf:"varint,65,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1767,6 +1798,20 @@ func (x *Change) GetCheck() bool {
 func (x *Change) GetOnlyKeysDiffer() bool {
 	if x != nil {
 		return x.OnlyKeysDiffer
+	}
+	return false
+}
+
+func (x *Change) GetDiffering() []*Party {
+	if x != nil {
+		return x.Differing
+	}
+	return nil
+}
+
+func (x *Change) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -2166,7 +2211,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8e\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xdb\x04\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -2180,12 +2225,16 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12(\n" +
-	"\x10only_keys_differ\x18> \x01(\bR\x0eonlyKeysDiffer\"e\n" +
+	"\x10only_keys_differ\x18> \x01(\bR\x0eonlyKeysDiffer\x121\n" +
+	"\tdiffering\x18? \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x18\n" +
+	"\atainted\x18@ \x01(\x04R\atainted\"\x86\x01\n" +
 	"\x05Party\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x18\n" +
 	"\aopinion\x18\x03 \x01(\x04R\aopinion\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\bR\x04kept\"\x91\x01\n" +
+	"\x04kept\x18\x04 \x01(\bR\x04kept\x12\x1f\n" +
+	"\vwas_leaving\x18\x05 \x01(\bR\n" +
+	"wasLeaving\"\x91\x01\n" +
 	"\fIncarnations\x12;\n" +
 	"\amembers\x18\x01 \x03(\v2!.seam.wire.v1.Incarnations.MemberR\amembers\x1aD\n" +
 	"\x06Member\x12\x18\n" +
@@ -2279,7 +2328,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x184 \x01(\rR\n" +
 	"recoveries\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xfb\x06\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xc6\a\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2306,7 +2355,9 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\x12-\n" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12\x14\n" +
 	"\x05check\x18> \x01(\bR\x05check\x12(\n" +
-	"\x10only_keys_differ\x18? \x01(\bR\x0eonlyKeysDiffer\"-\n" +
+	"\x10only_keys_differ\x18? \x01(\bR\x0eonlyKeysDiffer\x121\n" +
+	"\tdiffering\x18@ \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x16\n" +
+	"\x06urgent\x18A \x01(\bR\x06urgent\"-\n" +
 	"\aDispute\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
@@ -2395,39 +2446,41 @@ var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	18, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
 	7,  // 6: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
 	6,  // 7: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
-	26, // 8: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	10, // 9: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
-	11, // 10: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
-	12, // 11: seam.wire.v1.Progress.traces:type_name -> seam.wire.v1.Trace
-	27, // 12: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	27, // 13: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	4,  // 14: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	16, // 15: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	16, // 16: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	4,  // 17: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	28, // 18: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	21, // 19: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	27, // 20: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	16, // 21: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	22, // 22: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	16, // 23: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	16, // 24: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	16, // 25: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	23, // 26: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	24, // 27: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	25, // 28: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	7,  // 29: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 30: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 31: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	18, // 32: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	27, // 33: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 34: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 35: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 8: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
+	26, // 9: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	10, // 10: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
+	11, // 11: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
+	12, // 12: seam.wire.v1.Progress.traces:type_name -> seam.wire.v1.Trace
+	27, // 13: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	27, // 14: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 15: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	16, // 16: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	16, // 17: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 18: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	28, // 19: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	21, // 20: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	27, // 21: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	16, // 22: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	22, // 23: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	16, // 24: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	16, // 25: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	16, // 26: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	23, // 27: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	24, // 28: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	25, // 29: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	7,  // 30: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 31: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 32: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 33: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 34: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	27, // 35: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 36: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 37: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }

@@ -107,6 +107,7 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.Incarnations = m.Incarnations.CloneVT()
 	r.Disputed = m.Disputed
 	r.OnlyKeysDiffer = m.OnlyKeysDiffer
+	r.Tainted = m.Tainted
 	if rhs := m.RequestMarks; rhs != nil {
 		tmpContainer := make([]*AgeMark, len(rhs))
 		for k, v := range rhs {
@@ -135,6 +136,13 @@ func (m *RangeState) CloneVT() *RangeState {
 		}
 		r.Parties = tmpContainer
 	}
+	if rhs := m.Differing; rhs != nil {
+		tmpContainer := make([]*Party, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Differing = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +163,7 @@ func (m *Party) CloneVT() *Party {
 	r.Store = m.Store
 	r.Opinion = m.Opinion
 	r.Kept = m.Kept
+	r.WasLeaving = m.WasLeaving
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -552,6 +561,7 @@ func (m *Change) CloneVT() *Change {
 	r.Dispute = m.Dispute
 	r.Check = m.Check
 	r.OnlyKeysDiffer = m.OnlyKeysDiffer
+	r.Urgent = m.Urgent
 	if rhs := m.Begin; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Descriptor }); ok {
 			r.Begin = vtpb.CloneVT()
@@ -565,6 +575,13 @@ func (m *Change) CloneVT() *Change {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Parties = tmpContainer
+	}
+	if rhs := m.Differing; rhs != nil {
+		tmpContainer := make([]*Party, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Differing = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -892,6 +909,26 @@ func (this *RangeState) EqualVT(that *RangeState) bool {
 	if this.OnlyKeysDiffer != that.OnlyKeysDiffer {
 		return false
 	}
+	if len(this.Differing) != len(that.Differing) {
+		return false
+	}
+	for i, vx := range this.Differing {
+		vy := that.Differing[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Party{}
+			}
+			if q == nil {
+				q = &Party{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Tainted != that.Tainted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -918,6 +955,9 @@ func (this *Party) EqualVT(that *Party) bool {
 		return false
 	}
 	if this.Kept != that.Kept {
+		return false
+	}
+	if this.WasLeaving != that.WasLeaving {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1521,6 +1561,26 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.OnlyKeysDiffer != that.OnlyKeysDiffer {
 		return false
 	}
+	if len(this.Differing) != len(that.Differing) {
+		return false
+	}
+	for i, vx := range this.Differing {
+		vy := that.Differing[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Party{}
+			}
+			if q == nil {
+				q = &Party{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Urgent != that.Urgent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1914,6 +1974,27 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tainted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tainted))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.Differing) > 0 {
+		for iNdEx := len(m.Differing) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Differing[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
 	if m.OnlyKeysDiffer {
 		i--
 		if m.OnlyKeysDiffer {
@@ -2077,6 +2158,16 @@ func (m *Party) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasLeaving {
+		i--
+		if m.WasLeaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Kept {
 		i--
@@ -3147,6 +3238,32 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Urgent {
+		i--
+		if m.Urgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Differing) > 0 {
+		for iNdEx := len(m.Differing) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Differing[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.OnlyKeysDiffer {
 		i--
 		if m.OnlyKeysDiffer {
@@ -3782,6 +3899,15 @@ func (m *RangeState) SizeVT() (n int) {
 	if m.OnlyKeysDiffer {
 		n += 3
 	}
+	if len(m.Differing) > 0 {
+		for _, e := range m.Differing {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Tainted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tainted))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3802,6 +3928,9 @@ func (m *Party) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Opinion))
 	}
 	if m.Kept {
+		n += 2
+	}
+	if m.WasLeaving {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4276,6 +4405,15 @@ func (m *Change) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OnlyKeysDiffer {
+		n += 3
+	}
+	if len(m.Differing) > 0 {
+		for _, e := range m.Differing {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Urgent {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5233,6 +5371,59 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyKeysDiffer = bool(v != 0)
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Differing = append(m.Differing, &Party{})
+			if err := m.Differing[len(m.Differing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tainted", wireType)
+			}
+			m.Tainted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tainted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5361,6 +5552,26 @@ func (m *Party) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kept = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasLeaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasLeaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8110,6 +8321,60 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyKeysDiffer = bool(v != 0)
+		case 64:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Differing = append(m.Differing, &Party{})
+			if err := m.Differing[len(m.Differing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9623,6 +9888,59 @@ func (m *RangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyKeysDiffer = bool(v != 0)
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Differing = append(m.Differing, &Party{})
+			if err := m.Differing[len(m.Differing)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tainted", wireType)
+			}
+			m.Tainted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tainted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9751,6 +10069,26 @@ func (m *Party) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kept = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasLeaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasLeaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12482,6 +12820,60 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyKeysDiffer = bool(v != 0)
+		case 64:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Differing = append(m.Differing, &Party{})
+			if err := m.Differing[len(m.Differing)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,6 +63,7 @@ func TestJudge(t *testing.T) {
 		{"live leaderless hung", "ABC", "3 nodes, 1 led, 1 under, 1 out; UNAVAILABLE: B finds no leader; the disk of C does not answer"},
 		{"live halted live", "ABC", "3 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: B has stopped at an entry that it cannot apply"},
 		{"live behind live", "BAC", "3 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: A is behind, or out of its leader's reach"},
+		{"dead no_copy live", "CBA", "3 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: A is dead; B cannot be repaired until its disk has room for a copy of the range"},
 		{"frozen live live", "ABC", "3 nodes, 1 led, 0 under, 1 out; UNAVAILABLE: frozen for a merge that does not end"},
 		{"stalled live live", "ABC", "3 nodes, 1 led, 0 under, 1 out; UNAVAILABLE: the leader gets nothing committed and applied"},
 		{"stalled live live", "BAC", "3 nodes, 1 led, 0 under, 0 out"},

@@ -151,6 +151,9 @@ func (j *judge) judgeRange(route *seampb.Route) {
 			continue
 		}
 		voters = append(voters, m.Store)
+		if n := j.node(m.Store); n.has(seampb.Trouble_NO_COPY, d.Id) {
+			faults = append(faults, n.Name()+" cannot be repaired until its disk has room for a copy of the range")
+		}
 		if why := j.absence(m.Store, d.Id); why != "" {
 			faults = append(faults, why)
 		} else if slices.Contains(behind, m.Store) {

@@ -79,6 +79,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 		case info.Proposed > info.Applied:
 			note(seampb.Trouble_STALLED, 0, info.Applied, gracePeriod)
 		}
+		if info.NoCopy {
+			note(seampb.Trouble_NO_COPY, 0, 0, 0)
+		}
 		if info.Disputed && info.Route.GetLeader() == store {
 			note(seampb.Trouble_DISPUTED, 0, 0, 0)
 		}

@@ -12,20 +12,14 @@ import (
 // It does not depend on what has been collected, nor on whether keys were deleted one by one or
 // by a tombstone. Of the options it uses only the thresholds.
 func (v *View) Digest(opts GCOptions) (sum uint64, err error) {
-	var owner, key, hashed []byte
-	newer := int64(never)
+	var hashed []byte
+	lives := lifetimes{tombstones: v.tombstones}
 	for ok := v.it.First(); ok; ok = v.it.Next() {
 		e, err := parseEntry(v.it.Key())
 		if err != nil {
 			return 0, err
 		}
-		if !bytes.Equal(e.owner, owner) {
-			owner, key, newer = append(owner[:0], e.owner...), appendUserKey(key[:0], e.owner), never
-		}
-		end := e.timestamp
-		if e.kind == kindVersion {
-			end, newer = min(newer, v.tombstones.firstAfter(key, e.timestamp)), e.timestamp
-		}
+		end := lives.end(e)
 		if end <= opts.thresholdOf(e.kind) {
 			continue
 		}
@@ -39,6 +33,25 @@ func (v *View) Digest(opts GCOptions) (sum uint64, err error) {
 		}
 	}
 	return sum, v.it.Error()
+}
+
+// lifetimes is given a span's entries in order, and says until when each counts.
+type lifetimes struct {
+	tombstones Tombstones
+	owner, key []byte
+	newer      int64
+}
+
+// end returns when a version was replaced or deleted, or never. For a record it returns its own time.
+func (l *lifetimes) end(e entry) (end int64) {
+	if !bytes.Equal(e.owner, l.owner) {
+		l.owner, l.key, l.newer = append(l.owner[:0], e.owner...), appendUserKey(l.key[:0], e.owner), never
+	}
+	if e.kind != kindVersion {
+		return e.timestamp
+	}
+	end, l.newer = min(l.newer, l.tombstones.firstAfter(l.key, e.timestamp)), e.timestamp
+	return end
 }
 
 // thresholdOf returns the time at or before which an entry of a kind is of no more use.

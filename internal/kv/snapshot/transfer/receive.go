@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // Installer is the store that snapshots are for. It calls done once, on the loop.
@@ -18,6 +19,14 @@ type Installer interface {
 	Check(h *wire.SnapshotHeader, done func(error))
 	// Install checks again, and installs. It borrows the staged data until done.
 	Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error))
+	// Witness pins the data that the snapshot would replace. It calls pinned on any goroutine.
+	Witness(h *wire.SnapshotHeader, pinned func(Witness))
+}
+
+// A Witness is shown each chunk of a snapshot, and may object with mvcc.ErrDiffers. It must be closed.
+type Witness interface {
+	Add(chunk []byte) error
+	Close()
 }
 
 // Receiver receives a store's snapshots.
@@ -46,6 +55,7 @@ type incoming struct {
 	from, id uint64
 	header   *wire.SnapshotHeader
 	staged   *staging.Snapshot
+	witness  Witness
 	sequence uint64
 	lent     bool
 	deadline time.Duration
@@ -64,6 +74,18 @@ type incoming struct {
 
 // inLine reports whether it is waiting for room in the budget.
 func (t *incoming) inLine() bool { return !t.lent && t.staged == nil }
+
+func (t *incoming) dismissWitness() {
+	if t.witness != nil {
+		t.witness.Close()
+		t.witness = nil
+	}
+}
+
+func (t *incoming) discard() {
+	t.dismissWitness()
+	t.staged.Discard()
+}
 
 const (
 	// yieldsFor is how long a snapshot lets those of the next higher priority pass it.
@@ -217,9 +239,24 @@ func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
 		r.resume(t, nil)
 		return
 	}
+	if !t.header.Compare || t.witness != nil {
+		r.add(t, m)
+		return
+	}
+	r.installer.Witness(t.header, func(w Witness) {
+		t.witness = w // at once, so that Close finds it even if the loop never runs again
+		r.host.Post(func() { r.add(t, m) })
+	})
+}
+
+func (r *Receiver) add(t *incoming, m *wire.Transfer) {
 	var err error
 	r.host.Go(func() {
-		if err = t.staged.Add(m.Chunk); err == nil && m.Last {
+		if err = t.staged.Add(m.Chunk); err == nil && t.witness != nil {
+			err = t.witness.Add(m.Chunk)
+		}
+		if err == nil && m.Last {
+			t.dismissWitness()
 			err = t.staged.Finish()
 		}
 	}, func() {
@@ -253,7 +290,7 @@ func (r *Receiver) end(t *incoming, err error) {
 	if t.staged == nil || err == nil { // installing has used the data up
 		finish()
 	} else {
-		r.host.Go(t.staged.Discard, finish)
+		r.host.Go(t.discard, finish)
 	}
 }
 
@@ -261,7 +298,8 @@ func (r *Receiver) verdict(t *incoming, err error) {
 	m := &wire.Transfer{Kind: wire.Transfer_INSTALLED, Id: t.id}
 	if err != nil {
 		r.Refused.Add(1)
-		m.Kind, m.Reason, m.NoRoom = wire.Transfer_REFUSED, err.Error(), errors.Is(err, errNoRoom)
+		m.Kind, m.Reason = wire.Transfer_REFUSED, err.Error()
+		m.NoRoom, m.Differs = errors.Is(err, errNoRoom), errors.Is(err, mvcc.ErrDiffers)
 	}
 	r.host.Send(t.from, m)
 }
@@ -295,7 +333,7 @@ func (r *Receiver) Lost(store uint64) {
 func (r *Receiver) Close() {
 	for _, t := range r.active {
 		if t.staged != nil {
-			t.staged.Discard()
+			t.discard()
 		}
 	}
 }

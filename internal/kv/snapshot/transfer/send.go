@@ -24,6 +24,8 @@ type Offer struct {
 	Pin func(pinned func(*wire.SnapshotHeader, *mvcc.View))
 	// NoRoom, if it is set, is called on the loop when the receiver's disk has no room for it.
 	NoRoom func()
+	// Differs, likewise, is called when the receiver's data contradicts it.
+	Differs func()
 	// Ended is called once, on the loop.
 	Ended func(installed bool)
 }
@@ -134,6 +136,9 @@ func (s *Sender) Step(from uint64, m *wire.Transfer) {
 		s.options.Logger.Debug("snapshot refused", "store", from, "reason", m.Reason)
 		if m.NoRoom && t.NoRoom != nil {
 			t.NoRoom()
+		}
+		if m.Differs && t.Differs != nil {
+			t.Differs()
 		}
 		s.abandon(t)
 	case m.Kind == wire.Transfer_INSTALLED && t.state == awaitingVerdict:

@@ -165,6 +165,19 @@ func TestDivergedReplicaIsOverwrittenOnlyOnceItHasKeptACopy(t *testing.T) {
 	}
 }
 
+// The wrong digest comes last, so the verdict is the first that the log has of a difference.
+func TestVerdictThatIsOnlyLoggedHoldsBackASnapshot(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt C a", "hold late ^C>A r1 control.*digest_answer", "until-held late", "run 1s")
+	do(t, s, "drop behind ^A>C r1 Msg", "fill b e 10", "run 2s", "hold acks ^B>A r1 MsgAppResp", "release late", "run 100ms", "release behind")
+	if awaitSecondSnapshotOnC(t, s); len(s.Nodes[2].Kept()) == 0 {
+		t.Errorf("C was overwritten, and has no copy:\n%s", s.Status())
+	}
+}
+
 // The first check ends with no verdict, so only the snapshot shows C that its copy is of other data.
 func TestReplicaThatGoesWrongAgainKeepsAnotherCopy(t *testing.T) {
 	t.Parallel()
@@ -298,5 +311,62 @@ func TestDivergedLeaderThatCanCommitNothingHandsOver(t *testing.T) {
 	do(t, s, "release repair rival", "run 10s")
 	if got := do(t, s, "get a"); got != "a=1\n" || s.Nodes[0].Replica(1).GetDiverged() {
 		t.Errorf("all three are up, and the range was not repaired: %s%s", got, s.Status())
+	}
+}
+
+// No further check falls due, so only the log can tell the next leader.
+func TestDifferenceOutlastsTheLeaderThatSawIt(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][]string{
+		"it restarts":   {"crash A kill", "start A"},
+		"it is cut off": {"partition away A B,C", "run 3s", "release away"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithATie(t, "A")
+			do(t, s, "crash B kill")
+			do(t, s, steps...)
+			do(t, s, "run 5s")
+			expectUndecided(t, s)
+		})
+	}
+}
+
+func TestTwoThatAgreeOutvoteAnAbsentVoterThatDifferedFromOne(t *testing.T) {
+	t.Parallel()
+	s := startWithATie(t, "A")
+	do(t, s, "crash A kill", "release b", "run 5s")
+	if got := do(t, s, "get a", "start A", "run 10s", "settle", "stored A a"); got != "a=1\nA stores a=1\n" {
+		t.Errorf("the range was not repaired: %s%s", got, s.Status())
+	}
+}
+
+func TestReplicaWithNoRoomForACopySaysSoAndIsNoDeadEnd(t *testing.T) {
+	t.Parallel()
+	diverged := func(t *testing.T) *Script {
+		config := Config()
+		config.Settings.RangeCheckEvery = 2 * time.Second
+		s := start(t, config)
+		do(t, s, "put a 1", "transfer a A", "run 5s", "space B full", "corrupt B a", "run 20s")
+		return s
+	}
+	behind := func(t *testing.T) *Script {
+		s := startWithATie(t, "C")
+		do(t, s, "fill b e 10", "space B full", "until ^A r1 .*disputed", "release b", "run 5s")
+		return s
+	}
+	for name, begin := range map[string]func(*testing.T) *Script{"diverged": diverged, "behind in a dispute": behind} {
+		for way, steps := range map[string][]string{"room": {"space B ample"}, "removal": {"join", "leave B"}} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				s := begin(t)
+				if !s.Nodes[1].Replica(1).NoCopy {
+					t.Errorf("B does not say what it waits for:\n%s", s.Status())
+				}
+				do(t, s, steps...)
+				do(t, s, "run 30s")
+				if b := s.Nodes[1].Replica(1); (b == nil) != (way == "removal") || b != nil && (b.NoCopy || b.Diverged) {
+					t.Errorf("B is still stuck:\n%s", s.Status())
+				}
+			})
+		}
 	}
 }

@@ -1,0 +1,135 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A snapshot passes on whatever is wrong with the leader, and only a voter that is no copy of it can show that.
+// So the voters are compared as soon as a snapshot is installed, and before any of them is dropped (R22). That
+// check does not wait for its turn. It has done its work once such a voter vouches for the leader.
+//
+// If no such voter is at hand, the one that is refilled may be the last. It then compares what it can as the snapshot arrives.
+
+// vouching is how far the leader has got with that.
+type vouching struct {
+	owed bool
+	// until is when it stops waiting for digests, and retryAt when a check that was missed may be followed by another.
+	until, retryAt time.Duration
+	// generation is the one in which it last ended.
+	generation uint64
+}
+
+// oweVoucher follows the install of a snapshot. A check from before that says nothing of what was copied.
+func (ctl *Controller) oweVoucher() {
+	clear(ctl.sources)
+	if ctl.state().LearnerStore() != 0 && len(ctl.desc().Voters()) < placement.Replication {
+		return // the copy takes no voter's place
+	}
+	ctl.vouching.owed, ctl.vouching.generation = true, 0
+	if !ctl.sawDifference() && !ctl.state().Disputed {
+		ctl.check = nil
+	}
+}
+
+func (ctl *Controller) seeksVoucher() bool { return ctl.clock.Now() < ctl.vouching.until }
+
+// awaitsVoucher takes that check one step on, and reports whether the range's next step must wait for it.
+func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
+	v, s, now := &ctl.vouching, ctl.state(), ctl.clock.Now()
+	// What is owed can wait for a repair, or for a learner to become a voter.
+	due := ctl.dropsWitness(step) && v.generation != s.Range.Generation || v.owed && !step.Repair && s.LearnerStore() == 0
+	if !due || !s.Steady() || s.Range.Joint() {
+		if step.Action != placement.Stay || !s.Steady() { // a busy learner is caught up only now and then
+			v.until = 0
+		}
+		return false
+	}
+	v.owed, v.until = true, cmp.Or(v.until, now+checkTimeout)
+	alone := !slices.ContainsFunc(s.Range.Voters(), func(store uint64) bool { return store != ctl.env.Store && ctl.canDigest(store) })
+	c := ctl.openCheck()
+	if c != nil && c.urgent && c.answers[ctl.env.Store] != nil {
+		v.until = min(v.until, now+tieTimeout) // the others' digests are no more work than its own
+	}
+	switch {
+	case alone, c != nil && c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited())+len(c.missed) == 0):
+	case now >= v.until:
+		ctl.logger().Warn("no other replica has been compared with this one, though it was copied")
+	case c == nil || !c.urgent:
+		v.retryAt = now + retrySoon
+		ctl.proposeCheck(true, checkTimeout)
+		return true
+	case len(ctl.awaited()) == 0: // one has missed it
+		if ctl.ReconcileIn(retrySoon); now >= v.retryAt {
+			ctl.abandonCheck()
+		}
+		return true
+	default:
+		ctl.askForDigests()
+		return true
+	}
+	*v = vouching{generation: s.Range.Generation}
+	if c != nil && len(c.answers) == placement.Replication {
+		ctl.judge(c) // they agree, or a verdict would be owed
+	} else if c != nil && len(ctl.awaited()) == 0 {
+		ctl.abandonCheck()
+	}
+	return false
+}
+
+// dropsWitness reports whether a step gives up a voter whose data may still exist.
+func (ctl *Controller) dropsWitness(step placement.Step) bool {
+	store, _ := ctl.env.Cluster().Store(step.Outgoing)
+	return step.Action == placement.EnterJoint && step.Outgoing != 0 && store.Status != placement.Gone
+}
+
+func (ctl *Controller) vouchedFor(c *consistencyCheck) bool {
+	return slices.ContainsFunc(ctl.desc().Voters(), func(store uint64) bool {
+		return rangestate.Vouches(c.answers[ctl.env.Store], c.answers[store])
+	})
+}
+
+// askForSources finds out, while a voter waits for its snapshot, whether another could vouch for the leader.
+func (ctl *Controller) askForSources(replica uint64) {
+	for _, m := range ctl.desc().Members {
+		if !ctl.desc().Replica(replica).Learner && !m.Learner && m.Replica != replica {
+			ctl.tell(m.Store, ctl.desc().Id, &wire.Control{SourcesQuestion: true})
+		}
+	}
+}
+
+// NeedsWitness reports whether a store must hold a snapshot against its own data. After a verdict, the log says whose counts.
+func (ctl *Controller) NeedsWitness(store uint64) bool {
+	s := ctl.state()
+	return !s.Range.OnStore(store).Learner && !s.Disputed && s.Diverged == 0 &&
+		!slices.ContainsFunc(s.Range.Voters(), func(other uint64) bool {
+			return other != store && ctl.canDigest(other) && rangestate.Vouches(ctl.sources[ctl.env.Store], ctl.sources[other])
+		})
+}
+
+// TakeObjection is told that a store's data contradicts the leader's snapshot. That is as good as two digests that differ.
+func (ctl *Controller) TakeObjection(store uint64) {
+	own, other := ctl.desc().OnStore(ctl.env.Store), ctl.desc().OnStore(store)
+	if own == nil || other == nil {
+		return
+	}
+	ctl.env.Counters.Disagreements.Add(1)
+	ctl.logger().Error("replicas hold different data, so one has refused a snapshot", "store", store)
+	if ctl.objector = store; !ctl.sawDifference() {
+		ctl.differing, ctl.check = rangestate.Opposed(own, other), nil
+	}
+	ctl.ReconcileIn(0)
+}
+
+// objection returns the store whose objection awaits a verdict, or 0.
+func (ctl *Controller) objection() uint64 {
+	if s := ctl.state(); !ctl.sawDifference() || s.Disputed || s.Diverged != 0 {
+		ctl.objector = 0
+	}
+	return ctl.objector
+}
