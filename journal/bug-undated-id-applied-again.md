@@ -30,10 +30,12 @@ Such a request leaves a **trace** with everything that it writes, in the same en
 
 `TestRepeatWhoseRequestIDARecoveryLostPaysNothingTwice` and `TestRepeatWaitsForAnAddThatARecoveryLeftUnresolved` are scripts, as is one for restarts and expiry, and `eval/traces_test.go` has the spans, the blurring and the paused call.
 `TestPiecesOfASpanDeletePassOnWhatARecoveryLost` has the client's part. There are five mutants.
+`TestRepeatedSpanDeletesSpareWhatWasPutSinceARecovery` plays span deletes through random recoveries, splits and merges, and fails without the fix.
 
 ## What it cost
 
 - A transaction with an undated ID writes one more record, of about 70 bytes, for each key that it writes besides the ID's own. Nothing is looked up until a cluster has been recovered. Dated IDs, and the etcd API, pay nothing.
+- With three nodes and the driver on three cores of a busy machine, in two runs of 6 s each, transfers went from 5,400 and 7,600 a second to 5,500 and 7,500. Through one house account they went from 7,100 and 8,500 to 6,500 and 6,400.
 - A house account that is in every such transfer grows to 192 MiB of traces by default. It then has room for only a quarter as many undated IDs of its own writes.
 - After a recovery, undated transactions that write such a key and touch a rebuilt span are refused until `request.keep` has passed. The runbook gives two ways out.
 - A range that has taken span deletes with undated IDs saves up to 64 traces for each era with every entry, until they expire.
@@ -45,3 +47,5 @@ A request of which nothing is left applies anew, and its answer may differ from 
 ## Changed tests
 
 `TestRepeatsAfterARecoveryAreAnsweredTruly` let an undated transaction apply twice if the recovery had shown it. It now lets none, and fails without the fix.
+
+`TestTransferThatARecoveryDividedIsNotConfirmed`, on real processes, now also requires that no repeat puts a receipt again. Nothing else in it has changed.

@@ -146,7 +146,7 @@ func (a *attempt) findTraces(l *seampb.Leg, vote *seampb.Outcome) error {
 	record, found, err := a.b.Record(l.Key, traceRecord(l.Trace), a.s.RequestThreshold)
 	if found && err == nil {
 		var era uint64
-		_, era, err = decodeOutcome(record)
+		_, era, err = decodeOutcome(record[:min(len(record), recordHeaderSize)])
 		note(era, a.s.Closed)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -111,7 +112,7 @@ func TestRecoveryLosesOnlyWhatItShows(t *testing.T) {
 	succeed(t, r.cluster.Crashes())
 }
 
-// The coordinators live through the recovery, and then repeat every transfer. None that the survivor missed may be said to be done.
+// The coordinators live through the recovery, and then repeat every transfer. None that the survivor missed may be said to be done, nor any apply twice.
 func TestTransferThatARecoveryDividedIsNotConfirmed(t *testing.T) {
 	type transfer struct {
 		*client.Txn
@@ -163,6 +164,11 @@ func TestTransferThatARecoveryDividedIsNotConfirmed(t *testing.T) {
 		})
 	}
 	wg.Wait()
+	for key, at := range r.written(t) {
+		if first := written[key]; first != 0 && first != at && !strings.HasSuffix(key, "/account") {
+			t.Errorf("%s was put at %d, and by a repeat at %d", key, first, at)
+		}
+	}
 	succeed(t, r.cluster.Crashes())
 }
 

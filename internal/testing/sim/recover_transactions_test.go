@@ -26,10 +26,7 @@ func TestRepeatsAfterARecoveryAreAnsweredTruly(t *testing.T) {
 	t.Parallel()
 	divided := 0
 	for seed := range Seeds(1, *dividedSeeds) {
-		config := Config{Seed: seed, Nodes: 5, Settings: settings.Default(), Keys: []string{"a"}}
-		config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
-		config.Settings.NodeMemory, config.Settings.LogMaxBytes = 16<<20, 1<<20
-		d := &disaster{Cluster: New(config)}
+		d := newDisaster(seed)
 		d.play(seed%3 == 0, seed%6 == 5)
 		if d.Close(); d.Err() != nil {
 			t.Errorf("seed %d: %v", seed, d.Err())
@@ -51,6 +48,17 @@ type disaster struct {
 	// struck is when the two nodes died.
 	struck  int64
 	divided int
+	// work is one request of the load.
+	work func()
+}
+
+func newDisaster(seed uint64) *disaster {
+	config := Config{Seed: seed, Nodes: 5, Settings: settings.Default(), Keys: []string{"a"}}
+	config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
+	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 16<<20, 1<<20
+	d := &disaster{Cluster: New(config)}
+	d.work = func() { d.pay() }
+	return d
 }
 
 // A payment writes keys that no other does, so their versions tell how often each leg has applied.
@@ -64,7 +72,7 @@ type payment struct {
 	err    error
 }
 
-func (d *disaster) play(slowClocks, twice bool) {
+func (d *disaster) spread() {
 	for _, lane := range lanes[1:] {
 		d.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte{byte(lane)}}})
 	}
@@ -73,6 +81,10 @@ func (d *disaster) play(slowClocks, twice bool) {
 		d.callers = append(d.callers, d.NewCoordinator("caller"))
 	}
 	d.Pace.Link.Odds, d.Pace.Link.Worst = pick(d.Cluster, 0, 0.05), 100*time.Millisecond
+}
+
+func (d *disaster) play(slowClocks, twice bool) {
+	d.spread()
 	if d.strike(slowClocks); twice && d.err == nil {
 		for _, p := range d.payments {
 			p.late = false
@@ -84,7 +96,8 @@ func (d *disaster) play(slowClocks, twice bool) {
 	}
 }
 
-func (d *disaster) strike(slowClocks bool) {
+// lose has two nodes die under the load, and recovers.
+func (d *disaster) lose(slowClocks bool) {
 	var trio []*Node
 	for _, m := range pick(d.Cluster, d.Ranges()...).Members {
 		trio = append(trio, d.byID[m.Store].node)
@@ -119,8 +132,12 @@ func (d *disaster) strike(slowClocks bool) {
 		p.late = p.Date == 0
 	}
 	d.recover(lost)
+}
+
+func (d *disaster) strike(slowClocks bool) {
+	d.lose(slowClocks)
 	d.judge(false)
-	before = len(d.payments)
+	before := len(d.payments)
 
 	d.callers[0] = d.NewCoordinator("newcomer")
 	for range 20 {
@@ -146,10 +163,10 @@ func (d *disaster) finish() {
 	d.Settle()
 }
 
-// load makes payments for a while. Now and then a caller pauses, or the ranges change.
+// load works for a while. Now and then a caller pauses, or the ranges change.
 func (d *disaster) load(length, every time.Duration) {
 	for end := d.now + length; d.now < end && d.err == nil; d.RunFor(d.between(every/10, every)) {
-		if d.pay(); d.chance(0.01) {
+		if d.work(); d.chance(0.01) {
 			d.reshape()
 		} else if d.chance(0.003) {
 			pick(d.Cluster, d.callers...).pausedUntil = d.now + d.between(time.Second, 10*time.Second)
