@@ -20,6 +20,8 @@ import (
 type pause struct {
 	state rangestate.State
 	index uint64
+	// splitOff are the right halves of the splits among those entries.
+	splitOff []*seampb.Descriptor
 }
 
 // Pause has the replica apply nothing more, for as long as the store runs.
@@ -41,15 +43,16 @@ func (g *Group) followed() (rangestate.State, []loggedChange) {
 	return g.paused.state, g.changes[passed:]
 }
 
-// PassOver is a paused replica's turn to apply. It reports whether Latest may have changed.
-func (g *Group) PassOver() (changed bool) {
+// PassOver is a paused replica's turn to apply. It reports whether it has got any further.
+func (g *Group) PassOver() bool {
 	if g.run == nil {
 		return false
 	}
 	p, through := g.paused, min(g.meta.Commit, g.stable)
 	if !g.passedOver() {
-		*p = pause{g.state, g.applied.Index}
+		*p = pause{state: g.state, index: g.applied.Index}
 	}
+	from, changed := p.index, false
 	for _, c := range g.changes {
 		if p.index < c.index && c.index <= through {
 			g.passOver(c)
@@ -61,16 +64,18 @@ func (g *Group) PassOver() (changed bool) {
 	if changed {
 		g.Settle(true)
 	}
-	return changed
+	return p.index > from
 }
 
 // passOver does for a change all that Raft would do if it were applied.
 func (g *Group) passOver(c loggedChange) {
 	term, _ := g.log.Term(c.index)
 	old := g.paused.state
-	*g.paused = pause{old.Apply(c.Change, rangestate.Position{Index: c.index, Term: term}), c.index}
+	g.paused.state, g.paused.index = old.Apply(c.Change, rangestate.Position{Index: c.index, Term: term}), c.index
 	switch g.recountMembers(); {
 	case g.paused.state == old:
+	case len(g.paused.state.Splits) > len(old.Splits):
+		g.paused.splitOff = append(g.paused.splitOff, g.paused.state.RightHalf().Range)
 	case c.Record != nil:
 		g.RecordApplied(c.Record)
 	case c.Members != nil:
@@ -80,6 +85,14 @@ func (g *Group) passOver(c loggedChange) {
 
 // Latest returns the range's descriptor, with the changes that a paused replica has passed over.
 func (g *Group) Latest() *seampb.Descriptor { return g.desc() }
+
+// Followed returns the index as of which Latest is, and the ranges that were split off by entries that were only passed over.
+func (g *Group) Followed() (index uint64, splitOff []*seampb.Descriptor) {
+	if !g.passedOver() {
+		return g.applied.Index, nil
+	}
+	return g.paused.index, g.paused.splitOff
+}
 
 // giveWay has a paused leader ask one voter after another to take over, since that may be paused too.
 func (g *Group) giveWay() {

@@ -52,6 +52,9 @@ type View struct {
 	Halted string
 	// Latest is the descriptor as of all that is committed, if the replica is paused. Otherwise it is RangeState's.
 	Latest *seampb.Descriptor
+	// Followed is the index as of which Latest is. SplitOff are the ranges that it has shed since Applied.
+	Followed uint64
+	SplitOff []*seampb.Descriptor
 	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
 	Holds     *holds.Set
 	Decisions int
@@ -144,6 +147,7 @@ func (r *Replica) newView() *View {
 		v.fresh = min(v.Closed, now)
 	}
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
+	v.Followed, v.SplitOff = r.raft.Followed()
 	v.Unrecorded = r.raft.Unrecorded()
 	v.LoggedMemberChanges, v.LoggedOutgoing = r.raft.LoggedMemberChanges()
 	if r.raft.Running() {

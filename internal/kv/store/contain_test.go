@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -227,6 +228,30 @@ func TestPausedReplicaFollowsItsRangesDescriptor(t *testing.T) {
 	c.run(time.Second)
 	if v := c.stores[1].index.holder([]byte("m")).View(); string(v.Latest.End) != "x" || len(v.Span().End) > 0 {
 		t.Errorf("it holds %v, and takes its range for %v", v.Span(), v.Latest.Span())
+	}
+}
+
+// It stays until its ranges can do without it, so a range that needed its answer would wait for ever.
+func TestPausedReplicaAnswersSurveysByAllThatIsCommitted(t *testing.T) {
+	c := newStepped(t)
+	c.pause()
+	c.distrust(2)
+	c.run(5 * time.Second)
+	c.ask(split("x"))
+	c.ask(put("b", "1"))
+	c.run(time.Second)
+	s := c.stores[1]
+	applied := s.index.holder([]byte("m")).View().RangeState.Range
+	s.env.Directory = directory.New() // which may let go of any descriptor
+	for _, key := range []string{"m", "x"} {
+		w := s.workerOf(applied.Id)
+		w.outbox = nil
+		if w.answerSurvey(c.stores[0].ID(), applied.Id, &wire.Survey{Start: []byte(key)}); len(w.outbox) == 0 {
+			t.Fatal("it did not answer")
+		}
+		if got := w.outbox[0].Messages[0].Control.SurveyAnswer.Range; got.GetGeneration() <= applied.Generation || !got.Span().Contains([]byte(key)) {
+			t.Errorf("of %s it knows %v", key, got)
+		}
 	}
 }
 

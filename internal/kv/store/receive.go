@@ -176,14 +176,16 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 		s.fail(err)
 		return
 	}
-	var held *seampb.Descriptor
+	local := []*seampb.Descriptor{tombstone.Proof}
 	if r := s.index.holder(q.Start); r != nil {
-		if r.Raft().Committed() > r.View().Applied {
+		committed, v := r.Raft().Committed(), r.View()
+		if committed > v.Followed {
 			return // it may know of a newer descriptor than it shows, and will be asked again
 		}
-		held = r.View().RangeState.GetRange()
+		// A paused replica never applies, and its store may be waiting for this very range to do without it.
+		local = append(append(local, v.RangeState.GetRange(), v.Latest), v.SplitOff...)
 	}
-	w.Send(asker, raftgroup.AnswerSurvey(&s.env.Env, rangeID, q, tombstone.Proof, held))
+	w.Send(asker, raftgroup.AnswerSurvey(&s.env.Env, rangeID, q, local...))
 }
 
 func (s *Store) leaving() bool {
