@@ -117,7 +117,7 @@ A cause was looked for in the product, and none was found. No test was changed.
 | 1 | 546 |
 
 The two runs that failed in a crowded CI made 613 and 648, and their other counts are also close to those of one core. On four cores, transactions were answered again within a second of the end of each fault.
-On two, a node's profile was flat but for system calls, and it applied about seven writes for each commit, so few attempts were wasted. **Two cores are thus barely enough,** and it must not share those.
+On two, a node's profile was flat but for system calls, and by a rough count the ranges applied seven writes for each commit, so few attempts were wasted. **Two cores are thus barely enough,** and it must not share those.
 
 **The backlog.** The run of `TestClusterGetsOverTheBacklogOfAnOutage` that failed had cleared its backlog in ten seconds, and carried its load for 25 more. Its pace then fell by half, which no run that had its cores to itself has shown.
 It passed on two cores. The first reproducer of that bug sends a fixed 2,000 transfers a second, and failed on two cores. But with no outage at all, those cores also fell behind that rate within a minute.
