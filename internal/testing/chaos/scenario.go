@@ -99,6 +99,7 @@ var Scenarios = []Scenario{
 	{"bank", System, oneSize(bankScript()), "crowded transactions alone, in a storm with the smallest settings"},
 	{"bank-load", System, oneSize(bankLoadScript()), "seam bench transfers balances its books through a storm"},
 	{"dead-callers", Quick, deadCallersScript, "a caller dies after each step of a transfer; how long it holds others up"},
+	{"held-scan", Manual, oneSize(heldScanScript()), "a current scan misses no transaction that was seen to commit, though its caller is dead and its home paused"},
 
 	// Overload.
 	{"hostile", System, oneSize(hostileScript()), "one client cannot fill a node's memory, nor shut the others out"},

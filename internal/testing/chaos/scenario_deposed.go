@@ -60,17 +60,19 @@ func (o outage) depose(victim *local.Node, then func(reader api) error) error {
 
 // leadAll hands every bulk range to a node. Balancing will soon take some away again.
 func (o outage) leadAll(n *local.Node) error {
-	c := o.goClients[0]
-	return inParallel(o.ranges, o.ranges, func(i int) error {
-		key := []byte(o.bulkKey(i))
-		return await(o.ctx, settleLimit, func(ctx context.Context) error {
-			rg, err := c.Describe(ctx, key)
-			at := slices.IndexFunc(rg.Replicas, func(r client.Replica) bool { return r.Addr == n.Addr })
-			if at < 0 {
-				return errors.Join(err, fmt.Errorf("%v has no replica of %s", n, key))
-			}
-			return c.TransferLeader(ctx, key, rg.Replicas[at].Store)
-		})
+	return inParallel(o.ranges, o.ranges, func(i int) error { return o.handTo(n, o.bulkKey(i)) })
+}
+
+// handTo makes a node the leader of a key's range.
+func (r *run) handTo(n *local.Node, key string) error {
+	c := r.goClients[0]
+	return await(r.ctx, settleLimit, func(ctx context.Context) error {
+		rg, err := c.Describe(ctx, []byte(key))
+		at := slices.IndexFunc(rg.Replicas, func(r client.Replica) bool { return r.Addr == n.Addr })
+		if at < 0 {
+			return errors.Join(err, fmt.Errorf("%v has no replica of %s", n, key))
+		}
+		return c.TransferLeader(ctx, []byte(key), rg.Replicas[at].Store)
 	})
 }
 

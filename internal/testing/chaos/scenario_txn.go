@@ -87,6 +87,37 @@ func deadCallersScript(full bool) Script {
 	}}
 }
 
+// heldScanScript has a current scan meet the hold of a transaction that has been seen to commit (R28). In a storm
+// the scan's fence has the hold recovered first. Here the caller has died, and the home's leader is paused.
+func heldScanScript() Script {
+	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
+		w, c := (&workload{run: r}).transactor(0, r.goClients[0]), r.goClients[0]
+		homeLeader, scanned := r.cluster.Node(0), r.cluster.Node(1)
+		home, held, beside := r.laneKey(0, "held", 0), r.laneKey(1, "held", 0), r.laneKey(2, "held", 0)
+		if err := r.spreadLanes(); err != nil {
+			return err
+		}
+		met := 0
+		for round := range 3 * (mostWrites + 1) {
+			if err := errors.Join(r.handTo(homeLeader, home), r.handTo(scanned, held), r.handTo(scanned, beside)); err != nil {
+				return err
+			}
+			puts := []checker.Leg{{Kind: checker.Put, Key: home, Value: r.newLabel(0)}, {Kind: checker.Put, Key: held, Value: r.newLabel(0)}, w.newReceipt()}
+			sent := r.sendAndDie(checker.Op{Kind: checker.Txn, Then: puts}, round%(mostWrites+1))
+			seen := r.do(r.ctx, c, requestTimeout, checker.Op{Client: 1, Kind: checker.Get, Key: home})
+			if sent.Outcome == checker.OK || len(seen.Rows) == 0 || seen.Rows[0].Value != puts[0].Value {
+				continue
+			}
+			met++
+			homeLeader.Pause()
+			r.do(r.ctx, c, 10*requestTimeout, checker.Op{Client: 1, Kind: checker.Scan, Key: held, End: beside})
+			homeLeader.Resume()
+		}
+		r.note("%d scans followed a commit whose caller had died", met)
+		return expect(met > 0, "no caller died between its commit and its answer")
+	}}
+}
+
 // spreadLanes gives each lane a range, and each node a third of them to lead.
 func (r *run) spreadLanes() error {
 	c := r.goClients[0]
