@@ -30,7 +30,7 @@ None of these runs was played again with its seed. A later pass of the same scen
 | U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
 | U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Open. |
 | U6 | A count failed for 8 s while status said that all was well. | Open. |
-| U7 | One seed of 1,300 made no progress while most nodes stayed slow. | Open. Its number is lost. |
+| U7 | One seed of 1,300 made no progress while most nodes stayed slow. | [Found again, and explained](review-of-raft.md#the-seed-that-made-no-progress). One node was slow, and the next commit had fixed it. |
 | U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
 | U9 | The engine's files crept up over an hour. | Open. |
 | U10 | Three things were mended on a guess. | Open. |
@@ -63,7 +63,7 @@ None of these runs was played again with its seed. A later pass of the same scen
 | C4 | Only seeds with a bad disk tear the engine's files. | [A test of the engine](bug-torn-log-was-needed-twice.md) now tears them at every write, and one bug is fixed. Other seeds still do not, so that they replay exactly. |
 | C5 | `make threads` never caught two planted races. | Open. They have not been planted again. |
 | C6 | CI plays no `Manual` scenario. | Still so. [The checks of the promises](promise-checks.md) play some, and name them. |
-| C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | Open. |
+| C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | The scenario `held-scan` catches the first. [The second can give no stale answer](review-of-raft.md#two-blind-checks) while every range has a majority. |
 | C8 | `damage` mends a table unnoticed, and the check on status counts overload as service. | The scenarios `unmended` and `swamped` cover these. The storms are as they were. |
 | C9 | The faults at 300 and 1,014 nodes predate much of the code. | Open. They have not been run again. |
 | C10 | The last fixes were never attacked, and no storm plants an entry that halts. | Each bug's file says whether a second reader judged it. No storm plants such an entry. |

@@ -55,7 +55,7 @@ Then eleven guards were taken out of the real nodes, one at a time, for one run 
 
 The first miss was the workload's fault. On one machine all ranges share a clock, so a later write is above the commit anyway. Callers now read
 300 ms into the future now and then, which takes one range's time ahead. The second stands: a fence waits for the holds to go, so the seal
-seldom meets one. That guard is left to the simulator's script.
+seldom meets one. The scenario `held-scan` has since been written for it.
 
 ## What it found
 
