@@ -116,7 +116,7 @@ Pebble's own compactions cannot be held back while it is open, so the order cann
 - **A store with any ballast has at least half of the usual whole,** where it could have a sixth, which was only the logs' share. It has one from 4 GiB on, however large the disk.
 
 With every byte taken, 24 of 24 trials then compacted their backlog and freed half their data within about 2 s. They had up to 60 sublevels and stores down to a 16th of their disks.
-`TestBallastGrowsWithABacklog` fails without the first of the three.
+`TestBallastGrowsWithABacklog` fails without the first of the three. It and the other tests of room then passed 65 runs each on a crowded machine, with 2 and with 16 threads.
 
 **The cost.** With the default memory a table of level 0 has 8 MiB, where it had 32. A store just above a 16th of a small disk holds back 6% of it, where it held 2%. One that is far behind holds its backlog twice, but only while the disk has room.
 
