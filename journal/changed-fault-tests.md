@@ -946,3 +946,11 @@ A second reader, who wrote neither, compared both with `b48ec34`.
 | --- | --- |
 | `TestSTM` (`d414976c`) | **As strict.** The accounts, callers, rounds, splits and every demand are the same. Each level now has a cluster of its own, and the three run side by side. They never shared a key or ran together, so no conflict is lost. What is lost is that the later levels met ranges which an earlier one had used. |
 | `recoverUnder` in `chaos/recover_test.go` (`e92a09b0`) | **As strict.** Its loop moved to `recoverRanges` unchanged: the same command, limit and note, and every run's spans are still kept. A failure still ends the test. |
+
+## The operator of a storm, after damage to a node's own files
+
+A storm of `copies` stopped for good in [the eighth check](promise-checks.md#the-eighth-check) (N22). The fault `damage` had deleted a node's `CLUSTER`, so the node could not show that the store which it set aside was its own.
+Such a store [is left to an operator](bug-replaced-but-not-gone.md#what-it-cost-and-what-is-left), as a wiped one is, and status lists it. The storm's operator declares wiped stores gone after a reboot (L5), but did not know of this one.
+
+Now, if the fault has harmed `CLUSTER`, `PEERS` or `DAMAGED`, the stores that status lists as wiped are declared gone with the others at the next reboot. The cluster must still become whole by itself first.
+After harm to any other file the operator does no more than before. No limit or demand changed. That is **less strict** in that one case, where the test demanded what the guides do not promise.

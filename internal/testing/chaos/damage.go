@@ -45,7 +45,10 @@ func (s strike) damage() error {
 			return err
 		}
 	}
-	return errors.Join(s.start(n), s.awaitWhole())
+	if err := errors.Join(s.start(n), s.awaitWhole()); err != nil || !slices.ContainsFunc(harms, harm.hidesOrigin) {
+		return err
+	}
+	return s.noteMissing()
 }
 
 // unmendedScript is a storm whose damage is never mended. It all falls on one node, so the
@@ -74,6 +77,12 @@ func unmendedScript() Script {
 type harm struct {
 	path          string
 	before, after []byte
+}
+
+// hidesOrigin reports whether the file is one by which a node proves that a store which it set aside was
+// its own. Without that proof the store is left to the operator, as a wiped one is.
+func (h harm) hidesOrigin() bool {
+	return slices.Contains([]string{"CLUSTER", "PEERS", "DAMAGED"}, filepath.Base(h.path))
 }
 
 // mend undoes the harm to a table that is still as it was left. Every other file is read at start-up.

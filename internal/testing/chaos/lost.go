@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/seamkv/seam/internal/ops/local"
 )
@@ -36,6 +37,14 @@ func (r *run) storeOn(n *local.Node) (id string, err error) {
 func (r *run) noteLost(n *local.Node) error {
 	id, err := r.storeOn(n)
 	r.lost = append(r.lost, id)
+	return err
+}
+
+// noteMissing takes for lost the stores that status lists as wiped.
+func (r *run) noteMissing() error {
+	var status struct{ Missing []string }
+	err := r.seam(r.ctx, &status, "status")
+	r.lost = slices.Compact(slices.Sorted(slices.Values(append(r.lost, status.Missing...))))
 	return err
 }
 
