@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxHold is the longest that fences keep a write waiting, whatever they ask for.
+	// maxHold is the longest that fences keep a write waiting, whatever they ask for, unless the disks are slow.
 	maxHold   = time.Second
 	maxFences = 1 << 10
 
@@ -39,6 +39,8 @@ const (
 	promptCommit = 4 * time.Millisecond
 	// A fence must outlast the slowest commit in its scan's span, and then a round trip.
 	commitsPerHold = 4
+	// Where that is over maxHold, it must also outlast a transaction that is under way, in its first half: three commits of two syncs each.
+	syncsPerSlowHold = 12
 	// A slow commit is forgotten by one part in commitFade with each that follows it.
 	commitFade = 32
 )
@@ -64,6 +66,19 @@ func (c commitTime) price(waited time.Duration) time.Duration {
 	return time.Duration(restFactor * excess / (slowness * slowness))
 }
 
+// commitPace is how long the last two entries took, of which the second was proposed after the first had
+// been applied. One hang or pause delays every entry that is under way, but cannot delay both of those.
+type commitPace struct {
+	took      [2]time.Duration
+	appliedAt time.Duration
+}
+
+func (p *commitPace) note(proposedAt, now time.Duration) {
+	if proposedAt >= p.appliedAt {
+		p.took, p.appliedAt = [2]time.Duration{now - proposedAt, p.took[0]}, now
+	}
+}
+
 // fences keep a leader's writes out of its log while scans fix their timestamps. They
 // are not replicated, and no answer depends on them: one that lifts early, or is lost
 // with the leadership, costs its scan another attempt.
@@ -71,6 +86,8 @@ type fences struct {
 	list []fence
 	// blockedAt is when they began to keep a write waiting, or 0.
 	blockedAt time.Duration
+	// slowHold is how long they may need on the range's disks, if those are too slow for maxHold, and otherwise 0.
+	slowHold time.Duration
 	// sealParked is set if a seal may be waiting to go into the log before the next write.
 	sealParked bool
 	// restUntil is when a scan may fence again, and paidUntil when the long waits are
@@ -87,6 +104,8 @@ type fences struct {
 type fence struct {
 	id    uint64
 	until time.Duration
+	// first is when it was first asked for. Its caller asks again whenever it has waited for parkTimeout.
+	first time.Duration
 	// unlimited is set if its caller may write every key.
 	unlimited bool
 }
@@ -99,13 +118,29 @@ func (f *fences) allowedAt(unlimited bool) time.Duration {
 	return max(f.barredUntil, f.allowedAt(true))
 }
 
+// allowFor lets fences be longer if they would otherwise lift before the writes ahead of them have been synced. The disks
+// must say that they are slow, which no caller can bring about, and the last commits must bear that out.
+func (f *fences) allowFor(sync time.Duration, pace commitPace) {
+	f.slowHold = 0
+	if sync = min(sync, pace.took[0], pace.took[1]); commitsPerHold*sync > maxHold {
+		f.slowHold = syncsPerSlowHold * sync
+	}
+}
+
+func (f *fences) longest() time.Duration { return max(maxHold, f.slowHold) }
+
 // put adds a fence that was asked for at some time. It may be repeated. One that finds no room is
 // not refused, or whoever filled the list would shut out all scans: the others keep the writes out for it.
-func (f *fences) put(id uint64, unlimited bool, asked, hold, now time.Duration) {
+func (f *fences) put(id uint64, unlimited bool, asked, hold, now time.Duration) (first time.Duration) {
+	first = asked
+	if i := slices.IndexFunc(f.list, func(e fence) bool { return e.id == id }); i >= 0 {
+		first = f.list[i].first
+	}
 	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id || e.until <= now })
 	if len(f.list) < maxFences {
-		f.list = append(f.list, fence{id, asked + min(hold, maxHold), unlimited})
+		f.list = append(f.list, fence{id, asked + min(hold, f.longest()), first, unlimited})
 	}
+	return first
 }
 
 func (f *fences) lift(id uint64) {
@@ -131,7 +166,7 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	}
 	brief := f.blockedAt < f.briefUntil
 	for _, e := range f.list {
-		longest := maxHold
+		longest := f.longest()
 		if brief && !e.unlimited {
 			longest = min(commits.hold(longWait), maxHold)
 		}
@@ -144,7 +179,7 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
 	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
 	barredUntil, briefUntil := f.barredUntil, f.briefUntil
-	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, maxHold); f.evenAt-now >= maxOwed {
+	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, f.longest()); f.evenAt-now >= maxOwed {
 		barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)
 	}
 	if excess := min(waited, maxHold) - commits.hold(longWait); !brief && excess > 0 {

@@ -26,6 +26,7 @@ type requests struct {
 	writes   []Call
 	proposed []proposal
 	commits  commitTime
+	pace     commitPace
 	// appliedAt is when the log last got on.
 	appliedAt time.Duration
 	// lazyUntil is when the writes must be proposed, if they are all steps that may wait for an entry to ride in.

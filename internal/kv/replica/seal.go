@@ -60,21 +60,26 @@ func (q *requests) handleFence(c Call) {
 		c.Respond(q.bounded(c, &seampb.Response{}))
 		return
 	}
-	hold := q.commits.hold(time.Duration(fix.Hold))
-	r.leading.fences.put(fix.Fence, c.unlimited(), c.since, hold, r.host.Now())
+	f := &r.leading.fences
+	f.allowFor(r.raft.MajoritySync(), q.pace)
+	// A scan that gives up leaves its fence behind, so it gets no more of a slow disk's time than it has already waited.
+	age := time.Duration(r.env.Peers.Now() - fix.Began)
+	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))
+	first := f.put(fix.Fence, c.unlimited(), c.since, hold, r.host.Now())
+	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
 	changing := r.raft.HasLoggedChanges() || r.rangeState.Merge != nil || r.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case r.data.Holds.Holds() != nil && !r.clock.Due(c.since+min(hold, maxHold)/2):
+	case r.data.Holds.Holds() != nil && !r.clock.Due(patientUntil):
 		for h := range r.data.Holds.Holds().All() {
 			if q.givesWay(h, c.Request.Read) { // its Commit may be behind another of the scan's fences
 				q.recoverHold(h)
 			}
 		}
 		q.park(c, "transactions hold its keys")
-	case changing && !r.clock.Due(c.since+min(hold, maxHold)/2): // the fence may not outlive the change
+	case changing && !r.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:
 		c.Respond(q.bounded(c, &seampb.Response{}))

@@ -180,6 +180,7 @@ func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
 		q.proposed = q.proposed[1:]
 		if p.Position == at {
 			q.commits.note(q.replica.host.Now() - p.at)
+			q.pace.note(p.at, q.appliedAt)
 			return p
 		}
 		q.retries = append(q.retries, p.calls...)

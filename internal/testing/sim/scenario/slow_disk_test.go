@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
@@ -265,6 +266,58 @@ func TestSlowDisksFinishAMerge(t *testing.T) {
 		if do(t, s, "begin merging merge m", "run 50s"); s.Nodes[0].Store().Stats().Merges != 1 {
 			t.Errorf("with syncs of %v there is no merge:\n%s", takes, s.Status())
 		}
+	}
+}
+
+// A scan's other ranges may need two syncs for the writes that they have under way, and its fence here must last so long.
+func TestFenceOutlastsTheSyncsOfSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{time.Second, 2 * time.Second} {
+		s := start(t, Config())
+		do(t, s, "transfer a A")
+		for _, n := range s.Nodes {
+			slowSyncs(s, n, takes)
+		}
+		do(t, s, "on A put a 1", "on A put a 2", "on A put a 3", "on A fence - - 1 25ms", "mark fenced", "begin w on A put a 4")
+		s.RunFor(2 * takes)
+		if got := do(t, s, "on A seal - - 1 fenced fenced", "wait w"); got != "-: sealed\n" {
+			t.Errorf("with syncs of %v: %s", takes, got)
+		}
+		// One that is left behind still lifts by itself.
+		do(t, s, "on A fence - - 2 1h", "begin last on A put a 5")
+		s.RunFor(15 * takes)
+		if got := do(t, s, "on A get a"); got != "a=5\n" {
+			t.Errorf("with syncs of %v: %s", takes, got)
+		}
+	}
+}
+
+// A scan with a short deadline gives up before its seal, and so leaves its fence behind.
+func TestYoungScanGetsNoLongFence(t *testing.T) {
+	t.Parallel()
+	s := start(t, Config())
+	do(t, s, "transfer a A")
+	for _, n := range s.Nodes {
+		slowSyncs(s, n, time.Second)
+	}
+	do(t, s, "on A put a 1", "on A put a 2", "on A put a 3")
+	fix := &seampb.Fix{Step: seampb.Fix_FENCE, Fence: 1, Hold: int64(time.Hour), Began: s.last}
+	if err := s.Nodes[0].Ask(&seampb.Request{Read: &seampb.Read{Shape: seampb.Read_BOUNDS, Fix: fix}}).Wait().Error; err != nil {
+		t.Fatal(err)
+	}
+	if got := do(t, s, "begin w on A put a 4", "run 3s", "on A get a"); got != "a=4\n" {
+		t.Error(got)
+	}
+}
+
+// The fence comes just as the hang ends, from a caller that has given up meanwhile.
+func TestOneHangDoesNotLengthenAFence(t *testing.T) {
+	t.Parallel()
+	s := start(t, Config())
+	do(t, s, "transfer a A", "crash C kill", "run 2s", "stall hung B log", "begin first on A put a 1", "run 100ms", "begin second on A put a 2")
+	do(t, s, "run 1s", "release hung", "wait first", "wait second")
+	if got := do(t, s, "fence - - 1 1h", "begin w on A put a 3", "run 1200ms", "get a"); got != "a=3\n" {
+		t.Error(got)
 	}
 }
 
