@@ -20,16 +20,16 @@ and the checks that were stale or blind (C). The missing A numbers became [known
 
 ## Unexplained failures
 
-None of these runs was played again with its seed. A later pass of the same scenario explains nothing, and is not counted.
+A later pass of the same scenario explains nothing. The later runs under U2, U3, U5 and U6 are of [the eighth check](promise-checks.md#the-eighth-check), at 3ce98f1 with its first changes.
 
 | | what | how it stands |
 | --- | --- | --- |
 | U1 | Five runs with transactions failed on crowded machines, and one report was lost unread. | Open. [Crowded runs since](promise-checks.md) have all been judged. |
-| U2 | A returned node refused recent reads for over 30 s. | Open. |
-| U3 | `zone` called 26 ranges unavailable as an outage healed. | Open. |
+| U2 | A returned node refused recent reads for over 30 s. | Not explained, and not seen again in three runs of `restart` (seeds 156545529, 834466858 and 63048111). Its links were not stalled. |
+| U3 | `zone` called 26 ranges unavailable as an outage healed. | Not explained. In two runs (seeds 113039947 and 943284971) no range was called so. A third (113203238) shared two cores with `sleepers`, and its writes took up to 5.6 s, as then. It **failed**: during one outage a range was called unavailable, whose replica found no leader. As the outages healed, none was. |
 | U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
-| U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Open. |
-| U6 | A count failed for 8 s while status said that all was well. | Open. |
+| U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Not explained. Four failovers (seeds 81339121 and 382247718) had 0 to 6% more elections than ranges, where 25% are allowed. On two cores beside `zone` (72651059) it was 5%. That run **failed** later, with its nodes waiting 19 ms for a processor: one gave up on a leader about 5 s after a return. |
+| U6 | A count failed for 8 s while status said that all was well. | Not explained, but [status has since learned](f52-links-that-fail-in-turn.md) to report what callers are told. Three minutes of only its faults, `pause-majority`, `delay`, `kill` and `clone`, passed with its seed, in 92,929 operations. |
 | U7 | One seed of 1,300 made no progress while most nodes stayed slow. | [Found again, and explained](review-of-raft.md#the-seed-that-made-no-progress). One node was slow, and the next commit had fixed it. |
 | U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
 | U9 | The engine's files crept up over an hour. | Open. |

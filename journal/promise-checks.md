@@ -377,3 +377,76 @@ The promises that the list marks "nothing yet" were not checked, nor were the sc
 It is no bug. P52 says when such a folder may not be deleted, and not how soon it must be. A damaged store may have any key, so it goes only when one round of questions finds every range with three voters that are up to date. A node asks every 3 s.
 A range that is splitting or merging has, for a moment, a follower that is behind. On three nodes with 50 ranges, that alone failed 1 round of 40 at 5 changes a second, and 31 of 40 when the changes followed each other 10 ms apart.
 That explains such a wait, though the run itself left no log of the refusals. To add up the answers of several rounds would delete on old news, so the rule stays. A node whose disk is nearly full says what is in the way, and an operator may move it.
+
+## The eighth check
+
+An eighth reader had six cores of a machine whose load average was 50 to 80, and ran the lanes of `scripts/promises.sh` two at a time, mostly beside one more cluster. A commit with + also had the changes that this check had made by then.
+Thirty of the 32 runs passed. None showed a lost write or a wrong answer, though one seemed to.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 2fe6910 | `every-fault` | 448618356 | 132,775 | passed |
+| 2fe6910 | `every-fault-tls` | 97773650 | 97,581 | passed |
+| 2fe6910 | `copies` | 137130179 | 67,978 | **failed**: N22 |
+| 2fe6910 | `tangle` | 473311483 | 27,425 | passed |
+| 2fe6910 | `mixed` | 457560809 | 17,365 + 13,495 | passed |
+| 2fe6910 | `limited` | 306524441 | 13,374 + 13,286 | passed |
+| 2fe6910 | `clocks` | 723611857 | 10,501 + 10,082 | passed |
+| 2fe6910 | `recover` | 666412190 | 13,985 + 12,303 | passed |
+| 2fe6910 | `power` | 684055610 | 14,857 + 11,369 | passed |
+| 2fe6910 | `slow-syncs` | 240508143 | 9,498 + 5,442 | passed |
+| 2fe6910 | `fsync` | 281780066 | 438 | passed |
+| 2fe6910 | `corrupt` | 491432263 | 4,038 | passed |
+| 2fe6910 | `disk-needed` | 413629553 | 278 | passed |
+| 2fe6910 | `disk-all-full` | 968310926 | 780 | passed |
+| 2fe6910 | `space` | 170225039 | 26,450 | passed |
+| 2fe6910 | `kept` | 609937932 | 27,181 | passed |
+| 2fe6910 | `unmended` | 631310956 | 67,578 | passed |
+| 2fe6910 | `alone` | 527352525 | 11,131 | passed |
+| 2fe6910 | `bank` | 977114900 | 12,536 | passed |
+| 2fe6910 | `dated-ids` | 643853780 | 7,648 | passed |
+| 2fe6910 | `dead-callers` | 95374312 | 1,750 | passed |
+| 2fe6910 | `deposed` | 140501852 | 17,704 | passed |
+| 2fe6910 | `elastic` | 952696495 | 164,556 | passed |
+| 2fe6910 | `fold-one-down` | 743980509 | 48,590 | passed |
+| 2fe6910 | `forgetful-reboot` | 394317508 | 21,254 | passed |
+| 2fe6910 | `reboot-in-turn` | 308706393 | 39,711 | passed |
+| 2fe6910 | `undecided` | 494553846 | 2,174 | passed |
+| 2fe6910 | `wide` | 43637977 | 30,310 | **failed** `sufficient`: N4 |
+| 2fe6910 | `access` | 11149796 | 13,622 | passed |
+| 2fe6910 | `intruder` | 891729729 | 98,797 | passed |
+| 2fe6910 | `forger` | 689838909 | 35,730 | passed |
+| 2fe6910 | `swamped` | 537668776 | 228 | passed |
+| 3ce98f1+ | `copies`, with [the changed operator](changed-fault-tests.md#the-operator-of-a-storm-after-damage-to-a-nodes-own-files). It deleted `CLUSTER` again. | 137130179 | 125,587 | passed |
+
+| | bug | cause |
+| --- | --- | --- |
+| N22 | **The test was wrong.** Thirteen ranges stayed unavailable after a forced removal and a reboot. They waited for a store that had been set aside 35 s earlier, when `damage` deleted its `CLUSTER`. | Such a store is left to an operator, and status named it. The storm's operator did not declare it gone. The folders were started again and still waited; six seconds after `seam node remove --force` all were whole, and `seam check` passed. |
+| N4 | `wide` had 4 current counts through each API, of the 50 that it demands. Every other check held. | Its 27 nodes had six cores, which a compiler and another cluster used too. The median current get took 506 ms, where it took 10 ms in the last run that passed, and a count has 4 s. This says nothing of how it fares with enough cores. |
+
+The run of N22 also failed `durable`, `exact-at`, `snapshot` and `linearizable`, for two keys that had vanished and thousands that could not be read back. The judge takes a transaction of unknown outcome for undone if nobody saw its receipt, and the receipts were out of reach.
+Two such transactions had deleted those keys. Once the cluster served, all its keys were read and added to the history, and those four checks passed. Thirteen balances stay `undecided`, as their adds were never repeated.
+
+The other runs were of [the sixth check's judge](#the-sixth-check), which knows only the commands and the etcd API, with faults that no lane has. It now also reads each of some writes at the revision of a later read of another key.
+Nodes had the default folder for sync counters, and in three runs one machine's name.
+
+| commit | faults | seed | answers | verdict |
+| --- | --- | --- | --- | --- |
+| 2fe6910 | one file harmed, also under a running node; one file or folder put back; a copy poured over the folder; half of these while one peer lagged and the other was dead | 466273465 | 30,088 | passed |
+| 2fe6910 | one, two or three nodes started on old or empty folders, and later on their own again; folders moved, rotated, emptied under a node, or copied from a peer | 396644267 | 22,572 | passed |
+| 2fe6910 | one to three disks full to the last byte, with kills meanwhile | 39382451 | 29,712 | passed |
+| 2fe6910 | 4 nodes, each start with other settings: `history.keep` from 1 s to an hour, and so on; kills, wipes and restores | 923517092 | 31,963 | passed |
+| 2fe6910 | copies from when the cluster had one or two nodes, with only the first in `--join` | 436089134 | 15,398 | passed; a first try ended in a panic of the judge's own |
+| 2fe6910 | limits on the size and number of files; system calls that fail, on one node or all; kills at a chosen call | 341084868 | 41,464 | passed |
+| 2fe6910 | each of 17 kinds of failure of a system call, on all nodes, through a restart | 651936373 | 14,333 | passed, and no store was set aside |
+| 2fe6910 | each of seven kinds of call hangs on one node; then syncs of 1.5 s on two, and 1 s on three | 656460831 | 42,001 | every answer was right, and no hang kept a request for 2 s. **Failed** on slow disks: no count in 25 s, and no transaction in tries of 10 s. |
+| 2fe6910 | only the slow syncs, with 60 s for each request | 656460831 | 2,922 | every answer was right, and transactions took 5 to 21 s. **Failed**: no count in 60 s, which is N23. |
+| 2fe6910 | syncs of 1.5 s on two nodes, with thirty more writers | 649299808 | 5,504 | passed |
+| 04e4455+ | the same, with the fix of N23 | 649299808 | | passed |
+
+| | bug | cause |
+| --- | --- | --- |
+| N23 | With syncs of a second, a current scan of busy ranges never ended, even if none split or merged (P35, P40). | [Its fences lifted too soon.](bug-scans-on-slow-disks.md) That has since been fixed. Spans that also split and merge on such disks were not tried again. |
+
+About a hundred commands were also tried by hand on one node, with odd numbers, reused request IDs and output that cannot be written. None gave a wrong answer.
+The scenarios behind four [unexplained failures](admitted.md#unexplained-failures) were played too. The lanes played no commit after 2fe6910, and the README's known issues were left to their own tests.
