@@ -10,7 +10,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 11
+const format = 12
 
 var identityKey = []byte("identity")
 

@@ -21,7 +21,7 @@ import (
 // can be torn, and a sound header after a bad frame proves corruption.
 const (
 	headerBytes   = 44
-	formatVersion = 5
+	formatVersion = 6
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -266,7 +266,7 @@ func TestRecordsChangeOnlyWithTheFormatVersion(t *testing.T) {
 	b.Append(r, 8, 3, []byte("b"), nil)
 	b.SetCommit(r, 8)
 	b.Drop(r)
-	const want = "version 5: 010100000000000000000101000002030405060161020107030203040506016104010803020162000301080601"
+	const want = "version 6: 010100000000000000000101000002030405060161020107030203040506016104010803020162000301080601"
 	if got := fmt.Sprintf("version %d: %x", formatVersion, b.records); got != want {
 		t.Errorf("got %s, want %s; if the records have changed, raise the version", got, want)
 	}
