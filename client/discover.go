@@ -19,7 +19,7 @@ import (
 const (
 	// A node that has not answered a question about routes by then is joined by another.
 	hedgeAfter = 100 * time.Millisecond
-	// A search asks at most so many nodes before an endpoint.
+	// A search asks so many nodes before it brings endpoints forward.
 	beforeEndpoint = 4
 	// The pause after a search that found nothing new.
 	searchPause = 50 * time.Millisecond
@@ -97,7 +97,7 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 	}
 }
 
-// inOrder lists the nodes from the skip-th on, those that are down last. But one of the endpoints comes early:
+// inOrder lists the nodes from the skip-th on, those that are down last. But the endpoints take every other place early on:
 // a search has time for few nodes, and an endpoint may be a name that has followed the cluster to new addresses.
 func (b *addressBook) inOrder(skip int) []*node {
 	b.mu.RLock()
@@ -111,10 +111,11 @@ func (b *addressBook) inOrder(skip int) []*node {
 		}
 	}
 	order := append(up, down...)
-	if endpoints := b.c.config.Endpoints; len(endpoints) > 0 {
-		n := b.byAddr[endpoints[skip%len(endpoints)]]
-		if i := slices.Index(order, n); i > beforeEndpoint {
-			order = slices.Insert(slices.Delete(order, i, i+1), beforeEndpoint, n)
+	endpoints, place := b.c.config.Endpoints, beforeEndpoint
+	for _, e := range rand.Perm(len(endpoints)) {
+		n := b.byAddr[endpoints[e]]
+		if i := slices.Index(order, n); i > place {
+			order, place = slices.Insert(slices.Delete(order, i, i+1), place, n), place+2
 		}
 	}
 	return order

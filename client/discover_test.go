@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -45,4 +47,25 @@ func TestFindsAClusterThatHasMoved(t *testing.T) {
 		}
 	}
 	t.Error("three searches did not get to the endpoint")
+}
+
+// Only one of the names may have followed the cluster. A client that is seldom used begins each search afresh.
+func TestEverySearchHasTimeForEachOfSeveralEndpoints(t *testing.T) {
+	c := &Client{config: Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1", "e:1"}}}
+	c.nodes.init(c)
+	for _, endpoint := range c.config.Endpoints {
+		c.nodes.at(endpoint).down.Store(true)
+	}
+	for i := range 100 {
+		c.nodes.at("old:" + strconv.Itoa(i))
+	}
+	for skip := range 10 {
+		order := c.nodes.inOrder(skip)
+		asked := order[:dialTimeout/hedgeAfter/2]
+		for _, endpoint := range c.config.Endpoints {
+			if !slices.Contains(asked, c.nodes.at(endpoint)) || len(order) != 105 {
+				t.Fatalf("search %d, of %d nodes, does not get to %s in time", skip, len(order), endpoint)
+			}
+		}
+	}
 }

@@ -20,3 +20,10 @@ The three changes were read, and nothing was found in them. But a covering read 
 take a second (P28). The round now looks its calls over as it waits (`TestCoveringReadEndsAtItsDeadlineThoughTheRoundGoesOn`).
 
 Another reading looked for a transaction that waits in the queue with no tick to come, a piece that starts or is reported after `DeleteSpan` has returned, and a search that never reaches an endpoint. It found none, and ran no new case.
+
+A third reading attacked each of the three.
+
+- **The queue held.** 20,000 transactions with deadlines or cancellations of up to 4 s met nodes that were silent, overloaded or unavailable. All ended, none more than 0.75 s late on crowded cores, and none stayed counted.
+- **The search did not.** It brought forward one endpoint, by the number of searches that had found nothing. With five endpoints of which only the last had followed the cluster, and 100 addresses that dropped packets,
+  it took 13 s, and 20 s for a client that paused between searches. All endpoints now take every other place early on, in a random order, which made that 3.6 and 7 s. The test is `TestEverySearchHasTimeForEachOfSeveralEndpoints`.
+- **The span delete** was only read again, with the walk's own charges, which are given back whenever a piece ends. Nothing was found.
