@@ -43,7 +43,14 @@ measured only 8,700 while the host took over four cores, and carried 19,500 when
 ## `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn`
 
 Its 9,000 callers and its three nodes are one process. It passed twice on two cores of its own. At the lowest priority beside a storm on the same two, it passed nine times and failed once, when a read ran out of its 5 s.
-In that run a TLS handshake alone took 6.6 s, so the process was starved. No read was refused as overload, which is how [the bug](bug-shared-window.md) showed. The test is unchanged.
+In that run a TLS handshake alone took 6.6 s, so the process was starved. No read was refused as overload, which is how [the bug](bug-shared-window.md) showed.
+
+### The cause and the change
+
+The test was wrong. It failed three runs of three on one core or less, always by a deadline, and two fifths of the process's time went to its own 9,000 callers. Those are goroutines beside the nodes', so no share that a node keeps can protect the honest caller from them.
+
+It now floods one node at a time, with the same 3,000 calls replaced as often, and one goroutine sets their pace. The honest reads and their limit are as they were. The bug is in the node that passes calls on, so each still meets all that it did; only the leader no longer has three floods at once.
+It passed four runs on one core and three on half of one. With the windows shared again it failed four runs of four, as overload. Pacing alone was not enough.
 
 ## The storms on two cores
 
@@ -102,7 +109,7 @@ None of those checks' failures was itself reproduced. The backlog's test passed 
 That the host also caused the backlog's failures is an inference.
 
 `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` did fail again, on four cores that it shared with three clusters under the race detector. Reads at all three nodes ran out of time, and none was refused as overload.
-Alone on those cores it passed three times, and kept two of them busy. Its callers give up and call again by a timer, about 12,000 times a second whatever the process can do, so it needs that much. It is unchanged.
+Alone on those cores it passed three times, and kept two of them busy. Its callers give up and call again by a timer, about 12,000 times a second whatever the process can do, so it needs that much. [It has since been replaced](#the-cause-and-the-change).
 
 ## What `bank` and the backlog tests need
 

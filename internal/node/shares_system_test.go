@@ -173,6 +173,31 @@ func TestLimitedReaderCannotHaveAnothersFenceRefused(t *testing.T) {
 	}
 }
 
+// keepRenewing keeps 3,000 calls under way until ctx ends, and replaces each after 750 ms, so that its calls are always the newest,
+// which go first. One goroutine sets the pace, and skips what it has no time for. The nodes share its process, and
+// callers that each had a timer would together take the processor from them, which no share of a node's can prevent.
+func keepRenewing(ctx context.Context, running *sync.WaitGroup, call func(context.Context)) {
+	const calls, atOnce = 3000, 40
+	var cancels [calls]context.CancelFunc
+	tick := time.NewTicker(750 * time.Millisecond * atOnce / calls)
+	defer tick.Stop()
+	for i := 0; ctx.Err() == nil; i = (i + 1) % calls {
+		if i%atOnce == 0 {
+			<-tick.C
+		}
+		if cancels[i] != nil {
+			cancels[i]()
+		}
+		var own context.Context
+		own, cancels[i] = context.WithCancel(ctx)
+		running.Go(func() {
+			for own.Err() == nil {
+				call(own)
+			}
+		})
+	}
+}
+
 // A limited client holds its own key, and reads it through the etcd API of every node. A node that does not lead
 // passes those reads on, and they wait at the leader in a window, which must not be the only one.
 func TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn(t *testing.T) {
@@ -186,19 +211,14 @@ func TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn(t *testing.T) {
 	defer stop()
 	for _, addr := range s.Endpoints() { // one of which leads
 		keepHeld(busy, t, addr, guest, key)
-		etcd := pb.NewKVClient(dial(t, addr, credentials.NewTLS(guest)))
-		for range 3000 {
-			running.Go(func() {
-				for busy.Err() == nil {
-					ctx, cancel := context.WithCancel(busy)
-					time.AfterFunc(time.Second/2+rand.N(time.Second/2), cancel) // so its calls are always the newest, which go first
-					etcd.Range(ctx, &pb.RangeRequest{Key: key})
-				}
-			})
-		}
 	}
-	time.Sleep(2 * time.Second)
-	for i, addr := range s.Endpoints() {
+	for i, addr := range s.Endpoints() { // one at a time, since all three are this process
+		etcd := pb.NewKVClient(dial(t, addr, credentials.NewTLS(guest)))
+		flood, ebb := context.WithCancel(busy)
+		running.Go(func() {
+			keepRenewing(flood, &running, func(ctx context.Context) { etcd.Range(ctx, &pb.RangeRequest{Key: key}) })
+		})
+		time.Sleep(2 * time.Second)
 		honest := pb.NewKVClient(dial(t, addr, credentials.NewTLS(s.TLS(certs.Client))))
 		for done := range 10 {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -208,5 +228,7 @@ func TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn(t *testing.T) {
 				break
 			}
 		}
+		ebb()
+		running.Wait()
 	}
 }
