@@ -56,5 +56,12 @@ sooner. That was worse: a real client got no put through in 10 s, presumably sin
 
 ## What is left
 
-A stranger at the same address as a real client, more than 100 ms away, can have that client's handshake closed. With `--insecure`
+A stranger at the same address as a real client, more than 100 ms away, can have that client's handshake closed (A18). `TestStrangersMakeRoom` fails so if its slow client is given the strangers' address.
+A stranger with as many addresses as there are places can do the same.
+
+No rule can prevent that. A certificate comes in the client's second flight, so for one round trip the stranger can send, from the same address, just what the client does. A node keeps only so many handshakes, and
+once more than that many begin within one round trip it must close or turn away some, with nothing to choose by. A longer grace only moves the loss to the kernel's queue, which all addresses share, and so would let the stranger keep out everyone.
+As it is, connections that are open and clients at other addresses are safe, and the distant client gets through when the flood ends or is filtered.
+
+With `--insecure`
 nobody is a stranger, and anyone may stop a node.
