@@ -16,7 +16,7 @@ The right half of a split inherits a check that is due.
 
 ## Tests
 
-`TestDifferenceOutlastsTheLeaderThatSawIt` and `TestTwoThatAgreeOutvoteAnAbsentVoterThatDifferedFromOne` fail without the fix. The mutant is `difference-is-logged`.
+`TestDifferenceOutlastsTheLeaderThatSawIt` and `TestTwoThatAgreeOutvoteAnAbsentVoterThatDifferedFromOne` fail without the fix. The mutants are `difference-is-logged` and `two-outvote-the-absent`.
 
 ## What it cost
 

@@ -120,7 +120,7 @@ func (c *checker) takeVerdict(before rangestate.State) {
 		})
 	case r.rangeState.Disputed && !before.GetDisputed():
 		r.host.AfterSync(func() { r.logger().Error("this range's replicas differ, and it answers nothing until that is settled") })
-	case !r.doubted() && len(r.rangeState.Differing) == 0 && (before.GetDisputed() || len(before.GetDiffering()) > 0):
+	case !r.doubted() && before.GetDisputed():
 		c.keeping.done = false
 		r.noCopy.Store(false)
 	}

@@ -64,6 +64,14 @@ func TestRemovingOneOfTwoWrongReplicasEndsNoDispute(t *testing.T) {
 	expectUndecided(t, s)
 }
 
+// No digest arrives, so no new check could open the dispute again.
+func TestDisputeOutlastsARemovalWithoutAnotherCheck(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t)
+	do(t, s, "run 10s", "drop digests digest_answer", "crash C kill", "run 5s", "force C A", "run 20s")
+	expectUndecided(t, s)
+}
+
 func TestDisputedRangeIsRepairedWhenANodeDies(t *testing.T) {
 	t.Parallel()
 	s := startDisputed(t)
@@ -334,7 +342,7 @@ func TestDifferenceOutlastsTheLeaderThatSawIt(t *testing.T) {
 func TestTwoThatAgreeOutvoteAnAbsentVoterThatDifferedFromOne(t *testing.T) {
 	t.Parallel()
 	s := startWithATie(t, "A")
-	do(t, s, "crash A kill", "release b", "run 5s")
+	do(t, s, "crash A kill", "release b", "run 5s", "drop digests ^A>. r1 control.*digest_answer")
 	if got := do(t, s, "get a", "start A", "run 10s", "settle", "stored A a"); got != "a=1\nA stores a=1\n" {
 		t.Errorf("the range was not repaired: %s%s", got, s.Status())
 	}
