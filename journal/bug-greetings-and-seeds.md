@@ -8,4 +8,6 @@ Three faults in how a node looks for the others (`membership/join.go`).
 | Starved nodes had hundreds of goroutines dialing, which starved them further. | A greeting to a missing store began at each tick, and could last eleven seconds. | At most eight are under way to one address, and one begins at every other tick while any is. | `TestGreetingsToASlowNodeDoNotPileUp` |
 | By reading, a member that missed many stores could leave a wiped seed uncalled for the second that `seam init` waits, though it could reach it. | It greeted three of all the missing addresses in a tick, at random. | Seeds have three places of their own. | `TestSeedIsSoughtAtEveryTickHoweverManyStoresAreMissing` |
 
+The second was why tests of restores timed out on a crowded machine. With 24 processes on three cores, 14 of 75 runs of three such tests failed before these fixes, and none of 72 after them. With 20 processes none of 162 failed.
+
 **What it cost.** A link whose packets were lost is found to be back up to 0.2 s later. A node that misses many stores begins up to twice as many greetings.

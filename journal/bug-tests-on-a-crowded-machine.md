@@ -92,6 +92,7 @@ That the first failure was starvation too is an inference.
 
 Beside those loops `TestSingleRestoresAndPowerCutsNeedNoOperator` and `TestDiskThatWasTrustedBesideAnOldOneStopsTheClusterOnceItIsShownToBeOld` each ran out of time once, in one process whose other tests took three to four times as long as usual.
 Each passed over 100 times otherwise. No limit changed. `awaitWhole` now says how long goroutines have waited for a processor, and gives every node's warnings.
+Three causes have since been found and fixed: [greetings that piled up](bug-greetings-and-seeds.md), [a sync that the tests waited for in vain](bug-voter-had-nothing-to-sync.md), and [news that found no link](bug-news-found-no-link.md).
 
 ## Time that the host takes
 

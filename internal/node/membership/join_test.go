@@ -183,3 +183,18 @@ func TestSeedIsSoughtAtEveryTickHoweverManyStoresAreMissing(t *testing.T) {
 		t.Error("it greeted only the others")
 	}
 }
+
+// The failure detector hears a store through others, and news needs a link of its own.
+func TestNeighborsThatCannotBeDialedMakeWayForOthers(t *testing.T) {
+	t.Parallel()
+	h := form(newHosts(t, 1))[0]
+	const others = 2 * chosenNeighbors
+	for store := range uint64(others) {
+		h.setAlive(place{1 + store, "127.0.0.1:1"}, true)
+	}
+	eventually(t, "every store to be tried", func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return len(h.neighbors) == others
+	})
+}

@@ -92,6 +92,8 @@ type Membership struct {
 	seeds    map[string]uint64 // the store found at each, or 0
 	searches map[string]*search
 	cursors  map[uint64]*Cursor
+	// undialed are the neighbors whose last dial failed.
+	undialed map[place]bool
 	// informedBy has the stores whose news has once been read to its end.
 	informedBy map[uint64]bool
 	// lodged are the trusts that another store has saved, and unlodged the stores for whose trusts a range waits.
@@ -119,7 +121,7 @@ func newMembership(cfg Config) *Membership {
 		lodge: make(chan struct{}, 1), lodged: map[uint64][]*Trust{}, unlodged: map[uint64]bool{},
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
-		seeds:    map[string]uint64{}, searches: map[string]*search{},
+		seeds:    map[string]uint64{}, searches: map[string]*search{}, undialed: map[place]bool{},
 		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
 	}
 	m.roster = m.protocol.roster

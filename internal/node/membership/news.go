@@ -55,20 +55,25 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// keepNeighbors connects to those that should be neighbors, and to no others.
-// The caller holds mu.
+// keepNeighbors connects to those that should be neighbors, and to no others. One that cannot be dialed is still
+// tried, but does not count: the failure detector may go on hearing it through others. The caller holds mu.
 func (m *Membership) keepNeighbors() {
-	var others []place
+	var others, wanted []place
 	for p := range m.roster.alive {
-		if e := m.roster.entries[p.store]; p.store != m.self.store && (e == nil || !e.gone()) {
+		switch e := m.roster.entries[p.store]; {
+		case p.store == m.self.store, e != nil && e.gone():
+		case m.undialed[p]:
+			wanted = append(wanted, p)
+		default:
 			others = append(others, p)
 		}
 	}
-	wanted := pickNeighbors(m.self.store, others)
+	wanted = append(wanted, pickNeighbors(m.self.store, others)...)
 	for p, drop := range m.neighbors {
 		if !slices.Contains(wanted, p) {
 			drop()
 			delete(m.neighbors, p)
+			delete(m.undialed, p)
 		}
 	}
 	for _, p := range wanted {
@@ -84,14 +89,17 @@ func (m *Membership) keepNeighbors() {
 // may have an older address, which only news would correct.
 func (m *Membership) stayInTouch(ctx context.Context, p place) {
 	for ok := true; ok; ok = sleep.For(ctx, tick/2) {
-		if c, err := m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store, func(uint64) string { return p.addr }); err == nil {
-			m.exchangeNews(ctx, c)
-		} else {
-			// It may have been wiped, or know that we are gone. The failure detector
-			// would take seconds to miss it.
-			m.mu.Lock()
+		c, err := m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store, func(uint64) string { return p.addr })
+		m.mu.Lock()
+		if failed := err != nil; ctx.Err() == nil && failed != m.undialed[p] {
+			m.undialed[p] = failed
+			m.changed(urgent)
+		}
+		if err != nil { // it may have been wiped, or know that we are gone, and the failure detector would take seconds to miss it
 			m.seek(p.addr)
-			m.mu.Unlock()
+		}
+		if m.mu.Unlock(); err == nil {
+			m.exchangeNews(ctx, c)
 		}
 	}
 }
