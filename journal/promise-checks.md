@@ -418,6 +418,12 @@ Thirty of the 32 runs passed. None showed a lost write or a wrong answer, though
 | 2fe6910 | `forger` | 689838909 | 35,730 | passed |
 | 2fe6910 | `swamped` | 537668776 | 228 | passed |
 | 3ce98f1+ | `copies`, with [the changed operator](changed-fault-tests.md#the-operator-of-a-storm-after-damage-to-a-nodes-own-files). It deleted `CLUSTER` again. | 137130179 | 125,587 | passed |
+| baabe0e, before its last rebase | `every-fault` | 968721419 | 203,994 | passed |
+| baabe0e, before its last rebase | `mixed` | 961611730 | 20,065 + 26,247 | passed |
+| baabe0e, before its last rebase | `recover` | 965592361 | 13,839 + 14,301 | passed |
+| baabe0e, before its last rebase | `slow-syncs` | 13865948 | 10,365 + 8,377 | passed |
+| ed654da | `copies` | 741854550 | 116,982 | passed |
+| ed654da | `unmended` | 147019374 | 76,932 | passed |
 
 | | bug | cause |
 | --- | --- | --- |
@@ -449,4 +455,4 @@ Nodes had the default folder for sync counters, and in three runs one machine's 
 | N23 | With syncs of a second, a current scan of busy ranges never ended, even if none split or merged (P35, P40). | [Its fences lifted too soon.](bug-scans-on-slow-disks.md) That has since been fixed. Spans that also split and merge on such disks were not tried again. |
 
 About a hundred commands were also tried by hand on one node, with odd numbers, reused request IDs and output that cannot be written. None gave a wrong answer.
-The scenarios behind four [unexplained failures](admitted.md#unexplained-failures) were played too. The lanes played no commit after 2fe6910, and the README's known issues were left to their own tests.
+The scenarios behind four [unexplained failures](admitted.md#unexplained-failures) were played too. Only seven of the lanes' runs were played on later commits, none after ed654da, and the README's known issues were left to their own tests.
