@@ -38,3 +38,6 @@ A share has 15 bits of hash, where it had 16. One bit of a tag that a node sends
 
 **What remains** is the length of one turn. It is counted in keys, since what they will cost is not known before they are applied. The dearest turns that were found take about half a second.
 The longer waits beside large Commits were spent in writing their 2 MiB decisions to the engine. The disk is not divided by certificate, and large puts take it likewise.
+
+**Not explained.** Part of `intruder` was played with its three nodes, its load and its attacker all on two cores. Under its flood of questions, the others' round of calls took 31 and 35 s, and 30 s with the connections' turns taken out.
+An earlier run of the scenario had taken 3 s. In the eleven other attacks that were reached, the round took 5.2 s at most. Each node then runs two busy goroutines on cores that three nodes share, which may be all of it, but that was not shown. The runs were stopped before their checks.
