@@ -65,9 +65,8 @@ const (
 // several keys splits before it gets there.
 func RequestLimit(s *settings.Settings) int64 { return max(s.RequestMaxBytes, 2*s.RangeMaxBytes) }
 
-// TraceLimit is how much of that room may be taken before writes stop leaving their traces in it. Those
-// are then blurred, which refuses nothing until a recovery, and leaves the rest to the key's own IDs.
-// Traces alone never make a range outgrow the room for its snapshot.
+// TraceLimit is how much undated IDs and their traces may take before new traces are blurred, which refuses
+// nothing until a recovery. Traces take none of the room for IDs, and alone never outgrow that for a snapshot.
 func TraceLimit(s *settings.Settings) int64 { return min(RequestLimit(s), s.SnapshotBudget) / 4 * 3 }
 
 // requestThresholds returns what the leader should log about request IDs, or nil.

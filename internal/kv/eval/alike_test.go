@@ -25,7 +25,16 @@ func TestArbitraryStepsLeaveUnlikeReplicasAlike(t *testing.T) {
 		seeds = 20
 	}
 	for seed := range seeds {
-		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed) }) {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed, false) }) {
+			break
+		}
+	}
+}
+
+func TestArbitraryTracesLeaveUnlikeReplicasAlike(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed, true) }) {
 			break
 		}
 	}
@@ -39,7 +48,7 @@ var habits = []func(*twin){
 	func(r *twin) { r.collectGarbage(); r.takeSnapshot() },
 }
 
-func playArbitraryLog(t *testing.T, seed uint64) {
+func playArbitraryLog(t *testing.T, seed uint64, tracing bool) {
 	log := arbitrary.New(seed)
 	var twins []*twin
 	for range habits {
@@ -69,6 +78,9 @@ func playArbitraryLog(t *testing.T, seed uint64) {
 			everywhere("look", (*twin).contents)
 		default:
 			w, proposal := log.Next(now), Proposal{At: now + log.Int64N(2), NamesFull: log.IntN(10) == 0}
+			if tracing {
+				proposal.Era, proposal.TracesFull = log.AddTraces(w), log.IntN(4) == 0
+			}
 			if ValidateWrite(w) == nil {
 				everywhere(fmt.Sprintf("%.600v", w), func(r *twin) string { return r.take(proposal, w) })
 			}
@@ -132,6 +144,7 @@ func (r *twin) forget(back int64) string {
 	for _, part := range r.ranges {
 		to := max(part.GCThreshold, part.Closed-back)
 		part.GCThreshold, part.RequestThreshold, part.DatedThreshold = to, to, to
+		part.Traces = part.Traces.After(to)
 	}
 	return ""
 }

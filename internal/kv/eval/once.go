@@ -238,7 +238,11 @@ func (a *attempt) putRecord(key []byte, id mvcc.RecordID, ts int64, record []byt
 	case mvcc.AttemptRecord:
 		s.addGarbage(mvcc.GarbageSize(key, record), ts)
 	case mvcc.NamedRecord:
-		s.NamedBytes, s.RequestsSince = s.NamedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
+		if s.RequestsSince = mvcc.Earliest(s.RequestsSince, ts); id.IsTrace() {
+			s.TraceBytes += size
+		} else {
+			s.NamedBytes += size
+		}
 	case mvcc.DatedRecord:
 		s.DatedBytes, s.RequestsSince = s.DatedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
 		s.DatedSince = mvcc.Earliest(s.DatedSince, ts)

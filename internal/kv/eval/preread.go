@@ -45,7 +45,7 @@ func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, c 
 			if l.Name != nil {
 				_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
 			} else if l.Trace != 0 && recovered {
-				_, _, err = b.Record(l.Key, traceRecord(l.Trace), 0)
+				_, _, err = b.Record(l.Key, mvcc.TraceID(l.Trace), 0)
 			}
 			if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
 				_, err = b.Present(l.Key, tombstones)

@@ -13,6 +13,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	s.GarbageBytes /= 2
 	s.DeletedBytes /= 2
 	s.NamedBytes /= 2
+	s.TraceBytes /= 2
 	s.DatedBytes /= 2
 	other := *s
 	s.LiveBytes = min(leftBytes, s.LiveBytes)
@@ -39,7 +40,7 @@ func (s *State) Join(o *State) {
 	s.GarbageSince = mvcc.Earliest(s.GarbageSince, o.GarbageSince)
 	s.RequestsSince = mvcc.Earliest(s.RequestsSince, o.RequestsSince)
 	s.DatedThreshold, s.DatedSince = max(s.DatedThreshold, o.DatedThreshold), mvcc.Earliest(s.DatedSince, o.DatedSince)
-	s.NamedBytes, s.DatedBytes = s.NamedBytes+o.NamedBytes, s.DatedBytes+o.DatedBytes
+	s.NamedBytes, s.TraceBytes, s.DatedBytes = s.NamedBytes+o.NamedBytes, s.TraceBytes+o.TraceBytes, s.DatedBytes+o.DatedBytes
 	s.SizeStale = s.SizeStale || o.SizeStale
 	s.StoredBytes, s.Divided = s.StoredBytes+o.StoredBytes, s.Divided || o.Divided
 	s.DeletedBytes, s.DeletedSince = s.DeletedBytes+o.DeletedBytes, mvcc.Earliest(s.DeletedSince, o.DeletedSince)

@@ -49,8 +49,9 @@ type State struct {
 	Handled int64
 
 	// The rest are local estimates of what mvcc.Tally counts.
-	LiveBytes, GarbageBytes, GarbageSince             int64
-	RequestsSince, DatedSince, NamedBytes, DatedBytes int64
+	LiveBytes, GarbageBytes, GarbageSince int64
+	RequestsSince, DatedSince             int64
+	NamedBytes, TraceBytes, DatedBytes    int64
 	// SizeStale is set when only a collection can tell how much is live.
 	SizeStale bool
 	// StoredBytes is never too small, since receivers of snapshots count on it. It
@@ -159,7 +160,7 @@ func (s *State) Recount(t mvcc.Tally, before *State) {
 		if s.GarbageBytes > before.GarbageBytes {
 			t.GarbageSince = mvcc.Earliest(t.GarbageSince, before.Closed)
 		}
-		if s.NamedBytes+s.DatedBytes > before.NamedBytes+before.DatedBytes {
+		if s.NamedBytes+s.TraceBytes+s.DatedBytes > before.NamedBytes+before.TraceBytes+before.DatedBytes {
 			t.RequestsSince = mvcc.Earliest(t.RequestsSince, before.Closed)
 		}
 		if s.DatedBytes > before.DatedBytes {
@@ -176,5 +177,6 @@ func (s *State) Recount(t mvcc.Tally, before *State) {
 	s.GarbageBytes = max(0, t.GarbageBytes+s.GarbageBytes-before.GarbageBytes)
 	s.DeletedBytes = max(0, t.DeletedBytes+s.DeletedBytes-before.DeletedBytes)
 	s.NamedBytes, s.DatedBytes = t.NamedBytes+s.NamedBytes-before.NamedBytes, t.DatedBytes+s.DatedBytes-before.DatedBytes
+	s.TraceBytes = t.TraceBytes + s.TraceBytes - before.TraceBytes
 	s.GarbageSince, s.RequestsSince, s.DatedSince, s.DeletedSince = t.GarbageSince, t.RequestsSince, t.DatedSince, t.DeletedSince
 }

@@ -3,7 +3,6 @@ package eval
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -94,13 +93,6 @@ func hull(a, b keys.Span) keys.Span {
 	return a
 }
 
-func traceRecord(name uint64) mvcc.RecordID {
-	id := mvcc.RecordID{Kind: mvcc.NamedRecord}
-	id.ID[0] = 0xff // which no proof's timestamp begins with
-	binary.BigEndian.PutUint64(id.ID[8:], name)
-	return id
-}
-
 // leaveTrace notes that a leg is being written, by a request that first applied at a generation.
 func (a *attempt) leaveTrace(l *seampb.Leg, generation uint64) {
 	t := Trace{Name: l.Trace, Era: min(seampb.EraOf(generation), a.proposed.Era), Timestamp: max(a.s.Closed, a.proposed.Latest)}
@@ -112,7 +104,7 @@ func (a *attempt) leaveTrace(l *seampb.Leg, generation uint64) {
 	case a.proposed.TracesFull:
 		t.Span, t.Name, t.OfKeys = keys.Only(l.Key), 0, true
 	default:
-		a.putRecord(l.Key, traceRecord(l.Trace), t.Timestamp, newRecord(t.Era, 0)) // with its era for a fingerprint
+		a.putRecord(l.Key, mvcc.TraceID(l.Trace), t.Timestamp, newRecord(t.Era, 0)) // with its era for a fingerprint
 		return
 	}
 	if len(t.End) > maxTraceBound {
@@ -143,7 +135,7 @@ func (a *attempt) findTraces(l *seampb.Leg, vote *seampb.Outcome) error {
 	if l.IsSpan() {
 		return nil
 	}
-	record, found, err := a.b.Record(l.Key, traceRecord(l.Trace), a.s.RequestThreshold)
+	record, found, err := a.b.Record(l.Key, mvcc.TraceID(l.Trace), a.s.RequestThreshold)
 	if found && err == nil {
 		var era uint64
 		_, era, err = decodeOutcome(record[:min(len(record), recordHeaderSize)])

@@ -55,8 +55,8 @@ func TestKeyWithNoRoomForTracesDoubtsEveryUndatedID(t *testing.T) {
 	for name := range uint64(3 * maxTraces) {
 		r.expectCommit(applies, 0, tracing(writing("house", seampb.Step_ADD), 1+name))
 	}
-	if r.NamedBytes != 0 || len(r.Traces) != 1 {
-		t.Fatalf("it keeps %d bytes, and %v", r.NamedBytes, r.Traces)
+	if r.NamedBytes+r.TraceBytes != 0 || len(r.Traces) != 1 {
+		t.Fatalf("it keeps %d bytes, and %v", r.NamedBytes+r.TraceBytes, r.Traces)
 	}
 	last, house := r.Closed, tracing(writing("house", seampb.Step_ADD), 99)
 	r.proposal.Era = seampb.Era(2)
@@ -66,6 +66,14 @@ func TestKeyWithNoRoomForTracesDoubtsEveryUndatedID(t *testing.T) {
 	r.expectCommit(applies, last, tracing(writing("other", seampb.Step_ADD), 99))
 	r.Traces = r.Traces.After(last)
 	r.expectCommit(applies, last, house)
+}
+
+func TestWritesAndCollectionsCountTracesAlike(t *testing.T) {
+	r := newReplica(t)
+	r.expectCommit(applies, 0, tracing(writing("a", seampb.Step_ADD), 7))
+	if tally, _ := r.collect(1, 0); r.TraceBytes == 0 || tally.TraceBytes != r.TraceBytes || tally.NamedBytes+r.NamedBytes != 0 || tally.RequestsSince == 0 {
+		t.Errorf("a collection counted %+v, and the writes %+v", tally, r.State)
+	}
 }
 
 func TestTransactionThatMayHaveOutlastedItsTraceIsRefused(t *testing.T) {

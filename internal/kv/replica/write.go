@@ -99,7 +99,7 @@ func (q *requests) proposeWaitingWrites() {
 		}
 		if named {
 			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= controller.RequestLimit(r.env.Settings)
-			writes.Recoveries, writes.TracesFull = r.env.Recoveries.Load(), r.data.NamedBytes >= controller.TraceLimit(r.env.Settings)
+			writes.Recoveries, writes.TracesFull = r.env.Recoveries.Load(), r.data.NamedBytes+r.data.TraceBytes >= controller.TraceLimit(r.env.Settings)
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)

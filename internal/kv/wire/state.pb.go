@@ -718,6 +718,7 @@ type Progress struct {
 	RequestsSince    int64                  `protobuf:"fixed64,10,opt,name=requests_since,json=requestsSince,proto3" json:"requests_since,omitempty"`
 	DatedSince       int64                  `protobuf:"fixed64,51,opt,name=dated_since,json=datedSince,proto3" json:"dated_since,omitempty"`
 	NamedBytes       int64                  `protobuf:"varint,52,opt,name=named_bytes,json=namedBytes,proto3" json:"named_bytes,omitempty"`
+	TraceBytes       int64                  `protobuf:"varint,54,opt,name=trace_bytes,json=traceBytes,proto3" json:"trace_bytes,omitempty"`
 	DatedBytes       int64                  `protobuf:"varint,53,opt,name=dated_bytes,json=datedBytes,proto3" json:"dated_bytes,omitempty"`
 	SizeStale        bool                   `protobuf:"varint,11,opt,name=size_stale,json=sizeStale,proto3" json:"size_stale,omitempty"`
 	StoredBytes      int64                  `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
@@ -874,6 +875,13 @@ func (x *Progress) GetDatedSince() int64 {
 func (x *Progress) GetNamedBytes() int64 {
 	if x != nil {
 		return x.NamedBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetTraceBytes() int64 {
+	if x != nil {
+		return x.TraceBytes
 	}
 	return 0
 }
@@ -2242,7 +2250,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xc8\x06\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xe9\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2265,6 +2273,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"datedSince\x12\x1f\n" +
 	"\vnamed_bytes\x184 \x01(\x03R\n" +
 	"namedBytes\x12\x1f\n" +
+	"\vtrace_bytes\x186 \x01(\x03R\n" +
+	"traceBytes\x12\x1f\n" +
 	"\vdated_bytes\x185 \x01(\x03R\n" +
 	"datedBytes\x12\x1d\n" +
 	"\n" +

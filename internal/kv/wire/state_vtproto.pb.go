@@ -253,6 +253,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.RequestsSince = m.RequestsSince
 	r.DatedSince = m.DatedSince
 	r.NamedBytes = m.NamedBytes
+	r.TraceBytes = m.TraceBytes
 	r.DatedBytes = m.DatedBytes
 	r.SizeStale = m.SizeStale
 	r.StoredBytes = m.StoredBytes
@@ -1111,6 +1112,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.DatedBytes != that.DatedBytes {
+		return false
+	}
+	if this.TraceBytes != that.TraceBytes {
 		return false
 	}
 	if this.CallThreshold != that.CallThreshold {
@@ -2409,6 +2413,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe1
+	}
+	if m.TraceBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.DatedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedBytes))
@@ -4050,6 +4061,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.DatedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedBytes))
+	}
+	if m.TraceBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TraceBytes))
 	}
 	if m.CallThreshold != 0 {
 		n += 10
@@ -6156,6 +6170,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceBytes", wireType)
+			}
+			m.TraceBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10673,6 +10706,25 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceBytes", wireType)
+			}
+			m.TraceBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -176,6 +176,24 @@ func TestSplitKey(t *testing.T) {
 	}
 }
 
+func TestStoredSplitKeyDoesNotReadThroughTheLastKey(t *testing.T) {
+	e := openEngine(t, vfs.NewMem())
+	b := e.NewBatch()
+	for i := range uint64(1000) {
+		b.PutRecord([]byte("house"), TraceID(i), 1, nil)
+	}
+	b.PutRecord([]byte("a"), TraceID(0), 1, nil)
+	check(t, b.Commit())
+	for start, want := range map[string]string{"": "house", "b": ""} {
+		v := must(e.Pin(span(start, ""), Tombstones{}))
+		equal(t, string(must(v.StoredSplitKey(1<<20))), want)
+		if steps := v.it.Stats().ForwardStepCount[0]; steps > 2 {
+			t.Errorf("from %q it took %d steps", start, steps)
+		}
+		v.Close()
+	}
+}
+
 func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 	t.Parallel()
 	const n = 10_000

@@ -156,8 +156,16 @@ func (v *View) SplitKey(at, leftBytes int64) (key []byte, actual int64, err erro
 	return key, actual, err
 }
 
-// StoredSplitKey is SplitKey by all that is stored, live or not.
+// StoredSplitKey is SplitKey by all that is stored, live or not. It does not read through the
+// last key, since a range that is one key with millions of records is searched again and again.
 func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
+	if !v.it.Last() {
+		return nil, v.it.Error()
+	}
+	last, err := parseEntry(bytes.Clone(v.it.Key()))
+	if err != nil {
+		return nil, err
+	}
 	var owner []byte
 	var left int64
 	for ok := v.it.First(); ok; ok = v.it.Next() {
@@ -167,9 +175,10 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 		}
 		if !bytes.Equal(e.owner, owner) {
 			if owner = append(owner[:0], e.owner...); left > 0 {
-				if key = appendUserKey(key[:0], owner); left >= leftBytes {
-					break
-				}
+				key = appendUserKey(key[:0], owner)
+			}
+			if left > 0 && left >= leftBytes || bytes.Equal(owner, last.owner) {
+				break
 			}
 		}
 		value := v.it.LazyValue()
