@@ -318,7 +318,8 @@ type TxnCommand struct {
 	Closed []*Attempt `protobuf:"bytes,8,rep,name=closed,proto3" json:"closed,omitempty"`
 	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
 	Unrepeated bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
-	// Comes with a leg that has a name. It is for the node that checks access, and goes no further.
+	// Comes with a leg that has a name, or a trace once the cluster has been recovered.
+	// It is for the node that checks access, and goes no further.
 	Scope *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Comes with a name or a trace: when the caller asked for the transaction. Unset, it is the attempt's birth.
 	Asked int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -491,7 +492,9 @@ type Scope struct {
 	// A hash of the whole transaction.
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// All its legs, with only their keys and ends.
-	Legs          []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	// Its request ID, if it comes with a trace.
+	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +539,13 @@ func (x *Scope) GetDigest() uint64 {
 func (x *Scope) GetLegs() []*Leg {
 	if x != nil {
 		return x.Legs
+	}
+	return nil
+}
+
+func (x *Scope) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
 	}
 	return nil
 }
@@ -1564,10 +1574,12 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\aRESOLVE\x10\x02\x12\v\n" +
 	"\aINQUIRE\x10\x03\x12\t\n" +
 	"\x05CLOSE\x10\x04\x12\t\n" +
-	"\x05AWAIT\x10\x05J\x04\b\x19\x10\x1a\"A\n" +
+	"\x05AWAIT\x10\x05J\x04\b\x19\x10\x1a\"`\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12 \n" +
-	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\"3\n" +
+	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\"3\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x10R\x04born\"\xc3\x02\n" +

@@ -32,6 +32,11 @@ func MayHaveLost(losses []*Moment, traces ...*Moment) bool {
 	})
 }
 
+// AsksForTraces reports whether the vote on a step may tell of its request's traces.
+func (c *TxnCommand) AsksForTraces() bool {
+	return EraOf(c.GetGeneration()) != 0 && slices.ContainsFunc(c.Legs, func(l *Leg) bool { return l.Trace != 0 })
+}
+
 // SweepName returns the name that all the pieces of a span delete share.
 func SweepName(requestID, start, end []byte) uint64 {
 	return (&Scope{Legs: []*Leg{{Key: start, End: append([]byte{}, end...)}}}).Fingerprint(requestID)

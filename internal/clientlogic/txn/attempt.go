@@ -152,7 +152,9 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 // explainName adds what goes with the request ID: little, unless a step has that among its legs (R32).
 func (a *attempt) explainName(step *seampb.TxnCommand) {
 	step.Fingerprint = a.fingerprint
-	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
+	if step.AsksForTraces() {
+		step.Scope = &seampb.Scope{Digest: a.scope.Digest, Legs: a.scope.Legs, RequestId: a.requestID}
+	} else if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
 		step.Scope = a.scope
 	}
 	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil || l.Trace != 0 }) {

@@ -33,7 +33,8 @@ type plan struct {
 	stepLegs []*seampb.Leg
 	// empty has the checks of spans that have no keys.
 	empty *seampb.Leg
-	// scope is nil, and fingerprint 0, unless it has a request ID.
+	// These are unset unless it has a request ID. requestID shares no memory with the caller.
+	requestID   []byte
 	scope       *seampb.Scope
 	fingerprint uint64
 	// failures are the steps that decline the transaction if they are reached.
@@ -67,7 +68,7 @@ func (p *plan) make(t *seampb.Txn) error {
 	}
 	if p.detach(); named != nil {
 		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
-		p.fingerprint = p.scope.Fingerprint(t.RequestId)
+		p.requestID, p.fingerprint = named.Key, p.scope.Fingerprint(t.RequestId)
 		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date}
 		for _, l := range p.legs {
 			if t.Date == 0 && l != named && len(l.Writes) > 0 {

@@ -161,7 +161,7 @@ func (a *attempt) piece() (*seampb.Leg, *seampb.Sweep) {
 	}
 	sweep.Losses = a.s.Lost.losses(sweep.Losses, &seampb.Leg{Key: w.Key})
 	l := LegOf(w).Clip(a.bounds)
-	l.Trace = sweep.Name
+	l.Trace = (&seampb.Scope{Digest: sweep.Name}).Fingerprint(nil) // no node can check the name, so it must match no transaction's
 	return l, sweep
 }
 

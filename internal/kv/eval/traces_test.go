@@ -169,3 +169,13 @@ func TestSpanDeleteThatWasPausedThroughARecoveryDeletesNothingAfterItsRepeat(t *
 		t.Error("the first call has deleted again")
 	}
 }
+
+// A limited caller may give its piece any name and any losses, and could so test guesses at what others' transactions hold.
+func TestPieceCannotAskForATransactionsTrace(t *testing.T) {
+	r := newReplica(t)
+	r.expectCommit(applies, 0, tracing(spanning(writing("a", seampb.Step_DELETE)), 7))
+	guess := &sweeper{id: "probe", sweep: &seampb.Sweep{Name: 7, Losses: []*seampb.Moment{{Era: seampb.Era(1)}}}}
+	if !guess.delete(r, "b") {
+		t.Error("the right guess is refused, and so told from a wrong one")
+	}
+}
