@@ -10,3 +10,7 @@ With a disk too full for that, the answer for one range could come hours before 
 **The test** is `TestOldWordOfAVoterDoesNotStandInForARemnant`, and the mutant is `custody-expires`.
 
 **The cost.** Nothing that is stored or sent. Voters can still be lost just after they have answered, as they can just after the clearing.
+
+## A second reader
+
+Nothing was found, by reading. The change can only make a replica wait. An answer that has expired is asked for again, and a remnant is still saved if the disk has room. No test was changed.

@@ -16,3 +16,8 @@ among those that it has applied, has followed to, or has seen split off. That is
 **The cost.** Nothing stored or sent has changed. A paused replica publishes its view whenever its log gets on, and keeps one descriptor for each split that it has passed over.
 
 A replica that has halted at an entry which it does not understand still gives no answer. It cannot know what that entry did to its range.
+
+## A second reader
+
+Nothing was found, by reading. The commit index is read before the view, and a replica follows only what is both committed and stable, so an answer still covers all that was known to be committed.
+A split or a merge that was passed over is in the answer. No replica of a right half can have data on that store meanwhile, since the paused one has its keys. The mutant `survey-applied` was only respelled.

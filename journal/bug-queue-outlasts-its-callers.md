@@ -59,3 +59,12 @@ and none later than 3 s after. Forty callers in a closed loop on two keys, over 
 - The callers of `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers` now end their steps at their deadlines, as the Go client does. The simulator's usual caller lets an attempt go on, so it never left:
   it committed late, which no leader can tell from a commit in time. With such callers the test would now fail. Its rate, its deadline and its limit are as they were, and with the new callers it fails without the rule.
 - Both tests of a full queue have five more callers, who have a minute and must be answered while the overload lasts.
+
+## A second reader of standing aside
+
+No answer depends on it: it is told only to a Prepare, whose attempt then lacks a vote and aborts, as if it were barred.
+
+The changed test is sound. Its old callers announced a deadline and then committed after it, which no real caller does: the Go client is the only one, and it sends no step once its time is up.
+The rate, the deadline and the limit are the same, and it now also fails on any error of the simulator's, or if a patient caller is not served. Both tests of a full queue pass on each of twelve seeds, and without the rule 0 and 1 of 150 end in time.
+
+`TestQueueThatItsCallersOutlastFailsNone` is deterministic, but has little margin. On eight of twelve seeds, one to six of about 100 calls take from 3.0 to 3.4 s, where the limit is 3 s. They are the very same calls with the rule switched off, so nobody stands aside there.

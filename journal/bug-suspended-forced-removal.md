@@ -59,3 +59,5 @@ That reader saw both, and each has since been reproduced and closed.
   That can add a second. The test is `TestWriteOffCountsTheVotersThatARangeHasAfterIt`.
 
 A store that becomes a voter later, and a leader that places one, learn of a write-off by gossip, which sends it ahead of the routes and with the facts by which stores are chosen.
+
+A second reader of these two found nothing, by reading. Both only refuse more. `TestNext` only gained cases, and the mutant that was respelled still removes the whole count.

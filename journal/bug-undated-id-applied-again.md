@@ -36,7 +36,7 @@ Such a request leaves a **trace** with everything that it writes, in the same en
 
 - A transaction with an undated ID writes one more record, of about 70 bytes, for each key that it writes besides the ID's own. Nothing is looked up until a cluster has been recovered. Dated IDs, and the etcd API, pay nothing.
 - With three nodes and the driver on three cores of a busy machine, in two runs of 6 s each, transfers went from 5,400 and 7,600 a second to 5,500 and 7,500. Through one house account they went from 7,100 and 8,500 to 6,500 and 6,400.
-- A house account that is in every such transfer grows to 192 MiB of traces by default. It then has room for only a quarter as many undated IDs of its own writes.
+- A house account that is in every such transfer grows to 192 MiB of traces by default.
 - After a recovery, undated transactions that write such a key and touch a rebuilt span are refused until `request.keep` has passed. The runbook gives two ways out.
 - A range that has taken span deletes with undated IDs saves up to 64 traces for each era with every entry, until they expire.
 - A repeat that used to apply again is unknown for as long as its traces last.
@@ -49,3 +49,10 @@ A request of which nothing is left applies anew, and its answer may differ from 
 `TestRepeatsAfterARecoveryAreAnsweredTruly` let an undated transaction apply twice if the recovery had shown it. It now lets none, and fails without the fix.
 
 `TestTransferThatARecoveryDividedIsNotConfirmed`, on real processes, now also requires that no repeat puts a receipt again. Nothing else in it has changed.
+
+## A second reader
+
+No wrong answer was found. Until a recovery no trace is looked up for a transaction, and an honest piece names no loss, so none can be refused. Whether a range is full is in the entry, and the traces of spans are in the digest, the snapshot and a remnant.
+No test had given traces to unlike replicas. `TestArbitraryTracesLeaveUnlikeReplicasAlike` now does, with forged eras and losses, through collections, restarts, snapshots, splits and merges, and they stay alike.
+
+Two bugs were found and fixed: traces [took the room of request IDs](bug-traces-took-the-room-of-request-ids.md), and [confirmed a limited caller's guess](bug-trace-confirmed-a-guess.md). Both changed tests are stricter than they were.
