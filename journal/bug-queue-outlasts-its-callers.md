@@ -67,4 +67,5 @@ No answer depends on it: it is told only to a Prepare, whose attempt then lacks 
 The changed test is sound. Its old callers announced a deadline and then committed after it, which no real caller does: the Go client is the only one, and it sends no step once its time is up.
 The rate, the deadline and the limit are the same, and it now also fails on any error of the simulator's, or if a patient caller is not served. Both tests of a full queue pass on each of twelve seeds, and without the rule 0 and 1 of 150 end in time.
 
-`TestQueueThatItsCallersOutlastFailsNone` is deterministic, but has little margin. On eight of twelve seeds, one to six of about 100 calls take from 3.0 to 3.4 s, where the limit is 3 s. They are the very same calls with the rule switched off, so nobody stands aside there.
+`TestQueueThatItsCallersOutlastFailsNone` is deterministic, but has little margin, and had as little before. Of 40 seeds, 28 had a late call with the first fix, and 22 have now, with standing aside or without it.
+The late calls are 71, 76 and 70 of about 4,000, and those that were timed took 3.0 to 3.4 s where the limit is 3 s. That test demands what it did, and `TestQueueThatItsCallersOutlastFailsFewWhateverTheSeed` plays six more seeds.

@@ -27,8 +27,10 @@ func (s slowToSeal) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
 }
 
 // startStill starts a cluster that has a range for each key, and in which nothing moves by itself.
-func startStill(keys ...string) *Cluster {
-	config := Config{Seed: 1, Still: true, Settings: settings.Default(), Keys: keys}
+func startStill(keys ...string) *Cluster { return startStillFrom(1, keys...) }
+
+func startStillFrom(seed uint64, keys ...string) *Cluster {
+	config := Config{Seed: seed, Still: true, Settings: settings.Default(), Keys: keys}
 	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 1<<20, 1<<20
 	c := New(config)
 	for _, key := range keys[1:] {

@@ -158,11 +158,30 @@ func overfillQueue(t *testing.T, call func(caller *Coordinator, limit time.Durat
 // Each caller waits for more than half of its time, and still has enough left. One that gave up its place so early would not get it back.
 func TestQueueThatItsCallersOutlastFailsNone(t *testing.T) {
 	t.Parallel()
-	c := startStill("a", "m")
+	if inTime, late := queueInTurn(t, 1); late > 0 {
+		t.Errorf("%d ended in time, and %d did not", inTime, late)
+	}
+}
+
+// With other seeds, the longest waits are just over the limit. Giving up places early made one call in five late.
+func TestQueueThatItsCallersOutlastFailsFewWhateverTheSeed(t *testing.T) {
+	t.Parallel()
+	inTime, late := 0, 0
+	for seed := range uint64(6) {
+		some, others := queueInTurn(t, 2+seed)
+		inTime, late = inTime+some, late+others
+	}
+	if late > inTime/20 {
+		t.Errorf("%d ended in time, and %d did not", inTime, late)
+	}
+}
+
+// queueInTurn has ten callers write the same two keys, again and again.
+func queueInTurn(t *testing.T, seed uint64) (inTime, late int) {
+	c := startStillFrom(seed, "a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
 	const callers, limit = 10, 3 * time.Second
-	inTime, late := 0, 0
 	for i := range callers {
 		caller := c.NewCoordinator(fmt.Sprint("caller", i))
 		var call func()
@@ -180,9 +199,10 @@ func TestQueueThatItsCallersOutlastFailsNone(t *testing.T) {
 		call()
 		c.RunFor(200 * time.Millisecond)
 	}
-	if c.RunFor(20 * time.Second); late > 0 || inTime < 5*callers {
-		t.Errorf("%d ended in time, and %d did not: %v", inTime, late, c.Err())
+	if c.RunFor(20 * time.Second); inTime < 5*callers {
+		t.Errorf("with seed %d, only %d ended in time: %v", seed, inTime, c.Err())
 	}
+	return inTime, late
 }
 
 // A caller that cancels aborts its attempt. If its Prepare took the key afterwards, the others would wait out its patience.
