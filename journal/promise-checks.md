@@ -456,3 +456,9 @@ Nodes had the default folder for sync counters, and in three runs one machine's 
 
 About a hundred commands were also tried by hand on one node, with odd numbers, reused request IDs and output that cannot be written. None gave a wrong answer.
 The scenarios behind four [unexplained failures](admitted.md#unexplained-failures) were played too. Only seven of the lanes' runs were played on later commits, none after ed654da, and the README's known issues were left to their own tests.
+
+### A run that was started by mistake
+
+One run of `upgrade` had the client of d9addc0c and the nodes of df6a9a9d, before the protocol's number was raised. Its report named wrong balances and vanished keys.
+The old nodes refused every step with a field that they did not know, and the script never got its cluster back, so nothing was read back. As with N22, the judge then takes each transaction of unknown outcome for undone.
+The history was not kept, so this was not traced case by case. A storm whose nodes refuse the same steps, and which did read back, showed no wrong answer. Such a client is now refused as it connects.
