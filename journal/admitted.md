@@ -12,7 +12,7 @@ and the checks that were stale or blind (C). The missing A numbers became [known
 | A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bug-removal-that-nobody-heard-of.md), and the second [fixed](bug-suspended-forced-removal.md). |
 | A11 | Backups could make a second cluster. | Reproduced. [They now stop](bug-backups-keep-serving.md) once proof reaches them, and serve until then. |
 | A12 | A table's twin passed for sound. | [Fixed](f07-stale-sectors.md). |
-| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bug-decoding-charged-to-nobody.md) were attacked, and that is fixed. So is [the wedged engine](bug-wedged-engines-piled-up.md), but for Pebble's own memory. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
+| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bug-decoding-charged-to-nobody.md) were attacked, and that is fixed. So is [the wedged engine](bug-wedged-engines-piled-up.md), but for Pebble's memtables, which are a known issue. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
 | A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bug-fetches-on-a-slow-disk.md), and [fixed](bug-no-room-for-a-snapshot.md) where another store has room. |
 | A16 | A restored node was ready too soon, or never. | The first is [fixed](bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
 | A17 | A large store's checks were too slow. | [Fixed](bug-checks-of-a-large-store.md). |

@@ -9,3 +9,7 @@ But a table is [sealed](f07-stale-sectors.md) and synced only as it is closed.
 **The fix.** For such a copy the sync closes the file, so its error ends the install before anything names the table. It costs nothing.
 
 **The test.** `TestAnyWriteOfACopiedTableMayFail` fails without the fix.
+
+## A second reader
+
+The fix was read, and nothing was found. Only a table that Pebble copies is closed by its sync; flushes and compactions have their own files, and heed the error of closing them. No test was changed.

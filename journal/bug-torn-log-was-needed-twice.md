@@ -13,3 +13,14 @@ and the torn log was then no longer the last. The engine flushes such leftovers 
 `TestPowerCutsThatTearAnyWriteCostNothingSynced` cuts the power before each write and sync of a run that commits, clears, ingests, flushes, compacts and changes manifests. Any of the unsynced sectors may survive. Each disk
 that is left must open twice, with no report of damage, in the exact state after one of the steps and none before the last sync. One cut in 50 is followed by another at each write of the recovery.
 With `-torn.seeds 8 -torn.steps 30` that is about 6,000 first cuts, and it found nothing else. It does not reach the case above, which needs two writers.
+
+## A second reader
+
+Two other ways in were reproduced and closed. Each is now a case of `TestRecoveryNeedsNoLogOnceItHasBegunAnother`, and failed before.
+
+- **A cut.** When a compaction finds no room, the engine cuts its tables. If a memtable has a range deletion there, Pebble logs the cut as it would an ingest, and no small step followed it. That needed no race,
+  and happens only on a full disk, where leftovers are not flushed and garbage collection is busy. A cut now goes the way of an ingest.
+- **Less memory at the restart.** A batch that was small for the old memtables could bypass the new ones. If there is more than one log, opening now reads the old size from Pebble's file of options. If that was larger, the engine is first
+  opened and closed with it. The cost is a second opening in that case. Options that are garbled or unreadable are passed over.
+
+The mutant `R18 ingest` still takes away the same sync, and is as strict as it was.

@@ -13,4 +13,12 @@ doubles without limit, so a week has about 20. The pause still ends as soon as t
 
 **The cost.** After such a fault has passed, the store may stay shut for as long again, unless its node is restarted.
 
-**What cannot be freed** is Pebble's own memory: its cache of blocks, about a twentieth of the node's, and the memtables that it had not flushed. It cannot be closed during a flush, and the flush could be made to succeed only by handing it false data.
+**What is left** is Pebble's memtables, up to an eighth of the node's memory. Pebble cannot be closed during a flush, and the flush could be made to succeed only by handing it false data.
+That is the known issue `wedged-engine-memory`, which `TestAbandonedEngineKeepsNoMemTables` shows.
+
+## A second reader
+
+Pebble's cache of blocks could be freed after all, by reserving all of it, and now is (`TestWedgedEngineCachesNoBlocks`, which fails without that).
+
+Nothing is used after it is freed, as far as reading shows. The cache of versions is emptied under its locks, keeps its mapping, and has no good position left. A table's summary goes only once no lookup pins its listing.
+An engine that gets free late has failed, so it writes nothing, and one that never opened deletes nothing. No test was changed.

@@ -66,7 +66,7 @@ func (m manifestFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (m manifestFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(m.PathBase(name), "OPTIONS-") {
+	if strings.HasPrefix(m.PathBase(name), optionsPrefix) {
 		// Pebble only compares these with its own, and the manifest names the comparer too.
 		return vfs.NewMemFile(nil), nil
 	}

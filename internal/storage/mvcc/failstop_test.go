@@ -43,7 +43,7 @@ func TestAnySyncOfTheFolderOrAManifestMayFail(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		synced, err := writeTwice(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			manifest := strings.Contains(op.Path, "db/MANIFEST")
-			if op.Kind == errorfs.OpCreate && manifest {
+			if op.Kind == errorfs.OpCreate && manifest && !strings.Contains(op.Path, "copy") {
 				manifests.Add(1)
 			}
 			if op.Kind == errorfs.OpFileSync && (op.Path == "db" || manifest) && syncs.Add(1) == nth {
@@ -60,7 +60,7 @@ func TestAnySyncOfTheFolderOrAManifestMayFail(t *testing.T) {
 			t.Fatalf("sync %d failed, and the engine said %v", nth, err)
 		}
 		for _, fs := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
-			e := must(Open(fs, "db", Options{}))
+			e := must(Open(fs, "db", Options{Damaged: func(err error) { t.Errorf("sync %d failed: %v", nth, err) }}))
 			if found := strings.Count(metadata(t, e, "0"), "="); found < synced {
 				t.Fatalf("sync %d failed: %d keys are left of %d", nth, found, synced)
 			}

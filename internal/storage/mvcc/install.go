@@ -78,25 +78,30 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := e.Sync(); err != nil {
 		return err
 	}
-	if err := e.ingest([]string{i.path, i.metaPath()}, clear, ingested); err != nil {
+	lower, upper := storedSpan(clear)
+	err = e.ingest(func() error {
+		_, err := e.db.IngestAndExcise(context.Background(), []string{i.path, i.metaPath()}, nil, nil, pebble.KeyRange{Start: lower, End: upper})
+		if err == nil {
+			ingested() // whether or not it went through the log, a step that no longer lists it vouches for it
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return e.syncSteps()
 }
 
-// ingest sees to it that a memtable follows the tables in Pebble's log. As it opens, Pebble flushes all that it has
-// replayed, unless that ends in an ingest and a batch that bypassed the memtable. It would then begin a new
-// log while it still needed the last, and the next Open would take a torn end of that one for damage.
-func (e *Engine) ingest(paths []string, clear keys.Span, ingested func()) error {
+// ingest has Pebble take in tables or cut them, and sees to it that a memtable follows that in its log. As it opens, Pebble
+// flushes all that it has replayed, unless that ends in an ingest and a batch that bypassed the memtable. It would then begin
+// a new log while it still needed the last, and the next Open would take a torn end of that one for damage.
+func (e *Engine) ingest(do func() error) error {
 	e.ingesting.RLock()
 	defer e.ingesting.RUnlock()
-	lower, upper := storedSpan(clear)
-	if _, err := e.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: lower, End: upper}); err != nil {
+	err := do()
+	if e.tables.Reshaped(); err != nil {
 		return err
 	}
-	ingested()
-	e.tables.Reshaped()
-	// Whether or not it went through the log, a step that no longer lists it vouches for it.
 	b := e.db.NewBatch()
 	defer b.Close()
 	_ = b.Delete(appendReceiptKey(nil, kindSlip, 0), nil) // there is none, but a step must change something

@@ -35,6 +35,20 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err != nil {
 		return nil, openError(dir, err)
 	}
+	// Logs are replayed with the memtables that they were written for, as mayBypassMemTable went by those.
+	earlier := opts
+	if earlier.MemTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.MemTableBytes > opts.withDefaults().MemTableBytes {
+		e, err := openMending(disk, dir, key, earlier)
+		if err != nil {
+			return nil, err
+		} else if err := e.Close(); err != nil {
+			return nil, openError(dir, err)
+		}
+	}
+	return openMending(disk, dir, key, opts)
+}
+
+func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engine, error) {
 	for mended := map[string]bool{}; ; {
 		e, err := openOnce(disk, dir, key, opts)
 		bad, ok := errors.AsType[*enginefs.BadTable](err)

@@ -150,31 +150,72 @@ func TestPowerCutsThatTearAnyWriteCostNothingSynced(t *testing.T) {
 // A large batch is committed while an ingest is under way, and the power goes before either is flushed.
 func TestRecoveryNeedsNoLogOnceItHasBegunAnother(t *testing.T) {
 	t.Parallel()
+	const memTable = 256 << 10
+	install := func(t *testing.T, e *Engine, _ func()) { installWithMeta(t, e, sender(t, sizes["large"]), "n") }
+	for name, c := range map[string]struct {
+		ingest                 func(t *testing.T, e *Engine, begin func())
+		deletions, memTableNow int
+	}{
+		"after an install":     {install, 1500, memTable},
+		"after a cut":          {cutUnderAClear, 1500, memTable},
+		"and with less memory": {install, 200, memTable / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wrecks := cutsAfterAnIngest(t, Options{MemTableBytes: memTable}, c.ingest, c.deletions)
+			equal(t, len(wrecks) > 0, true)
+			for i, wreck := range wrecks {
+				e := must(Open(steadyDisk{wreck, 0}, "db", Options{MemTableBytes: int64(c.memTableNow)}))
+				if left := e.db.Metrics().MemTable.Count - 1; left > 0 {
+					t.Errorf("after cut %d, %d memtables still need their logs", i, left)
+				}
+				check(t, e.Close())
+			}
+		})
+	}
+}
+
+// cutUnderAClear cuts a table where a memtable has a deletion, so that Pebble logs the cut as it would an ingest.
+func cutUnderAClear(t *testing.T, e *Engine, begin func()) {
+	for _, prefixes := range []string{"az", "m"} {
+		for _, prefix := range prefixes {
+			fill(t, e, string(prefix), maxPointClear+1, 1)
+		}
+		check(t, flush(e))
+	}
+	b := e.NewBatch()
+	check(t, errors.Join(b.Clear(span("l", "n")), b.Commit(), e.Sync()))
+	e.room.refused.Store(&removal{upper: []byte{0xff}})
+	begin()
+	equal(t, e.cutRefused(), true)
+}
+
+// cutsAfterAnIngest returns what power cuts leave once an ingest has begun, which it has at the latest when it links a table.
+// A batch of deletions races it, and nothing is flushed until it has returned.
+func cutsAfterAnIngest(t *testing.T, options Options, ingest func(*testing.T, *Engine, func()), deletions int) (wrecks []*disk.Disk) {
 	var (
 		e         *Engine
 		racer     sync.WaitGroup
-		linked    atomic.Bool
+		begun     atomic.Bool
 		race      sync.Once
-		wrecks    []*disk.Disk
 		flushable = make(chan struct{})
-		options   = Options{MemTableBytes: 256 << 10}
 	)
 	cutting := cutAtEachWrite(disk.New(), 0, func(_ string, cut func() *disk.Disk) {
-		if linked.Load() {
+		if begun.Load() {
 			wrecks = append(wrecks, cut())
 		}
 	})
 	e = must(Open(errorfs.Wrap(cutting, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch {
 		case op.Kind == errorfs.OpLink:
-			linked.Store(true)
-		case linked.Load() && op.Kind == errorfs.OpCreate && isTable(op.Path):
+			begun.Store(true)
+		case begun.Load() && op.Kind == errorfs.OpCreate && isTable(op.Path):
 			<-flushable
-		case linked.Load() && strings.HasSuffix(op.Path, ".log"):
+		case begun.Load() && strings.HasSuffix(op.Path, ".log"):
 			race.Do(func() {
 				racer.Go(func() {
 					b := e.db.NewBatch()
-					for i := range 1500 {
+					for i := range deletions {
 						_ = b.Delete(numbered("mx", i), nil)
 					}
 					check(t, e.commit(b, pebble.Sync))
@@ -184,16 +225,9 @@ func TestRecoveryNeedsNoLogOnceItHasBegunAnother(t *testing.T) {
 		}
 		return nil
 	})), "db", options))
-	installWithMeta(t, e, sender(t, sizes["large"]), "n")
+	ingest(t, e, func() { begun.Store(true) })
 	close(flushable)
 	racer.Wait()
 	check(t, e.Close())
-	equal(t, len(wrecks) > 0, true)
-	for i, wreck := range wrecks {
-		e := must(Open(steadyDisk{wreck, 0}, "db", options))
-		if left := e.db.Metrics().MemTable.Count - 1; left > 0 {
-			t.Errorf("after cut %d, %d memtables still need their logs", i, left)
-		}
-		check(t, e.Close())
-	}
+	return wrecks
 }

@@ -60,11 +60,15 @@ func tables(disk vfs.FS) []string {
 }
 
 // eachDamage calls fn with copies of a disk, each with a file lost, or cut or flipped at some place.
+// A manifest's copy is lost along with any damage to the manifest, or it would make up for that.
 func eachDamage(t *testing.T, whole *vfs.MemFS, fn func(disk vfs.FS, how string)) {
 	for _, name := range must(whole.List("db")) {
 		path := "db/" + name
 		damage := func(how string, do func(vfs.FS)) {
 			disk := whole.CrashClone(vfs.CrashCloneCfg{})
+			if number, ok := strings.CutPrefix(name, "MANIFEST-"); ok && !strings.Contains(name, "copy") {
+				check(t, disk.Remove("db/MANIFEST-0-copy-"+number))
+			}
 			do(disk)
 			fn(disk, name+" "+how)
 		}
@@ -298,4 +302,36 @@ func TestAbandonedEngineHasNoCachesAndGivesNoWrongAnswer(t *testing.T) {
 	}
 	equal(t, e.Metrics().Lookups, 1000)
 	check(t, e.Close())
+}
+
+// wedged returns an engine that has wedged as it ran, after Pebble had cached some blocks.
+// Its second table cannot be read, and the flush of an ingest must cut that.
+func wedged(t *testing.T) *Engine {
+	var lost atomic.Pointer[string]
+	disk := vfs.NewMem()
+	e := must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if path := lost.Load(); path != nil && op.Kind == errorfs.OpFileReadAt && op.Path == *path {
+			return syscall.EIO
+		}
+		return nil
+	})), "db", Options{CacheBytes: 8 << 20}))
+	t.Cleanup(func() {
+		lost.Store(nil)
+		_ = e.Close() // it has failed
+	})
+	fill(t, e, "a", 1000, 1)
+	check(t, flush(e))
+	equal(t, must(e.HasData(everything)) && e.db.Metrics().BlockCache.Size > 0, true)
+	fill(t, e, "j", 100, 1)
+	fill(t, e, "z", 100, 1)
+	check(t, flush(e))
+	lost.Store(new("db/" + slices.Max(tables(disk))))
+	_ = e.Install(receive(t, e, sender(t, sizes["large"]), span("k", "l"), 1<<20), span("k", "l"), nil) // the engine may have failed by its end
+	<-e.Wedged()
+	return e
+}
+
+func TestWedgedEngineCachesNoBlocks(t *testing.T) {
+	t.Parallel()
+	equal(t, wedged(t).db.Metrics().BlockCache.Size, 0)
 }

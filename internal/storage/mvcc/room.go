@@ -136,7 +136,7 @@ func (r *room) noteRefused(info pebble.CompactionInfo) {
 // cutRefused divides the tables of the last compaction that found no room, and reports whether it could.
 //
 // It excises a span in which no key can be. Pebble then treats each table around that as two,
-// and writes nothing but its manifest. The cut is where a table of the lowest level begins, since
+// and writes no table. The cut is where a table of the lowest level begins, since
 // a file that is cut keeps its room until both halves are gone.
 func (e *Engine) cutRefused() bool {
 	span := e.room.refused.Swap(nil)
@@ -161,8 +161,7 @@ func (e *Engine) cutRefused() bool {
 		})
 		if len(gaps) > 0 {
 			slices.SortFunc(gaps, func(a, b pebble.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
-			defer e.tables.Reshaped()
-			return e.db.Excise(context.Background(), gaps[len(gaps)/2]) == nil
+			return e.ingest(func() error { return e.db.Excise(context.Background(), gaps[len(gaps)/2]) }) == nil
 		}
 	}
 	return false

@@ -58,6 +58,7 @@ func (e *Engine) flush() error {
 func (e *Engine) ingestFlushFailed(info pebble.FlushInfo) {
 	_ = e.failure.Set(info.Err)
 	if e.failedFlushes++; e.failedFlushes == wedgedAfter {
+		e.tuning.Cache.Reserve(int(e.tuning.Cache.MaxSize())) // which empties it for good
 		close(e.wedged)
 	}
 	time.Sleep(flushRest)
