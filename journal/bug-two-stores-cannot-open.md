@@ -71,3 +71,17 @@ The first expected failure damaged a table's first block. Its steps are unchange
 
 No test had shown what the other readers make of a table that cannot be opened, and whose versions and deletions hide older ones. `TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight` now does: each fails or is right.
 The changed test has its old steps and demands in both its forms.
+
+## A second reader of the copy and the parity
+
+No wrong answer and no step back in time was found. A throwaway test dealt 4,800 disks up to four harms each, often all to the manifests or all to the tables: flips, cuts, zeros, lost files, files and manifests from an earlier step,
+and sectors swapped or taken from another file. Each disk was opened twice. It was refused as damaged, or had exactly its last state, in which a read could only fail. No failed sync of a manifest or of its copy is taken for damage,
+which `TestAnySyncOfTheFolderOrAManifestMayFail` now demands.
+
+**The changed tests are as strict as they were.** The two that aim at Pebble's footer hit the same byte. The key serves as well as the options did for a file that is needed, and its mutant is still caught. The old expected failure only gained damage.
+
+**Others had become weaker without being changed,** and are mended.
+
+- `TestDamageNeverLeavesAHole` and `TestDamageNeverPassesForATornTail` no longer tested the receipts against a bad manifest, since the copy made up for it. They now lose the copy too.
+- `TestAnySyncOfTheFolderOrAManifestMayFail` counted copies as manifests, so it no longer showed that one was replaced.
+- Random harm to a table, in the simulator and in the fault `damage`, fell on the parity whenever it aimed at the end, where the index had been. It is now moved to the bytes before the parity. With that, 200 seeds with a bad disk passed.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
 const (
@@ -110,7 +111,7 @@ func (s strike) harmFile(n *local.Node) (h harm, err error) {
 		s.note("delete %s of %v", name, n)
 		return h, os.Remove(h.path)
 	}
-	switch at := used - 1 - s.IntN(min(used, []int{100, used}[s.IntN(2)])); s.IntN(6) {
+	switch at := disk.OffParity(name, len(h.before), used-1-s.IntN(min(used, []int{100, used}[s.IntN(2)]))); s.IntN(6) {
 	case 0:
 		s.note("cut %s of %v at %d of %d", name, n, at, used)
 		h.after = h.after[:at]

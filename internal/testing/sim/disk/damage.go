@@ -69,9 +69,20 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 		return fmt.Sprintf("%s has %v", name, harm)
 	}
 	used := max(len(strings.TrimRight(string(n.data), "\x00")), 1)
-	at := used - 1 - rnd.IntN(min(used, []int{100, 2000, used, used}[rnd.IntN(4)]))
+	at := OffParity(name, len(n.data), used-1-rnd.IntN(min(used, []int{100, 2000, used, used}[rnd.IntN(4)])))
 	strike(name, at)
 	return fmt.Sprintf("%s has %v at %d of %d", name, harm, at, used)
+}
+
+// OffParity moves a place from a table's parity to what lies before it. Nothing reads the parity of a sound
+// table, and it is most of a small one's file, so harm that fell there would test nothing.
+func OffParity(name string, size, at int) int {
+	const parityBytes, footerBytes = 4096, 16
+	end := size - footerBytes
+	if start := end - parityBytes; path.Ext(name) == ".sst" && 0 < start && start <= at && at < end {
+		return start - 1 - (end-1-at)%start
+	}
+	return at
 }
 
 func kindOf(name string) string {
