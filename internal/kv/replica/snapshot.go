@@ -50,27 +50,32 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	return h, data
 }
 
-// CompareWith returns nil unless a snapshot must follow from the replica's data, where they overlap. Call it exclusively.
-func (r *Replica) CompareWith(h *wire.SnapshotHeader, attachment Attachment) *mvcc.Comparison {
+// Comparison returns one for the snapshot that has the attachment, with nothing in it yet.
+func (a Attachment) Comparison(h *wire.SnapshotHeader) *mvcc.Comparison {
+	return mvcc.NewComparison(a.tombstones, h.Progress.GcThreshold)
+}
+
+// CompareWith includes the replica's data in a snapshot's comparison, if the snapshot must follow from it. Call it exclusively.
+func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 	if !r.state.HasData() || r.diverged() || r.data.GCThreshold > h.Progress.GcThreshold {
-		return nil
+		return
 	}
 	desc := h.RangeState.Range
 	earlier := r.desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
 	rebuilt := slices.ContainsFunc(h.Progress.Lost, func(g *wire.Gap) bool { return g.Generation > r.desc().Generation })
 	if !earlier || rebuilt {
-		return nil
+		return
 	}
 	data, err := r.env.Engine.Pin(r.span.Intersect(desc.Span()), r.data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)
-		return nil
+		return
 	}
 	complete := r.data.Closed
 	if unstored := r.data.Holds.Holds().Unstored(); unstored != 0 { // R28
 		complete = min(complete, unstored-1)
 	}
-	return data.Compare(complete, attachment.tombstones, h.Progress.GcThreshold)
+	c.Include(data, complete)
 }
 
 // SnapshotContradicted is told that a store has refused a snapshot, as its own data differs. Call it on the worker.

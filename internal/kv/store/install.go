@@ -62,12 +62,11 @@ func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)
 	w := s.workerOf(h.RangeState.Range.Id)
 	w.Post(func() {
 		w.exclusively(func() error {
-			found := &witness{store: s.Store}
-			if attachment, err := replica.DecodeAttachment(h.Attachment); err == nil { // or it will not be installed
+			attachment, err := replica.DecodeAttachment(h.Attachment)
+			found := witness{attachment.Comparison(h), s.Store}
+			if err == nil { // or it will not be installed
 				for _, held := range s.index.overlapping(h.RangeState.Range.Span()) {
-					if c := held.Value.CompareWith(h, attachment); c != nil {
-						found.comparisons = append(found.comparisons, c)
-					}
+					held.Value.CompareWith(h, found.Comparison)
 				}
 			}
 			pinned(found)
@@ -78,29 +77,19 @@ func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)
 
 // witness holds a snapshot against each replica that it overlaps (R22). Data that cannot be read says nothing against it.
 type witness struct {
-	store       *Store
-	comparisons []*mvcc.Comparison
+	*mvcc.Comparison
+	store *Store
 }
 
-func (w *witness) Add(chunk []byte) error {
-	for _, c := range w.comparisons {
-		if err := c.Add(chunk); errors.Is(err, mvcc.ErrDiffers) {
-			w.store.env.Logger.Error("a snapshot is refused, as it contradicts this store's data", "error", err)
-			return err
-		} else if err != nil {
-			w.store.readFailed(err)
-			w.Close()
-			break
-		}
+func (w witness) Add(chunk []byte) error {
+	if err := w.Comparison.Add(chunk); errors.Is(err, mvcc.ErrDiffers) {
+		w.store.env.Logger.Error("a snapshot is refused, as it contradicts this store's data", "error", err)
+		return err
+	} else if err != nil {
+		w.store.readFailed(err)
+		w.Close()
 	}
 	return nil
-}
-
-func (w *witness) Close() {
-	for _, c := range w.comparisons {
-		c.Close()
-	}
-	w.comparisons = nil
 }
 
 // withPlan calls act exclusively if the snapshot can be installed, and refused if not.

@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -48,19 +50,58 @@ func TestComparisonObjectsOnlyToWhatLaterWritesCannotExplain(t *testing.T) {
 		"the first key lost":         {later: []comparedWrite{b}, differs: true},
 		"the last key lost":          {later: []comparedWrite{a}, differs: true},
 	} {
-		comparison := pinWrites(t, Tombstones{}, 0, a, b).Compare(20, c.tombstones, c.threshold)
-		later := pinWrites(t, c.tombstones, c.threshold, c.later...)
-		var err error
-		for done := false; !done && err == nil; {
-			var chunk []byte
-			if chunk, done, err = later.Export(1); err == nil {
-				err = comparison.Add(chunk)
+		for _, bounds := range [][]string{{"", ""}, {"", "a", "b", "c", "d", ""}} {
+			comparison, older := NewComparison(c.tombstones, c.threshold), pinWrites(t, Tombstones{}, 0, a, b)
+			for i, end := range bounds[1:] {
+				comparison.Include(must(older.e.Pin(span(bounds[i], end), Tombstones{})), 20)
 			}
+			err := compare(comparison, pinWrites(t, c.tombstones, c.threshold, c.later...))
+			if errors.Is(err, ErrDiffers) != c.differs || err != nil && !c.differs {
+				t.Errorf("%s, against %d views: %v", name, len(bounds)-1, err)
+			}
+			comparison.Close()
+			older.Close()
 		}
-		if errors.Is(err, ErrDiffers) != c.differs || err != nil && !c.differs {
-			t.Errorf("%s: %v", name, err)
+	}
+}
+
+// compare closes the later view.
+func compare(comparison *Comparison, later *View) (err error) {
+	defer later.Close()
+	for done := false; !done && err == nil; {
+		var chunk []byte
+		if chunk, done, err = later.Export(1); err == nil {
+			err = comparison.Add(chunk)
+		}
+	}
+	return err
+}
+
+// The views are of different times, and none is of b.
+func TestComparisonJudgesEachViewByItsOwnTime(t *testing.T) {
+	for lacked, differs := range map[string]bool{"a": false, "b": false, "c": true} {
+		comparison, older := NewComparison(Tombstones{}, 0), pinWrites(t, Tombstones{}, 0)
+		comparison.Include(must(older.e.Pin(span("a", "b"), Tombstones{})), 20)
+		comparison.Include(must(older.e.Pin(span("c", "d"), Tombstones{})), 40)
+		if err := compare(comparison, pinWrites(t, Tombstones{}, 0, comparedWrite{lacked, 30, "1"})); errors.Is(err, ErrDiffers) != differs {
+			t.Errorf("with a later %s: %v", lacked, err)
 		}
 		comparison.Close()
-		later.Close()
+		older.Close()
+	}
+}
+
+// A store that missed a large delete has far more than the snapshot, and its range may commit nothing until that is installed.
+func TestComparisonDoesNotReadWhatWasDeletedLongAgo(t *testing.T) {
+	var writes []comparedWrite
+	for i := range 1000 {
+		writes = append(writes, comparedWrite{fmt.Sprintf("k%03d", i), 10, "1"})
+	}
+	comparison, older := NewComparison(Tombstones{}, 40), pinWrites(t, Tombstones{}, 0, writes...)
+	defer comparison.Close()
+	comparison.Include(older, 20)
+	check(t, compare(comparison, pinWrites(t, Tombstones{}, 0, writes[500])))
+	if steps := older.it.Stats().ForwardStepCount[pebble.InterfaceCall]; steps > 10 {
+		t.Errorf("a snapshot of one key took %d steps through the old data", steps)
 	}
 }
