@@ -42,6 +42,8 @@ func (s *Script) timeCommand(verb string, a *args) bool {
 
 func (s *Script) lookCommand(verb string, a *args) bool {
 	switch verb {
+	case "routes":
+		s.LearnRoutes()
 	case "status":
 		for _, line := range s.status(a.pattern()) {
 			s.printf("%s", line)

@@ -83,6 +83,7 @@
 // And to look:
 //
 //	status [PATTERN]       a line for each replica
+//	routes                 tells the callers who leads, so that none tries a dead node by chance
 //	stats NODE FIELD...    of store.Stats
 //	staged NODE            counts the files in its staging folder
 //	kept NODE              lists what it has set aside, and the copies of diverged replicas
