@@ -37,8 +37,8 @@ They are in `scenario/vouch_test.go` and `mvcc/compare_test.go`. The mutants are
 
 ## Changed tests
 
-The first script of `recover_with_transactions` looked for a hold one second after a recovery, and now looks after three. It expects the same. The Resolve is sent by the simulator's caller, whose route still names a dead leader, and which
-retries random nodes after random pauses. The new check changed those draws, and the Resolve arrived after 1.4 s. With eleven other seeds it still arrives within the second. No check was open at the time.
+The first script of `recover_with_transactions` looks for a hold one second after a recovery. The Resolve is sent by the simulator's caller, whose route still names a dead leader, and which
+retries random nodes after random pauses. The new check changed those draws, and the Resolve arrived too late. The fix first made the wait three seconds, which [a second reader](#a-second-reader) undid.
 
 ## What it cost
 
@@ -55,7 +55,12 @@ healthy majority, or leaves it short for good. Only a log that is never truncate
 ## What is left
 
 A replica is compared only with a snapshot of its own keys. One that missed the check, and was replaced while it was away, is dropped unseen when it returns. So are the keys beyond a snapshot, if the range has split meanwhile.
-`TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` shows the first. It takes a wrong leader, and outages of both followers that overlap, or that follow so closely that the check after the first refill did not end.
+`TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` shows the first, and `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` the second. It takes a wrong leader, and outages of both followers that overlap, or that follow so closely that the check after the first refill did not end.
 
-Refusing to replace such a replica would leave healthy ranges short for as long as a node is dead. Comparing it on its return needs a new exchange of keys with each range that now holds some of them, and a dispute with a party that is no member of those ranges.
-A false alarm there would stop ranges that are whole, so it was not built. The comparison also leaves out holds, decisions and the records of request IDs, which only a digest covers.
+A fix was tried: a leader that nobody has vouched for neither splits nor drops a voter while one is away. Both tests then pass, and the range is disputed when that voter returns.
+But the leader cannot tell that it is wrong, so every healthy range does the same. If one follower is refilled and the other is dead, the range never splits, and never gets a third replica, until an operator declares the store gone.
+`TestRangeThatNobodyCanVouchForStillSplitsAndIsRepaired` fails with it, and so does the script `merge_with_one_store_away`. Restarting one node as another dies is enough for that, with no bad memory, and the next lost disk would then take the majority.
+Nor does waiting stop a wrong answer while the voter is away, since two replicas serve all the same. So it was taken out. A bound on the wait would only move the hole.
+
+Comparing the replica on its return would need a new exchange of keys with each range that now holds some of them, and a dispute with a party that is no member of those ranges, or has no data in them.
+That was not built, and it has not been shown to be impossible. The comparison also leaves out holds, decisions and the records of request IDs, which only a digest covers.

@@ -260,8 +260,8 @@ func (ctl *Controller) holdsBack(step placement.Step) bool {
 	}
 	if s.Disputed {
 		outgoing := s.Party(s.Range.OnStore(step.Outgoing).GetReplica())
-		store, _ := ctl.env.Cluster().Store(step.Outgoing)
-		return !step.Repair || outgoing != nil && (!outgoing.Kept || outgoing.WasLeaving && store.Status < placement.Dead)
+		// An earlier removal would end once its store is no member, even if that is dead, and so strike out its opinion.
+		return !step.Repair || outgoing != nil && (!outgoing.Kept || outgoing.WasLeaving)
 	}
 	m := s.Range.Replica(s.Diverged)
 	if m == nil {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -178,4 +179,33 @@ func TestRemovalThatBringsOutADisputeDoesNotSettleIt(t *testing.T) {
 	t.Run("or a new removal", func(t *testing.T) {
 		do(t, begin(t), "stay C", "run 5s", "leave C", "until-no ^C r1")
 	})
+}
+
+// C alone is right, and was asked to leave before the dispute. "seam node remove" still waits, and ends once no range names C.
+func TestNodeThatDiesWhileItsRemovalWaitsKeepsItsOpinion(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t, "crash B kill", "fill b e 10", "run 2s")
+	do(t, s, "drop late digest_answer", "start B", "run 15s", "join", "leave C", "run 500ms", "release late", "run 30s")
+	if got := do(t, s, "crash C kill", "run 20s", "remove C", "run 20s"); !strings.HasPrefix(got, "refused") {
+		t.Errorf("the removal of the only right replica went on: %s%s%s", got, do(t, s, "on D get a recent"), s.Status())
+	}
+	expectUndecided(t, s)
+	if do(t, s, "force C A", "run 20s"); strings.Contains(s.Status(), "disputed") || s.Nodes[0].Replica(1).Route.Range.OnStore(s.Nodes[3].ID()).GetLearner() {
+		t.Errorf("a removal by force has not ended the dispute:\n%s", s.Status())
+	}
+}
+
+// No data is wrong. B is refilled while C is dead for good, so nothing can ever vouch for A.
+func TestRangeThatNobodyCanVouchForStillSplitsAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.NodeDeadAfter = 8, 20*time.Second
+	s := start(t, config)
+	do(t, s, "transfer a A", "run 10s", "crash B kill", "fill b e 10", "run 2s", "crash C kill", "start B", "run 3s")
+	do(t, s, "begin halves split m", "run 3s", "answered halves", "join", "run 30s")
+	for _, id := range []uint64{1, 2} {
+		if !slices.Contains(s.Nodes[0].Replica(id).Route.Range.Voters(), s.Nodes[3].ID()) {
+			t.Errorf("range %d has not replaced its dead voter:\n%s", id, s.Status())
+		}
+	}
 }
