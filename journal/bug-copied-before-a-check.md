@@ -64,3 +64,27 @@ Nor does waiting stop a wrong answer while the voter is away, since two replicas
 
 Comparing the replica on its return would need a new exchange of keys with each range that now holds some of them, and a dispute with a party that is no member of those ranges, or has no data in them.
 That was not built, and it has not been shown to be impossible. The comparison also leaves out holds, decisions and the records of request IDs, which only a digest covers.
+
+## A second reader
+
+Two bugs were found and fixed: [a wrong answer after a removal that waited](bug-earlier-removal-outlasted-its-node.md), and [a comparison that took far too long](bug-slow-comparison.md).
+
+**No false contradiction was found.** The comparison was read against collection, span deletes, late holds, reserved adds, splits, merges and rebuilt ranges. The simulator was run again with every voter comparing every snapshot, and a refusal made to panic.
+
+**An operator can end a dispute whose party was already leaving.** Cancelling the removal and beginning it again a few seconds later does, and so does a removal by force. Beginning it again at once does not, as the leader never sees the gap.
+If the third voter has given no digest, the dispute also waits for that.
+
+**The cost on real processes** is within the noise of one run each, on three shared cores. These ranges are small, so the digests of large ones are not in it.
+
+| scenario | before | after |
+| --- | --- | --- |
+| `fold`: 2,000 emptied ranges merge | 10.6 s | 8.6 s |
+| `fold-one-down`: the same, and then the node is whole | 11.9 s, 2.1 s | 11.6 s, 2.0 s |
+| `grow`: 3 nodes grow to 12, and then 9 are removed | 52.8 s, 12.2 s | 37.6 s, 11.7 s |
+| `scattered`: 400 ranges on different stores merge | 18.9 s | 17.9 s |
+| `rebuild`: a dead node's replicas are rebuilt, 15 s of which is `node.dead-after` | 16.7 s | 17.2 s |
+
+**The changed script was less strict**, since a hold could stay three times as long. It waits one second again. The new command `routes` first tells the simulated callers who leads, which takes away the luck and leaves the system's part as it was.
+Of 60 seeds, 10 were late without that command, and none with it.
+
+The other changed tests only add demands, and the expected failure that became `TestWrongLeaderIsFoundOutThoughItsFollowersMove` is stricter. The one that is left now reads on B and not on D, which a fix need not make a member. Both are copies of A.

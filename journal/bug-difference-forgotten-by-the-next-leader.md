@@ -21,3 +21,7 @@ The right half of a split inherits a check that is due.
 ## What it cost
 
 One more entry for a range whose replicas differ. `RangeState` and `Change` have the new field `differing`. A leader that dies before that entry commits is like one that died before the digests came.
+
+## A second reader
+
+The fix was read, and nothing was found. Its changed test now drops the absent voter's later digests, which is stricter: only the verdict of two can repair it.

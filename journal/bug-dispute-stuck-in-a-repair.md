@@ -22,3 +22,7 @@ A range splits first only if it can split.
 ## What it cost
 
 A disputed range is not spread over more zones, and its leader is not moved for balance, until the dispute ends. Nothing that is stored or sent has changed.
+
+## A second reader
+
+The fix was read, and seven ways to end a dispute were played on a range with a learner. Each ended it or waited as the guide says, but for [one that belongs to another fix](bug-earlier-removal-outlasted-its-node.md). No existing test was changed.

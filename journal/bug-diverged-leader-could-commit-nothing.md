@@ -21,3 +21,7 @@ It goes on taking entries meanwhile, so there is no transfer to cancel. A succes
 ## What it cost
 
 One election. Nothing that is stored or sent has changed. If no voter may send the snapshot, the range still waits for an operator, as R22 demands.
+
+## A second reader
+
+The fix was read, and nothing was found. The leader asks for an election while it still takes entries and serves. That is safe, since no read rests on a lease. No existing test was changed, but for an optional argument of a helper.

@@ -17,3 +17,7 @@ Two independent replicas have outvoted it, and an operator has asked for the nod
 ## What it cost
 
 `ReplicaInfo` has the new field `no_copy`, and gossip the new trouble `NO_COPY`.
+
+## A second reader
+
+The fix was read, and nothing was found. The replica that goes without a copy has been outvoted by two independent ones. No existing test was changed, but for a new case.
