@@ -155,7 +155,7 @@ func fence(c Cluster, pieces []piece, began int64, hold time.Duration) (fenced [
 		p.fence = max(c.Random(), 1)
 		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold), Began: began})
 	}, func(p piece, resp *seampb.Response) {
-		p.closed = resp.Timestamp
+		p.closed = max(p.closed, resp.Timestamp) // a deposed leader's may be earlier, and miss what the look had to cover
 		fenced = append(fenced, p)
 	})
 	return fenced, err

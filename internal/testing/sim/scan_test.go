@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,5 +113,68 @@ func scanWidelyAmongStalls(t *testing.T, unlimited bool) {
 		if !c.RunUntil(time.Minute, func() bool { return done }) {
 			t.Fatal("a scan did not end: ", c.Err())
 		}
+	}
+}
+
+// fencedByDeposed is a caller that must cover a mark, and whose fence for the first range reaches a leader that has been replaced.
+type fencedByDeposed struct {
+	scan.Cluster
+	mark    int64
+	deposed func(*seampb.Read) *seampb.Response
+}
+
+func (s fencedByDeposed) Walk(w scan.Walk) error {
+	read := w.Read
+	w.Read = func(piece keys.Span) *seampb.Read {
+		r := read(piece)
+		if r.Fresh {
+			r.NotBefore = s.mark
+		}
+		return r
+	}
+	return s.Cluster.Walk(w)
+}
+
+func (s fencedByDeposed) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
+	responses, err := s.Cluster.Ask(reads...)
+	if err == nil && reads[0].Fix.GetStep() == seampb.Fix_FENCE {
+		responses[0] = s.deposed(reads[0])
+	}
+	return responses, err
+}
+
+// No majority confirms a fence, so its answer may be from before the range was raised to the mark.
+func TestScanCoversItsMarkThoughADeposedLeaderAnswersAFence(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m", "z")
+	defer c.Close()
+	put := func(key string) int64 {
+		w := &seampb.Write{Key: []byte(key), Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte("1")}}
+		return c.Do(&seampb.Request{Write: w}, time.Minute, nil).Wait().Timestamp
+	}
+	put("a")
+	put("m")
+	mark, fenced, done := put("z"), false, false
+	old := c.byID[c.clients.routes.Lookup([]byte("a")).Leader].node
+	pause := old.Pause()
+	c.Partition(slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == old }), []*Node{old})
+
+	c.runScanner(time.Minute, func(via scan.Cluster) {
+		deposed := func(fence *seampb.Read) *seampb.Response {
+			pause.Release()
+			call := old.Ask(&seampb.Request{Read: fence})
+			err := via.Pause(time.Second)
+			fenced = err == nil && call.Response != nil && call.Response.Error == nil
+			return cmp.Or(call.Response, unanswered())
+		}
+		at, err := scan.Fix(fencedByDeposed{via, mark, deposed}, true, keys.Span{Start: []byte("a"), End: []byte("n")})
+		if done = true; err != nil || at < mark {
+			t.Errorf("the scan is %v before an acknowledged write: %v", time.Duration(mark-at), err)
+		}
+	})
+	if !c.RunUntil(2*time.Minute, func() bool { return done }) {
+		t.Fatal("the scan did not end: ", c.Err())
+	} else if !fenced {
+		t.Error("the old leader took no fence")
 	}
 }
