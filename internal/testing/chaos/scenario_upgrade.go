@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "fecd8eac6440e2e91754ce1880d2565e9a11b1fb"
+const earlierCommit = "dcf35d816554fbde8ee07ac67c5856b1b782aaad"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
