@@ -16,7 +16,7 @@ and the checks that were stale or blind (C). The missing A numbers became [known
 | A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bug-fetches-on-a-slow-disk.md), and [fixed](bug-no-room-for-a-snapshot.md) where another store has room. |
 | A16 | A restored node was ready too soon, or never. | The first is [fixed](bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
 | A17 | A large store's checks were too slow. | [Fixed](bug-checks-of-a-large-store.md). |
-| A18 | A forged Resolve; a node's certificate can panic memberlist; a stranger can close a distant client's handshakes. | The first is [refused where it can be](bug-forged-resolve.md). The second is [fixed](bug-gossip-panic.md). The third was reproduced, and [cannot be helped](strangers.md#what-is-left). |
+| A18 | A forged Resolve; a node's certificate can panic memberlist; a stranger can close a distant client's handshakes. | The first is [refused where it can be](bug-forged-resolve.md). The second is [fixed](bug-gossip-panic.md). The third was reproduced. [Some attempts now get through](bug-distant-client-shut-out.md), and [no rule can save them all](strangers.md#what-is-left). |
 
 ## Unexplained failures
 

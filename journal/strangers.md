@@ -35,7 +35,7 @@ memberlist's TCP exchange had the same flaw, for a holder of a node's certificat
 | Close the oldest | When thousands of real clients reconnect at once, each would be closed before its turn came. |
 | **Close the one that has kept the node waiting longest, from the address with the most** | Time spent waiting for the node's own CPU does not count, so a crowd of prompt clients only queues. |
 
-A connection is safe for its first 100 ms of waiting. A handshake may send 32 KiB, where Go's own limit is 256 KiB for a certificate
+A connection is safe for its first 100 ms of waiting, and one in sixteen for 500 ms. A handshake may send 32 KiB, where Go's own limit is 256 KiB for a certificate
 chain. A stranger's HTTP connection serves one request, so the turns ration those too. Clients with certificates may together have half of the descriptors.
 
 These options were weighed by argument, and only the chosen ones were built.
@@ -56,12 +56,10 @@ sooner. That was worse: a real client got no put through in 10 s, presumably sin
 
 ## What is left
 
-A stranger at the same address as a real client, more than 100 ms away, can have that client's handshake closed (A18). `TestStrangersMakeRoom` fails so if its slow client is given the strangers' address.
-A stranger with as many addresses as there are places can do the same.
+A stranger at the same address as a real client, more than 100 ms away, can have most of that client's handshakes closed (A18). So can a stranger with as many addresses as there are places.
 
-No rule can prevent that. A certificate comes in the client's second flight, so for one round trip the stranger can send, from the same address, just what the client does. A node keeps only so many handshakes, and
-once more than that many begin within one round trip it must close or turn away some, with nothing to choose by. A longer grace only moves the loss to the kernel's queue, which all addresses share, and so would let the stranger keep out everyone.
-As it is, connections that are open and clients at other addresses are safe, and the distant client gets through when the flood ends or is filtered.
+No rule can save them all. A certificate comes in the client's second flight, so for one round trip the stranger can send, from the same address, just what the client does. A node keeps only so many handshakes, and
+once more than that many begin within one round trip it must close or turn away some, with nothing to choose by. A longer grace for all only moves the loss to the kernel's queue, which all addresses share.
+But [a lot lets one attempt in sixteen through](bug-distant-client-shut-out.md), from up to 500 ms away. Connections that are open and clients at other addresses are safe.
 
-With `--insecure`
-nobody is a stranger, and anyone may stop a node.
+With `--insecure` nobody is a stranger, and anyone may stop a node.

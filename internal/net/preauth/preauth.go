@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -28,6 +29,9 @@ const (
 	// grace is how long a connection may keep a full listener waiting. Until one
 	// has, new connections wait in the kernel's queue.
 	grace = 100 * time.Millisecond
+	// One in longGraceOdds has longGrace, by lot. Until its certificate comes, nothing tells a distant client
+	// from a flood at its own address. So it cannot be preferred, but some attempt of its gets through.
+	longGrace, longGraceOdds = 500 * time.Millisecond, 16
 	// handshakeBytes is several times what a client with a chain of certificates sends.
 	handshakeBytes = 32 << 10
 )
@@ -91,7 +95,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	c := &Conn{Conn: socket.Wrap(raw), listener: l, from: sourceOf(raw.RemoteAddr())}
+	c := &Conn{Conn: socket.Wrap(raw), listener: l, from: sourceOf(raw.RemoteAddr()), grace: grace}
+	if rand.N(longGraceOdds) == 0 {
+		c.grace = longGrace
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bySource[c.from] == nil {
@@ -122,13 +129,13 @@ func (l *Listener) makeRoom() bool {
 		most = max(most, len(s.conns))
 	}
 	var slowest *Conn
-	longest, now := grace, time.Now()
+	longest, now := time.Duration(0), time.Now()
 	for _, s := range l.bySource {
 		if len(s.conns) < most {
 			continue
 		}
 		for c := range s.conns {
-			if waited := c.waitedBy(now); waited >= longest {
+			if waited := c.waitedBy(now); waited >= max(longest, c.grace) {
 				slowest, longest = c, waited
 			}
 		}
@@ -159,6 +166,7 @@ type Conn struct {
 	listener *Listener
 	from     netip.Addr
 	source   *source
+	grace    time.Duration
 	released atomic.Bool
 
 	// waited sums the reads and writes that have ended. Some of them, blocked, are

@@ -2,12 +2,15 @@ package preauth
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,6 +85,65 @@ func TestStrangersMakeRoom(t *testing.T) {
 	}
 	if kept := strangers - int(l.Evicted()); kept > places {
 		t.Errorf("%d strangers were kept, in %d places", kept, places)
+	}
+}
+
+// A farConn is a client's connection, on which every answer is later than the grace.
+type farConn struct {
+	net.Conn
+	asked bool
+}
+
+func (d *farConn) Write(p []byte) (int, error) {
+	d.asked = true
+	return d.Conn.Write(p)
+}
+
+func (d *farConn) Read(p []byte) (int, error) {
+	n, err := d.Conn.Read(p)
+	if d.asked {
+		d.asked = false
+		time.Sleep(2 * grace)
+	}
+	return n, err
+}
+
+func TestDistantClientGetsThroughAFloodAtItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	const places = 16
+	l, certified := echo(t, places)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var callers sync.WaitGroup
+	keep := func(use func(net.Conn)) {
+		for ctx.Err() == nil {
+			if conn, err := new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String()); err == nil {
+				stop := context.AfterFunc(ctx, func() { conn.Close() })
+				use(conn)
+				stop()
+				conn.Close()
+			}
+		}
+	}
+	for range 2 * places {
+		callers.Go(func() { keep(func(conn net.Conn) { io.Copy(io.Discard, conn) }) })
+	}
+	for l.Evicted() == 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	var served atomic.Bool
+	for range places {
+		callers.Go(func() {
+			keep(func(conn net.Conn) {
+				if roundTrip(tls.Client(&farConn{Conn: conn}, certified)) == nil {
+					served.Store(true)
+					cancel()
+				}
+			})
+		})
+	}
+	if callers.Wait(); !served.Load() {
+		t.Errorf("no handshake got through, and %d connections were closed", l.Evicted())
 	}
 }
 
