@@ -26,3 +26,10 @@ The full size, with 27 nodes, was not played.
 
 The script `scan_waits_unfenced_for_writers` expected a bar after one stall, from a leader that had led since the cluster began, four seconds before. That leader now pays for the first stall, which is the fix.
 So its two set-ups move the leadership away and back, which leaves nothing saved. Every command and expectation after that is as it was, and the new cases show an older leader's bar, at the second stall.
+
+## A second reader
+
+Saved time changes only when a fence is taken, and no answer depends on that. It belongs to one leadership, so a split, a merge or a transfer makes none. While it lasts, a limited reader can run the writers' debt up
+to where unlimited scans wait too, for a second at a time. Nothing else was found.
+
+The script is **as strict**. Its old commands and expectations are all there, for a leader with nothing saved, and that leader's bar is what they were about. What an older leader does differently is the fix, and the two new cases bound it from both sides.

@@ -39,3 +39,8 @@ The longer wait for holds has no test of its own, and was judged on real process
 Nothing changes with syncs of under 250 ms, and nothing that is stored or sent. With slower ones, a scan that has waited long can keep its ranges' writers waiting as long, up to twelve syncs, where it was a second.
 They are then owed as much time. A caller that lies about its scan's age can do that at once. A scan's first attempts on slow disks still fail, so its caller must allow the time.
 Beside scans that gave up after 1.5 s, with syncs of 1.5 s, thirty writers got 281 writes through in 70 s, and the longest gap was 25 s. Before, that was 287 and 26 s.
+
+## A second reader
+
+No answer can depend on a fence's length, since a seal's proof is the order of the log. An age that overflows gives a short fence, and a new leader starts with none.
+But the writers were not always owed as much time, so [a reader could stop them](bug-reader-stopped-writers-on-slow-disks.md). That is fixed. Slow disks together with splits were read, and not played.

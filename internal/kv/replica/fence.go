@@ -120,7 +120,12 @@ func (f *fences) allowedAt(unlimited bool) time.Duration {
 
 // allowFor lets fences be longer if they would otherwise lift before the writes ahead of them have been synced. The disks
 // must say that they are slow, which no caller can bring about, and the last commits must bear that out.
+//
+// That stands while writes wait. Disks that are kept idle forget that they are slow, and the writers would be owed only maxHold.
 func (f *fences) allowFor(sync time.Duration, pace commitPace) {
+	if f.blocking() && f.slowHold != 0 {
+		return
+	}
 	f.slowHold = 0
 	if sync = min(sync, pace.took[0], pace.took[1]); commitsPerHold*sync > maxHold {
 		f.slowHold = syncsPerSlowHold * sync

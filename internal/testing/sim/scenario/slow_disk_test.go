@@ -310,6 +310,35 @@ func TestYoungScanGetsNoLongFence(t *testing.T) {
 	}
 }
 
+// A long fence leaves the disks idle for so long that they forget how slow they are. The reader lies about its scan's age.
+func TestFencesLeaveWritersHalfTheTimeOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	const takes, span = time.Second, 90 * time.Second
+	s := start(t, Config())
+	do(t, s, "transfer a A")
+	for _, n := range s.Nodes {
+		slowSyncs(s, n, takes)
+	}
+	do(t, s, "on A put a 1", "on A put a 2", "on A put a 3")
+	end, puts := s.Now()+span, 0
+	var fence func()
+	fence = func() {
+		fix := &seampb.Fix{Step: seampb.Fix_FENCE, Fence: uint64(s.Now()), Hold: int64(time.Hour), Began: 1}
+		if s.Nodes[0].Ask(&seampb.Request{Read: &seampb.Read{Shape: seampb.Read_BOUNDS, Fix: fix}}); s.Now() < end {
+			s.After(300*time.Millisecond, fence)
+		}
+	}
+	for fence(); s.Now() < end; {
+		put := &seampb.Write{Key: []byte("a"), Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte("4")}}
+		if s.Do(&seampb.Request{Write: put}, 30*time.Second, nil).Wait().Error == nil {
+			puts++
+		}
+	}
+	if puts < int(span/takes/3) {
+		t.Errorf("%d puts in %v, with syncs of %v", puts, span, takes)
+	}
+}
+
 // The fence comes just as the hang ends, from a caller that has given up meanwhile.
 func TestOneHangDoesNotLengthenAFence(t *testing.T) {
 	t.Parallel()
