@@ -6,7 +6,7 @@
 
 **The fix.** A range counts no disk that is known to be old beside a voter that is gone. That also covers a disk which is restored after the removal.
 A waiting replica reports the old disks that it knows of, and the command refuses, since a removal cannot be undone and A may yet return.
-Both name `seam init --force` on the old node, which [gives the writes up](f25-two-doubtful-disks.md).
+The wait names `seam init --force` on the old node, which [gives the writes up](bug-accepted-old-disks.md). That needs every node, so the refusal names `seam range recover`.
 
 **The tests.** `TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite` and `TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer`. The mutants are `force-beside-an-old-disk` and `forgetful-and-gone`.
 

@@ -12,7 +12,7 @@ had heard the third's news. And only a sole voter acted on its sync counter.
   Hearing a peer's records before admitting it would not be enough: a relayed peer is never admitted, and a known one may have learned more since.
 - A leader that outlasts both restores asks for no votes. It lacks only what one old copy knows of the other, so a node keeps the counts that a new process brings to its vetting.
 - A store that is behind its sync counter notes that in its identity, before it overwrites the counter. Its tenure carries the note, so it outlasts a reboot.
-- The wait has an end. The log and `seam status` name the old disks, and `seam init --force` on one gives up what it has lost, for that incarnation.
+- The wait has an end. The log and `seam status` name the old disks, and `seam init --force` on one gives up what it has lost, for that incarnation. That has since been [made a recovery](bug-accepted-old-disks.md).
 
 A damaged store is [no longer excused](f21-damaged-store-without-its-successors.md), or released for deletion, before it is replaced.
 

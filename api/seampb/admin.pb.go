@@ -322,7 +322,9 @@ func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that answer are all that there are: found a cluster, or let a sole voter go on, without the rest.
-	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	// The node's lineage, if the command has just begun it with a forfeit. Only then may the node give up writes.
+	Lineage       []uint64 `protobuf:"fixed64,2,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *InitRequest) GetForce() bool {
 	return false
 }
 
+func (x *InitRequest) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type InitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -373,7 +382,9 @@ type InitResponse struct {
 	// The seeds that did not answer.
 	Missing []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	// Nothing was founded. The node took the word that its ranges may go on with its old disk.
-	Accepted      bool `protobuf:"varint,10,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted bool `protobuf:"varint,10,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// Nothing was changed. The word could give up writes, so the command must first begin a lineage.
+	NeedsForfeit  bool `protobuf:"varint,11,opt,name=needs_forfeit,json=needsForfeit,proto3" json:"needs_forfeit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +450,13 @@ func (x *InitResponse) GetMissing() []string {
 func (x *InitResponse) GetAccepted() bool {
 	if x != nil {
 		return x.Accepted
+	}
+	return false
+}
+
+func (x *InitResponse) GetNeedsForfeit() bool {
+	if x != nil {
+		return x.NeedsForfeit
 	}
 	return false
 }
@@ -2420,16 +2438,18 @@ var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\"#\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\"=\n" +
 	"\vInitRequest\x12\x14\n" +
-	"\x05force\x18\x01 \x01(\bR\x05force\"\x8c\x01\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\x12\x18\n" +
+	"\alineage\x18\x02 \x03(\x06R\alineage\"\xb1\x01\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissing\x12\x1a\n" +
 	"\baccepted\x18\n" +
-	" \x01(\bR\baccepted\"\x0f\n" +
+	" \x01(\bR\baccepted\x12#\n" +
+	"\rneeds_forfeit\x18\v \x01(\bR\fneedsForfeit\"\x0f\n" +
 	"\rStatusRequest\"\x9a\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +

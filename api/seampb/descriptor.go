@@ -19,6 +19,26 @@ func Era(recoveries int) uint64 { return uint64(recoveries) << 44 }
 // EraOf returns the first generation of the era that another is in.
 func EraOf(generation uint64) uint64 { return generation - generation%Era(1) }
 
+// A forfeit is the recovery that comes before an operator gives up what old disks have lost. It rebuilds
+// nothing, and any range may have lost writes by it. Its ID in a lineage is this bit, and the time when it began.
+const forfeitBit = 1 << 63
+
+// RecoveryID makes the ID of a recovery that rebuilds spans, from a random number.
+func RecoveryID(random uint64) uint64 { return random &^ forfeitBit }
+
+// ForfeitID makes that of a forfeit. No write that it gives up may have a later timestamp.
+func ForfeitID(until int64) uint64 { return uint64(until) | forfeitBit }
+
+// LastForfeit returns the era that a lineage's last forfeit began, and the latest time of any, or zeros.
+func LastForfeit(lineage []uint64) (era uint64, until int64) {
+	for i, id := range lineage {
+		if id&forfeitBit != 0 {
+			era, until = Era(i+1), max(until, int64(id&^forfeitBit))
+		}
+	}
+	return era, until
+}
+
 // OnStore returns the member on a store, or nil.
 func (d *Descriptor) OnStore(store uint64) *Member {
 	for _, m := range d.GetMembers() {

@@ -28,7 +28,9 @@ A node in --join that does not answer may be a stopped or cut-off member of a
 cluster. So all must answer that they are in none. --force is your word that the
 nodes which answer are all that hold data. If "seam status" asks for it, it also
 lets a range's only voter go on, or gives up the writes that an old copy of a
-node's disk has lost.`,
+node's disk has lost. That counts as a recovery, unless the cluster has one node:
+every node must be up, and restarts its store. See "An old disk waits" in
+docs/operations.md.`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.admin.Init(ctx, force)
 		for admin.Code(err) == codes.Unavailable && sleep.For(ctx, 100*time.Millisecond) {
@@ -43,7 +45,8 @@ node's disk has lost.`,
 		}
 		text := fmt.Sprintf("Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
 		if r.Accepted {
-			text = `The writes that the old disks have lost are given up. "seam status" says whether any ranges wait for anything else.`
+			text = `The writes that the old disks have lost are given up. Any transaction from before may be left half applied, and its repeat may get an unknown outcome.
+"seam status" says whether any ranges wait for anything else.`
 		}
 		if len(r.Missing) > 0 {
 			text += fmt.Sprintf("\nThere was no answer from %s. A node joins when it starts, unless it has another cluster's data.", strings.Join(r.Missing, ", "))

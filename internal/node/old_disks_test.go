@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,9 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // These tests restore or lose two of a range's three disks, where some node or machine can tell.
@@ -24,7 +27,10 @@ func (m *machine) accept() {
 	t, operator := m.site.t, m.site.operator(m)
 	t.Helper()
 	eventually(t, "the word for an old disk to be taken", func() bool {
-		answer, _ := operator.Init(t.Context(), true)
+		answer, err := operator.Init(t.Context(), true)
+		if err != nil && admin.Code(err) != codes.AlreadyExists { // which only means that no range waits yet
+			t.Log(err)
+		}
 		return answer.GetAccepted()
 	})
 }
@@ -145,7 +151,7 @@ func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 	s := newSite(t)
 	s.gated = true
 	all := s.found(3)
-	dead := all[1].node.StoreID()
+	old, dead := all[0].node.StoreID(), all[1].node.StoreID()
 	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
 	all[1].kill()
 	s.isolate()
@@ -156,8 +162,13 @@ func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 	}
 	s.expectOnly("new", electionsWait, all[2])
 
-	all[0].accept()
-	s.removeByForce([]uint64{dead}, all[2])
+	if _, err := s.operator(all[0]).Init(t.Context(), true); !errors.Is(err, admin.ErrNodeAway) {
+		t.Fatalf("the word, with a node away, gave %v", err)
+	}
+	s.expectOnly("new", time.Second, all[2])
+
+	all[0].kill()
+	must(t, s.operator(all[2]).Recover(t.Context(), []uint64{old, dead}, nil))
 	s.expect("later", all[2])
 }
 

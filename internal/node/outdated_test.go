@@ -107,9 +107,13 @@ func TestBackupsStopServingOnceTheyAreShownToBeOld(t *testing.T) {
 				t.Error("the witness has stopped")
 			}
 
+			leftOut := storesOf(witness)
 			s.powerOff(all...)
 			s.start(voters...)
 			s.expectRefusal(voters...)
+			if known { // the word needs every node that is not gone
+				s.removeByForce(leftOut, voters...)
+			}
 			voters[0].accept()
 			s.expect("old", voters...)
 			s.awaitWhole(voters...)
@@ -179,6 +183,9 @@ func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
 	}
 	s.isolate()
 	s.expectRefusal(voters...)
+	leftOut := storesOf(witness) // it keeps the backups out, and so cannot follow them
+	witness.kill()
+	s.removeByForce(leftOut, voters...)
 	voters[2].accept()
 	s.expect("new", voters...)
 }

@@ -28,7 +28,7 @@ const maxGaps, roomForGaps, maxProofs = 16, 16 << 10, 16
 // A Gap is what a span remembers of a recovery.
 type Gap struct {
 	keys.Span
-	// Generation is the rebuilt range's. No range had one so high until the lost stores had stopped.
+	// Generation is the rebuilt range's, or the first of a forfeit's era. No range had one so high until the lost stores had stopped.
 	Generation uint64
 	// The survivor had every write up to After, and the rebuilt range's history begins at Until.
 	After, Until int64
@@ -46,12 +46,23 @@ func (g Gap) includes(o Gap) bool {
 // Gaps are never changed in place.
 type Gaps []Gap
 
+// Include reports whether one of the gaps doubts all that another does.
+func (gaps Gaps) Include(o Gap) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.includes(o) })
+}
+
+// Forfeit takes in the gap of writes that an operator gave up. As in a rebuilt range, the history begins
+// where that ends, since reads at an earlier time may have seen those writes.
+func (s *State) Forfeit(g Gap) {
+	s.Lost, s.Closed, s.GCThreshold = s.Lost.Join(g), max(s.Closed, g.Until), max(s.GCThreshold, g.Until)
+}
+
 // Join returns the gaps of both. If they are too many, those of the oldest recoveries come to be covered by one.
 // That also doubts the transactions between them, which are the least likely to be repeated.
 func (gaps Gaps) Join(others ...Gap) Gaps {
 	all := slices.Clone(gaps)
 	for _, o := range others {
-		if !slices.ContainsFunc(all, func(g Gap) bool { return g.includes(o) }) {
+		if !all.Include(o) {
 			all = append(all, o)
 		}
 	}

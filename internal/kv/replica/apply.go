@@ -104,6 +104,9 @@ func (r *Replica) take(e raftgroup.Entry) []Call {
 }
 
 func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writes) error {
+	if g := writes.GetForfeit(); g != nil && r.rangeState.Frozen == nil {
+		r.data.Forfeit(decodeGap(g))
+	}
 	switch calls := r.take(e); {
 	case e.Change != nil:
 		r.applyChange(e.Change, e.Position)

@@ -5,7 +5,7 @@ import "github.com/seamkv/seam/internal/kv/wire"
 // raiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
 // It must be given a range's entries in order, and each before any other store has it.
 func (r *Replica) raiseHighWater(entry *wire.Writes) {
-	latest := max(r.data.Closed, entry.Proposed)
+	latest := max(r.data.Closed, entry.Proposed, entry.Forfeit.GetUntil())
 	for _, w := range entry.Writes {
 		if w.Txn == nil {
 			latest = max(latest, w.Born)

@@ -101,9 +101,13 @@ func encodeGaps(gaps eval.Gaps) (encoded []*wire.Gap) {
 
 func decodeGaps(encoded []*wire.Gap) (gaps eval.Gaps) {
 	for _, g := range encoded {
-		gaps = append(gaps, eval.Gap{Span: cloneSpan(g.Start, g.End), Generation: g.Generation, After: g.After, Until: g.Until})
+		gaps = append(gaps, decodeGap(g))
 	}
 	return gaps
+}
+
+func decodeGap(g *wire.Gap) eval.Gap {
+	return eval.Gap{Span: cloneSpan(g.Start, g.End), Generation: g.Generation, After: g.After, Until: g.Until}
 }
 
 func encodeProofs(proofs eval.Proofs) (encoded []*wire.Proof) {

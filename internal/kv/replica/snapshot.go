@@ -62,7 +62,9 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 	}
 	desc := h.RangeState.Range
 	earlier := r.desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
-	rebuilt := slices.ContainsFunc(h.Progress.Lost, func(g *wire.Gap) bool { return g.Generation > r.desc().Generation })
+	rebuilt := slices.ContainsFunc(h.Progress.Lost, func(g *wire.Gap) bool {
+		return g.Generation > r.desc().Generation && !r.data.Lost.Include(decodeGap(g))
+	})
 	if !earlier || rebuilt {
 		return
 	}

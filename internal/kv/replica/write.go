@@ -139,6 +139,9 @@ func (q *requests) rationScans(calls []Call) []Call {
 }
 
 func (q *requests) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
+	if g := q.replica.env.Forfeit.Load(); g != nil && !q.replica.data.Lost.Include(decodeGap(g)) {
+		writes.Forfeit = g
+	}
 	q.replica.raiseHighWater(writes)
 	if index, ok = q.replica.raft.ProposeWrites(writes); ok {
 		l := q.replica.leading

@@ -30,6 +30,8 @@ type Env struct {
 	Disks quorum.Disks
 	// Recoveries is the length of the cluster's lineage. It grows on every survivor before anything is rebuilt.
 	Recoveries atomic.Uint32
+	// Forfeit is the gap that every range must have, if an operator has given up what old disks have lost.
+	Forfeit atomic.Pointer[wire.Gap]
 
 	Settings  *settings.Settings
 	Log       *raftlog.Log

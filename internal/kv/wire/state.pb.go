@@ -1526,6 +1526,8 @@ type Writes struct {
 	TracesFull bool `protobuf:"varint,53,opt,name=traces_full,json=tracesFull,proto3" json:"traces_full,omitempty"`
 	// How many recoveries the leader's store had been through, if there is a step of a transaction or a request ID.
 	Recoveries uint32 `protobuf:"varint,52,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// The gap of the lineage's latest forfeit, until the leader has applied an entry with it. It takes effect before the writes.
+	Forfeit *Gap `protobuf:"bytes,54,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
 	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1602,6 +1604,13 @@ func (x *Writes) GetRecoveries() uint32 {
 		return x.Recoveries
 	}
 	return 0
+}
+
+func (x *Writes) GetForfeit() *Gap {
+	if x != nil {
+		return x.Forfeit
+	}
+	return nil
 }
 
 func (x *Writes) GetChecksum() uint32 {
@@ -2326,7 +2335,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xe0\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\x8d\x02\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
@@ -2337,7 +2346,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"tracesFull\x12\x1e\n" +
 	"\n" +
 	"recoveries\x184 \x01(\rR\n" +
-	"recoveries\x12\x1a\n" +
+	"recoveries\x12+\n" +
+	"\aforfeit\x186 \x01(\v2\x11.seam.wire.v1.GapR\aforfeit\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xc6\a\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
@@ -2468,29 +2478,30 @@ var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	16, // 17: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
 	4,  // 18: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
 	28, // 19: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	21, // 20: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	27, // 21: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	16, // 22: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	22, // 23: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	16, // 24: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	16, // 25: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	16, // 26: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	23, // 27: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	24, // 28: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	25, // 29: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	7,  // 30: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 31: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 32: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	6,  // 33: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	18, // 34: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	27, // 35: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 36: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 37: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 20: seam.wire.v1.Writes.forfeit:type_name -> seam.wire.v1.Gap
+	21, // 21: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	27, // 22: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	16, // 23: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	22, // 24: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	16, // 25: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	16, // 26: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	16, // 27: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	23, // 28: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	24, // 29: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	25, // 30: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	7,  // 31: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 32: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 33: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 34: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 35: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	27, // 36: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 37: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 38: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }

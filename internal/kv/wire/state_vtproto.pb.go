@@ -517,6 +517,7 @@ func (m *Writes) CloneVT() *Writes {
 	r.NamesFull = m.NamesFull
 	r.TracesFull = m.TracesFull
 	r.Recoveries = m.Recoveries
+	r.Forfeit = m.Forfeit.CloneVT()
 	r.Checksum = m.Checksum
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*seampb.Write, len(rhs))
@@ -1472,6 +1473,9 @@ func (this *Writes) EqualVT(that *Writes) bool {
 		return false
 	}
 	if this.TracesFull != that.TracesFull {
+		return false
+	}
+	if !this.Forfeit.EqualVT(that.Forfeit) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3141,6 +3145,18 @@ func (m *Writes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Forfeit != nil {
+		size, err := m.Forfeit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.TracesFull {
 		i--
 		if m.TracesFull {
@@ -4333,6 +4349,10 @@ func (m *Writes) SizeVT() (n int) {
 	}
 	if m.TracesFull {
 		n += 3
+	}
+	if m.Forfeit != nil {
+		l = m.Forfeit.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7730,6 +7750,42 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TracesFull = bool(v != 0)
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forfeit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Forfeit == nil {
+				m.Forfeit = &Gap{}
+			}
+			if err := m.Forfeit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12248,6 +12304,42 @@ func (m *Writes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TracesFull = bool(v != 0)
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forfeit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Forfeit == nil {
+				m.Forfeit = &Gap{}
+			}
+			if err := m.Forfeit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

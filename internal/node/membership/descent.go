@@ -116,6 +116,14 @@ func (m *Membership) Accept() bool {
 	return true
 }
 
+// AwaitsWord reports whether Accept or Vouch would take an operator's word.
+func (m *Membership) AwaitsWord() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	view := m.View()
+	return view.ReportsOld(m.self.store) || view.Outdated != nil || m.own.GetUsage().GetDoubt() != ""
+}
+
 // ReportsOld reports whether some live store has a range that waits, and knows a store's disk to be old.
 func (v *View) ReportsOld(store uint64) bool {
 	return slices.ContainsFunc(v.Members, func(m Member) bool {

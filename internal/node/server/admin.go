@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -42,10 +43,18 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	if members == nil {
 		return nil, errNoStore
 	}
-	if req.Force && members.Vouch() {
+	// A word that can give up writes counts only in a lineage that was begun for it, so that every range learns of
+	// the loss. The disk of a cluster's only store has each request whole or not at all, however old it is.
+	forfeited := len(req.Lineage) > 0 && slices.Equal(req.Lineage, members.Lineage())
+	alone := count(members.View().Members, func(m membership.Member) bool { return m.Status != placement.Gone }) == 1
+	switch {
+	case !req.Force:
+	case (forfeited || alone) && members.Vouch():
 		return s.resume(ctx, members)
-	} else if req.Force && members.Accept() {
+	case forfeited && members.Accept():
 		return &seampb.InitResponse{Cluster: members.ClusterID(), Accepted: true}, nil
+	case members.AwaitsWord():
+		return &seampb.InitResponse{Cluster: members.ClusterID(), NeedsForfeit: true}, nil
 	}
 	founding, err := members.Found(ctx, req.Force)
 	switch {

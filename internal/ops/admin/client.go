@@ -154,7 +154,7 @@ func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *gr
 	return result, cmp.Or(failures...)
 }
 
-// Init founds a cluster. Only one node is ever asked to: the first that answers.
+// Init founds a cluster, or with force ends a wait for an operator's word. Only one node is ever asked to: the first that answers.
 func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, error) {
 	addr, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (string, error) {
 		_, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
@@ -166,8 +166,16 @@ func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, er
 	if err != nil {
 		return nil, err
 	}
+	resp, err := c.initAt(ctx, addr, &seampb.InitRequest{Force: force})
+	if resp.GetNeedsForfeit() {
+		return c.forfeit(ctx, addr)
+	}
+	return resp, err
+}
+
+func (c *Client) initAt(ctx context.Context, addr string, req *seampb.InitRequest) (*seampb.InitResponse, error) {
 	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InitResponse, error) {
-		return seampb.NewAdminClient(conn).Init(ctx, &seampb.InitRequest{Force: force})
+		return seampb.NewAdminClient(conn).Init(ctx, req)
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -93,9 +92,9 @@ func (c *Client) checkAgreement(ctx context.Context, status *seampb.StatusRespon
 // All are invited before one moves, and an invited store follows any peer that has. So a command that
 // is interrupted leaves them all in one lineage, the old or the new. The lowest store moves first, and
 // so decides between two commands that run at once.
-func (c *Client) beginLineage(ctx context.Context, status *seampb.StatusResponse, lost []uint64) ([]uint64, error) {
+func (c *Client) beginLineage(ctx context.Context, status *seampb.StatusResponse, lost []uint64, id uint64) ([]uint64, error) {
 	survivors := survivors(status, lost)
-	next := append(slices.Clone(status.Lineage), rand.Uint64())
+	next := append(slices.Clone(status.Lineage), id)
 	take := func(step seampb.RecoverRequest_Step, stores []uint64) error {
 		var all errgroup.Group
 		for _, store := range stores {
@@ -112,7 +111,7 @@ func (c *Client) beginLineage(ctx context.Context, status *seampb.StatusResponse
 		err = take(seampb.RecoverRequest_FOLLOW, survivors)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("nothing was rebuilt yet, and the recovery can be run again: %w", err)
+		return nil, fmt.Errorf("nothing was rebuilt or given up yet, and the command can be run again: %w", err)
 	}
 	return next, nil
 }

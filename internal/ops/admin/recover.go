@@ -28,6 +28,9 @@ const (
 // ErrNoSurvivor is a recovery's refusal to start a span empty.
 var ErrNoSurvivor = errors.New("no replica is left")
 
+// ErrOldDisks ends a recovery that has done all that it can.
+var ErrOldDisks = errors.New(`the nodes are declared gone, and nothing is left to rebuild, but some ranges wait for old disks: do as "seam status" says`)
+
 // PlanRecovery says what would have to be rebuilt if some stores were lost, and which writes could
 // go with them. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Recovery, *seampb.StatusResponse, error) {
@@ -80,7 +83,7 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Reco
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if len(r.shown.Losses) > 0 {
-		lineage, err := c.beginLineage(ctx, status, lost)
+		lineage, err := c.beginLineage(ctx, status, lost, seampb.RecoveryID(rand.Uint64()))
 		if err != nil {
 			return err
 		}
@@ -117,6 +120,9 @@ func (r *recovery) readClocks(ctx context.Context, status *seampb.StatusResponse
 	return err
 }
 
+// now is later than any timestamp that the lost stores gave out.
+func (r *recovery) now() int64 { return r.present + int64(max(time.Since(r.readAt), clockMargin)) }
+
 // finish plans and rebuilds, until nothing is left to rebuild.
 func (r *recovery) finish(ctx context.Context) error {
 	var before *inquiry.Recovery
@@ -127,6 +133,8 @@ func (r *recovery) finish(ctx context.Context) error {
 		case len(plan.Losses) == 0:
 			if err = r.confirmAll(ctx); err == nil {
 				return nil
+			} else if time.Since(movedAt) > confirmWithin && slices.ContainsFunc(status.Nodes, waitsForOldDisks) {
+				return ErrOldDisks
 			}
 		case !plan.Same(before):
 			err = errors.New("the ranges keep changing")
@@ -142,6 +150,10 @@ func (r *recovery) finish(ctx context.Context) error {
 			return fmt.Errorf("the recovery is not finished, and can be run again: %w", err)
 		}
 	}
+}
+
+func waitsForOldDisks(n *seampb.NodeStatus) bool {
+	return n.State == seampb.NodeStatus_LIVE && len(n.OldDisks) > 0
 }
 
 func (c *Client) confirmAll(ctx context.Context) error {
@@ -183,7 +195,7 @@ func (r *recovery) send(ctx context.Context, status *seampb.StatusResponse, requ
 	defer cancel()
 	var all errgroup.Group
 	for _, req := range requests {
-		req.Lost, req.Lineage, req.Now = r.lost, r.side.lineage, r.present+int64(max(time.Since(r.readAt), clockMargin))
+		req.Lost, req.Lineage, req.Now = r.lost, r.side.lineage, r.now()
 		all.Go(func() error {
 			_, err := call(r.Client, Addr(status, req.Store), func(conn *grpc.ClientConn) (*seampb.RecoverResponse, error) {
 				return seampb.NewAdminClient(conn).Recover(ctx, req)

@@ -141,7 +141,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			for _, other := range old[edition{d.Id, d.Generation}] {
 				if other != store {
 					return fmt.Errorf("%s runs on an old copy of its disk, so %s may have the last copy of some writes to range %d: "+
-						`start either on its newest disk, or first give those writes up with "seam init --force --endpoints %[1]s"`, c.name(other), c.name(store), d.Id)
+						`start either on its newest disk, or give those writes up: stop %[1]s too, and name both to "seam range recover"`, c.name(other), c.name(store), d.Id)
 				}
 			}
 		}
