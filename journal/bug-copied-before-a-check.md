@@ -70,11 +70,12 @@ That was not built, and it has not been shown to be impossible. The comparison a
 Two bugs were found and fixed: [a wrong answer after a removal that waited](bug-earlier-removal-outlasted-its-node.md), and [a comparison that took far too long](bug-slow-comparison.md).
 
 **No false contradiction was found.** The comparison was read against collection, span deletes, late holds, reserved adds, splits, merges and rebuilt ranges. The simulator was run again with every voter comparing every snapshot, and a refusal made to panic.
+There was none in 200 seeds of five bands, nor in the tests of recovery and the scripts, but for two that plant a wrong value.
 
 **An operator can end a dispute whose party was already leaving.** Cancelling the removal and beginning it again a few seconds later does, and so does a removal by force. Beginning it again at once does not, as the leader never sees the gap.
 If the third voter has given no digest, the dispute also waits for that.
 
-**The cost on real processes** is within the noise of one run each, on three shared cores. These ranges are small, so the digests of large ones are not in it.
+**The cost on real processes** is mostly within the noise of one run each, on three shared cores. These ranges are small, so the digests of large ones are not in it.
 
 | scenario | before | after |
 | --- | --- | --- |
@@ -83,6 +84,9 @@ If the third voter has given no digest, the dispute also waits for that.
 | `grow`: 3 nodes grow to 12, and then 9 are removed | 52.8 s, 12.2 s | 37.6 s, 11.7 s |
 | `scattered`: 400 ranges on different stores merge | 18.9 s | 17.9 s |
 | `rebuild`: a dead node's replicas are rebuilt, 15 s of which is `node.dead-after` | 16.7 s | 17.2 s |
+
+One step is slower. After `scattered` has split its 400 ranges by hand, nine nodes took about 13 s to be balanced, against 7 s, as the medians of five runs each. In the pair that was traced no check timed out, and a learner
+became a voter as soon as before, in 20 ms. Fewer replicas had moved during the splits, which left more for afterwards.
 
 **The changed script was less strict**, since a hold could stay three times as long. It waits one second again. The new command `routes` first tells the simulated callers who leads, which takes away the luck and leaves the system's part as it was.
 Of 60 seeds, 10 were late without that command, and none with it.
