@@ -44,7 +44,7 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 	}
 	for _, old := range all {
 		if successors[old] != nil {
-			if err := old.retireSurvivor(b, successors[old]); err != nil {
+			if err := old.retireSurvivor(b, successors[old], all); err != nil {
 				return nil, err
 			}
 		}
@@ -83,8 +83,8 @@ func (r *Replica) keepPassedOver() error {
 }
 
 // retireSurvivor destroys a survivor, and clears whatever of its data no new range takes over.
-func (r *Replica) retireSurvivor(b *mvcc.Batch, rebuilds []*seampb.Rebuild) error {
-	if err := r.replayTail(b); err != nil {
+func (r *Replica) retireSurvivor(b *mvcc.Batch, rebuilds []*seampb.Rebuild, all []*Replica) error {
+	if err := r.replayTail(b, all); err != nil {
 		return err
 	}
 	var proof *seampb.Descriptor
@@ -139,8 +139,9 @@ func findSurvivors(all []*Replica, req *seampb.RecoverRequest) ([]*Replica, erro
 
 // replayTail applies the writes that are logged and not applied. The replica cannot know
 // which of them were acknowledged, so it keeps them all. It applies no change to the range:
-// one that was never committed could claim keys that a living range holds.
-func (r *Replica) replayTail(b *mvcc.Batch) error {
+// one that was never committed could claim keys that a living range holds. But the history
+// ends where the log says, since a write that was refused as too old has been made again.
+func (r *Replica) replayTail(b *mvcc.Batch, all []*Replica) error {
 	entries, err := r.raft.Unapplied()
 	if err != nil {
 		return err
@@ -151,15 +152,25 @@ func (r *Replica) replayTail(b *mvcc.Batch) error {
 		switch c := e.Change; {
 		case c.GetSplit() != nil && span.Contains(c.Split.Key):
 			span.End = c.Split.Key // later writes to the right half were sent on
+		case c.GetThresholds() != nil && !frozen:
+			r.raiseThresholds(c.Thresholds)
+		case c.GetCommit() != nil: // the right range is still here, as it was frozen (R9)
+			if i := slices.IndexFunc(all, func(o *Replica) bool { return o.rangeID == c.Commit.Right.GetId() }); i >= 0 {
+				d := &all[i].data
+				r.raiseThresholds(&wire.Thresholds{History: d.GCThreshold, Requests: d.RequestThreshold, Dated: d.DatedThreshold, Calls: d.CallThreshold})
+			}
 		case c != nil:
 			frozen = (frozen || c.Freeze != nil) && c.Thaw == nil
 		case frozen || e.Writes == nil:
 		case writes.UnmarshalVT(e.Writes) != nil:
 			return nil // what follows may depend on it
-		case len(writes.Writes) == 0:
-			r.data.Closed = max(r.data.Closed, writes.Proposed)
 		default:
-			if err := r.applyWrites(b, span, &writes, nil); err != nil {
+			if writes.Forfeit != nil {
+				r.data.Forfeit(decodeGap(writes.Forfeit))
+			}
+			if len(writes.Writes) == 0 {
+				r.data.Closed = max(r.data.Closed, writes.Proposed)
+			} else if err := r.applyWrites(b, span, &writes, nil); err != nil {
 				return err
 			}
 		}

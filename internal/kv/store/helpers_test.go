@@ -89,6 +89,8 @@ type stepped struct {
 	tune []func(*settings.Settings)
 	// halted is for each store that is opened.
 	halted []*ReplicaError
+	// rebuild is for the store that it names, as that is opened.
+	rebuild *seampb.RecoverRequest
 }
 
 type steppedStore struct {
@@ -136,7 +138,7 @@ func bootstrapStepped(t testing.TB, tune ...func(*settings.Settings)) *stepped {
 
 func (c *stepped) open(seed uint64, fs vfs.FS) *steppedStore {
 	s, cfg := &steppedStore{c: c, fs: fs}, c.gossip.config(seed, network(c.send))
-	cfg.Runtime, cfg.FS, cfg.Halted = s, fs, c.halted
+	cfg.Runtime, cfg.FS, cfg.Halted, cfg.Rebuild = s, fs, c.halted, c.rebuild
 	for _, tune := range c.tune {
 		tune(&cfg.Settings)
 	}
