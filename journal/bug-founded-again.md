@@ -18,3 +18,15 @@ The file now names the founder from its first version, and the store notes that 
 Otherwise the mark is dropped, and the node looks for its cluster as one that has lost `PEERS`. The test has both cases, and the mutants are `founded-once` and `founded-by-one-store`.
 
 It cost a field in the store's identity. A founding that is interrupted, and whose store is then lost too, is no longer finished: its folder must be emptied.
+
+## A copy of the whole folder
+
+**How it showed.** The founder's whole folder was put back to a moment after it had recorded the cluster, and before it had made the first range. It finished the founding. While the nodes in its `--join` list were down, it answered a current read of an acknowledged key with "not found" (P3).
+
+**The cause.** The new range recorded the incarnation that made it. So it did not count as restarted, and nothing that holds back an old sole voter applied.
+
+**The fix.** The first range records the store's first incarnation, in which every founding begins (`replica/install.go`). One that is finished after a reboot then waits as any rebooted sole voter does.
+
+**The test** is `TestCopyFromDuringAFoundingServesNoEmptyRange`, which starts a copy from before each step, and failed without the fix. The mutant is `founding-outlasts-no-reboot`.
+
+**What it cost.** Such a founding serves only once its `--join` nodes have answered, and three seconds have passed. That was already so for a power cut a moment later. No format changed.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -135,5 +136,21 @@ func TestNewDataFolderOutlastsAPowerCut(t *testing.T) {
 	s.powerOn(lone, cuts[len(cuts)-1])
 	if _, _, founded := lone[0].node.Founded(); !founded {
 		t.Error("the cluster is lost")
+	}
+}
+
+// Each of these disks is just what a power cut would have left. But the nodes in --join may have gone on since.
+func TestCopyFromDuringAFoundingServesNoEmptyRange(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.add(2)
+	cuts := s.cutsOfAFounding(all)
+	s.finishFounding(all, cuts[len(cuts)-1])
+	joined := slices.IndexFunc(cuts, func(o outage) bool { return strings.HasSuffix(o.step, "1 replaces CLUSTER") })
+	for _, cut := range cuts[:joined] {
+		t.Logf("a copy from when%s", cut.step)
+		powerOff := s.powerOn(all[:1], cut)
+		s.expectOnly("new", 300*time.Millisecond, all[0])
+		powerOff()
 	}
 }

@@ -20,11 +20,14 @@ type installation struct {
 
 // Bootstrap makes a new replica the only one of the range that holds every key.
 // Call it exclusively, and commit the batch.
+//
+// The range records the store's first incarnation, in which every founding begins. A later one
+// that finishes it may run on a copy from before the cluster went on, so it counts as any restart does (R19).
 func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
 	state := rangestate.Founded(&seampb.Descriptor{
 		Cluster: cluster, Id: rangestate.FirstRange, Generation: 1, NextReplica: r.ID() + 1,
 		Members: []*seampb.Member{{Store: r.env.Store, Replica: r.ID()}},
-	}, r.env.Incarnation)
+	}, r.env.Store)
 	state.NextRangeId = rangestate.FirstRange + 1
 	r.beginInstall(b, installation{state: state, data: eval.State{Closed: r.env.Peers.Guess()}, at: rangestate.Origin})
 	r.host.Post(func() { r.host.AfterSync(func() { r.finishInstall(0) }) })
