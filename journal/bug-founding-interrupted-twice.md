@@ -14,7 +14,7 @@ A founder records the first store that it lets in before it sends the key, and a
 **The fixes.** The founder lists itself in `PEERS` before it binds its store (`membership/files.go`). That replaced the first fix, an exception in the store's check of its history, which covered only one reboot.
 
 A node lists each store that it discards in `DAMAGED`, and once it has joined declares one gone if the founder knows of it (`membership/disown.go`). The folder may be a machine image whose original did join.
-So the store must have been let in at this very address, have no tenure in the roster, and be in no range. That is wrong only if the founder is put back to the moment of letting it in, and the other machine to before it joined, which leaves the very disks of the power cut.
+So the store must have been let in at this very address and have no tenure in the roster, and [the ranges must do without it](bug-unused-store-had-joined.md). That is wrong only if the founder is put back to the moment of letting it in, and the other machine to before it joined, which leaves the very disks of the power cut.
 
 A node syncs the folders above its own before it makes a store.
 
@@ -24,3 +24,8 @@ A node syncs the folders above its own before it makes a store.
 **What it cost.** One more file is written in a founding, and one at each reboot of a node that has joined nothing. A founder now records the address of the first store that it lets in. No format changed.
 
 **What is left.** If the node that was being let in returns at another address, or with another disk, its old store is left to `seam node remove --force`, like any wiped one. `seam status` names it.
+
+## A second reader
+
+Old copies were put in the place of the disks that a power cut leaves. That found two bugs, and both are fixed: [a store that had joined was declared gone](bug-unused-store-had-joined.md), which this fix had caused,
+and [a copy from during the founding served an empty range](bug-founded-again.md#a-copy-of-the-whole-folder), which was older. The reproducers of F18 and of F20 to F32 passed on the fixes above. No existing test was changed.

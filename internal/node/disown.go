@@ -1,14 +1,20 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
+
+// soleVoterWithin is how long a sole voter has to describe its ranges.
+const soleVoterWithin = 5 * time.Second
 
 // undeclared lists the damaged stores that were set aside, and the unused ones that were discarded, which have no tenure,
 // while they may yet be declared gone. It belongs to the running instance's disown, and between instances to supervise.
@@ -49,7 +55,7 @@ func labelOf(old *membership.Record) string {
 func (in *instance) disown() {
 	in.n.undeclared.review(func(old *membership.Record) bool {
 		if old.Tenure == nil {
-			return in.members().DisownUnused(old.Store, in.inSomeRange)
+			return in.members().DisownUnused(old.Store, in.sparedBy)
 		}
 		settled, gone := in.members().Disown(old, in.replacedBy)
 		if gone {
@@ -59,14 +65,26 @@ func (in *instance) disown() {
 	})
 }
 
-// inSomeRange reports whether the directory has a range that names a store.
-func (in *instance) inSomeRange(store uint64) bool {
-	return slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), func(r *seampb.Route) bool { return r.Range.OnStore(store) != nil })
+// sparedBy is replacedBy for an unused store. Ranges that wait for it can confirm nothing, so their only voter is asked.
+func (in *instance) sparedBy(store uint64) []uint64 {
+	if voters := in.n.directory.Lookup(nil).GetRange().Voters(); len(voters) == 1 {
+		nodes := admin.New([]string{in.n.addr}, in.n.clientTLS())
+		defer nodes.Close()
+		ctx, cancel := context.WithTimeout(in.ctx, soleVoterWithin)
+		defer cancel()
+		voter, _ := in.members().View().Member(voters[0])
+		answer, err := nodes.Inspect(ctx, voter.Facts.GetAddr(), new(seampb.InspectRequest))
+		if err == nil && answer.Store == voter.Store && inquiry.AwaitsInVain(answer, store) {
+			return voters
+		}
+	}
+	return in.replacedBy(store)
 }
 
 // replacedBy returns the stores that hold the ranges, if those confirm that they do without a store.
 func (in *instance) replacedBy(store uint64) []uint64 {
-	if in.inSomeRange(store) { // the ranges need not be troubled yet
+	named := func(r *seampb.Route) bool { return r.Range.OnStore(store) != nil }
+	if slices.ContainsFunc(in.n.directory.Span(keys.Span{}, 0), named) { // the ranges need not be troubled yet
 		return nil
 	}
 	if tiling := in.confirmRanges(); inquiry.MayDisown(store, tiling) == nil {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -22,10 +23,12 @@ func (m *machine) damage() uint64 {
 func (s *site) awaitDisowned(store uint64, machines ...*machine) {
 	s.t.Helper()
 	for _, m := range machines {
-		eventually(s.t, "the damaged store to be gone", func() bool {
-			return slices.ContainsFunc(m.status().GetDeparted(), func(n *seampb.NodeStatus) bool { return n.Store == store && n.State == seampb.NodeStatus_GONE })
-		})
+		eventually(s.t, "the damaged store to be gone", func() bool { return m.countsAsGone(store) })
 	}
+}
+
+func (m *machine) countsAsGone(store uint64) bool {
+	return slices.ContainsFunc(m.status().GetDeparted(), func(n *seampb.NodeStatus) bool { return n.Store == store && n.State == seampb.NodeStatus_GONE })
 }
 
 // The forced removal of another store and a reboot call for a survey, which asks every store that is not gone.
@@ -101,4 +104,34 @@ func TestDamagedStoreWhosePlaceItsBackupTookIsNotReleased(t *testing.T) {
 	if want := []string{filepath.Join(m.dir, "store.aside.2", "RELEASE")}; !slices.Equal(released, want) {
 		t.Errorf("got %v, want %v", released, want)
 	}
+}
+
+// The node that it finds has lost its own store, and remembers nothing of its peers but their addresses.
+func TestCopyFromBeforeAStoreJoinedDoesNotHaveItDeclaredGone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.add(3)
+	damaged, restored, away := all[0], all[1], all[2]
+	s.start(all...)
+	unused := restored.backUp()
+	_, err := s.operator(damaged).Init(t.Context(), false)
+	must(t, err)
+	s.awaitWhole(all...)
+	away.kill()
+	s.put("new", damaged, restored)
+
+	store, newest := restored.node.StoreID(), restored.dir
+	restored.replaceDisk(unused)
+	lost := damaged.damage()
+	s.start(restored)
+	restored.awaitNode("its peer", func(n *seampb.NodeStatus) bool { return n.Addr == damaged.addr && n.State == seampb.NodeStatus_LIVE })
+	time.Sleep(2500 * time.Millisecond) // for it to look at its list twice
+	if restored.countsAsGone(store) {
+		t.Fatal("the only store with the last write was declared gone")
+	}
+	interim := restored.node.StoreID()
+	restored.replaceDisk(newest)
+	s.start(restored, away)
+	s.removeByForce([]uint64{lost, interim}, all...)
+	s.expect("new", all...)
 }

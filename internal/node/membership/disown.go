@@ -84,29 +84,38 @@ func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64)
 	case len(stores) == 0 && err != nil:
 		return false, false
 	}
-	news := []*Record{{Store: old.Store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
-	for _, store := range successors {
-		news = append(news, &Record{Store: store})
-	}
-	m.hear(news)
-	gone = m.save() == nil
+	gone = m.disown(old.Store, successors)
 	return gone, gone
 }
 
 // DisownUnused declares gone a store that this node discarded before it had joined anything, if a founder had let it in
-// and would wait for it for ever. The folder may be a machine image, whose original did join. So the store
-// must have been let in at this very address, and never been heard of since. It reports whether the matter is settled.
-func (m *Membership) DisownUnused(store uint64, inSomeRange func(store uint64) bool) (settled bool) {
+// and would wait for it for ever. It reports whether the matter is settled.
+//
+// The folder may be an old copy or a machine image, whose original did join, and the peers may have forgotten that. So the roster
+// only raises the question. sparedBy returns the stores that hold the ranges, if those show that they do without this one, and otherwise nil.
+func (m *Membership) DisownUnused(store uint64, sparedBy func(store uint64) []uint64) (settled bool) {
+	onlyLetIn := func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		known := m.protocol.record(store)
+		return known.Tenure == nil && known.Facts.GetAddr() == m.self.addr
+	}
 	if !m.Informed() {
 		return false
-	}
-	m.mu.Lock()
-	known := m.protocol.record(store)
-	m.mu.Unlock()
-	if known.Tenure != nil || known.Facts.GetAddr() != m.self.addr || inSomeRange(store) {
+	} else if !onlyLetIn() {
 		return true
 	}
-	m.hear([]*Record{{Store: store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}})
+	holders := sparedBy(store)
+	return holders != nil && onlyLetIn() && m.disown(store, holders)
+}
+
+// disown reports whether a store is durably gone. Whoever hears of that also hears of its successors.
+func (m *Membership) disown(store uint64, successors []uint64) bool {
+	news := []*Record{{Store: store, Mark: &Mark{Kind: Mark_GONE, Disowned: true}}}
+	for _, successor := range successors {
+		news = append(news, &Record{Store: successor})
+	}
+	m.hear(news)
 	return m.save() == nil
 }
 

@@ -121,3 +121,39 @@ func TestNodeDoesNotDisownTheStoreThatItRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeDisownsAnUnusedStoreOnlyIfItWasLetInHereAndHoldsNothing(t *testing.T) {
+	t.Parallel()
+	const holder = 1 << 40
+	hosts := form(newHosts(t, 2))
+	m := hosts[1]
+	eventually(t, "the news", m.Informed)
+	ran := &Tenure{Epoch: 1, Boot: 1, Incarnation: 1}
+	store := uint64(100)
+	for name, c := range map[string]struct {
+		addr             string
+		known, meanwhile *Tenure
+		holders          []uint64
+		gone             bool
+	}{
+		"it was only let in":               {addr: m.addr, holders: []uint64{holder}, gone: true},
+		"the ranges have not spared it":    {addr: m.addr},
+		"it was let in at another address": {addr: "elsewhere", holders: []uint64{holder}},
+		"it has run in the cluster":        {addr: m.addr, known: ran, holders: []uint64{holder}},
+		"it is heard of as they are asked": {addr: m.addr, meanwhile: ran, holders: []uint64{holder}},
+	} {
+		store++
+		m.hear([]*Record{{Store: store, Tenure: c.known, Facts: &Facts{Version: 1, Addr: c.addr}}})
+		m.DisownUnused(store, func(uint64) []uint64 {
+			m.hear([]*Record{{Store: store, Tenure: c.meanwhile}})
+			return c.holders
+		})
+		m.Refresh()
+		if member, _ := m.View().Member(store); member.Excluded != c.gone {
+			t.Errorf("%s: gone is %v", name, member.Excluded)
+		}
+	}
+	if _, known := m.View().Member(holder); !known {
+		t.Error("a survey would not ask the store that holds the ranges")
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 )
 
@@ -108,6 +109,21 @@ func MayDisown(store uint64, t *Tiling) error {
 		return fmt.Errorf("range %d is disputed", ranges[i].Route.Range.Id)
 	}
 	return MayRetire(store, t)
+}
+
+// AwaitsInVain reports whether a store's answer shows it to wait for another that can hold nothing: it is
+// the only voter for every key, no range names the other, and it has no doubt of its own disk.
+func AwaitsInVain(answer *seampb.InspectResponse, other uint64) bool {
+	held, waits := directory.New(), false
+	for _, info := range answer.Replicas {
+		d := info.Route.Range
+		if !slices.Equal(d.Voters(), []uint64{answer.Store}) || d.OnStore(other) != nil || slices.Contains(info.WaitingFor, answer.Store) {
+			return false
+		}
+		held.Learn(info.Route)
+		waits = waits || slices.Contains(info.WaitingFor, other)
+	}
+	return waits && len(held.Gaps(keys.Span{})) == 0
 }
 
 // MayDeclareGone returns nil if every range could do without a store for good.

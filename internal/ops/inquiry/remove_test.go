@@ -164,3 +164,27 @@ func TestDecisions(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASoleVoterThatTrustsItsDiskAwaitsAStoreInVain(t *testing.T) {
+	const self, other = 1, 2
+	alone := []*seampb.Member{{Store: self}}
+	for name, c := range map[string]struct {
+		end        string
+		members    []*seampb.Member
+		waitingFor []uint64
+		want       bool
+	}{
+		"it waits for the other alone": {"", alone, []uint64{other}, true},
+		"it has yet to wait":           {"", alone, nil, false},
+		"it doubts its disk":           {"", alone, []uint64{other, self}, false},
+		"some keys are elsewhere":      {"m", alone, []uint64{other}, false},
+		"a third store votes":          {"", append(alone, &seampb.Member{Store: 3}), []uint64{other}, false},
+		"the other is a learner":       {"", append(alone, &seampb.Member{Store: other, Learner: true}), []uint64{other}, false},
+	} {
+		route := &seampb.Route{Range: &seampb.Descriptor{Id: 1, End: []byte(c.end), Members: c.members}}
+		answer := &seampb.InspectResponse{Store: self, Replicas: []*seampb.ReplicaInfo{{Route: route, WaitingFor: c.waitingFor}}}
+		if got := AwaitsInVain(answer, other); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
