@@ -10,3 +10,9 @@ The rest of its parser was read for unchecked lengths, and none was found. Fifte
 **The test** is `TestMalformedGossipFromAMemberStopsNoNode`, which panicked before.
 
 **What it cost.** Gossip is sent in another form. With `--insecure` it is no longer encrypted, like everything else. A node's certificate is still trusted with all the data, and with every operator's command.
+
+## A second reader
+
+Each way to memberlist was read, and nobody has gained by the loss of its key. With certificates there is no UDP, and both lanes of gossip need a node's certificate, end when that is revoked, and pass the gate, which tells clusters, histories and lineages apart.
+With `--insecure` a packet's seal still has the same key, and covers its recipient and its number. A stranger can read gossip there, and can open a stream by claiming to be a member. It could before, since any caller may join such a cluster and is given the key.
+`TestOnlyNodeCertificatesMakePeers`, `TestRevokedNodeIsCutOff`, `TestHelloIsChecked` and the two tests of packets cover these. The library bounds its counts of nodes, its lists of versions and what it decompresses.

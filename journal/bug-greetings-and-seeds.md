@@ -11,3 +11,8 @@ Three faults in how a node looks for the others (`membership/join.go`).
 The second was why tests of restores timed out on a crowded machine. With 24 processes on three cores, 14 of 75 runs of three such tests failed before these fixes, and none of 72 after them. With 20 processes none of 162 failed.
 
 **What it cost.** A link whose packets were lost is found to be back up to 0.2 s later. A node that misses many stores begins up to twice as many greetings.
+
+## A second reader
+
+By reading, dead addresses cannot starve live ones. The bound is for each address, an address that is at it takes none of a tick's places, and those go at random. If a peer answers eight hellos and then stalls,
+its successor at that address may wait up to five seconds for the next greeting, unless it calls first.

@@ -11,3 +11,8 @@ It mostly is, as a commit index is logged only with the next entry or vote. By t
 ## Changed tests
 
 In both tests only that part of the set-up changed. The restores, the limits and what is required are the same. The backups now also lack an election's entry.
+
+## A second reader
+
+Both are as strict as they were. Neither can pass for want of its set-up, since a voter that had heard too much would keep the cluster from going on, and a witness that had heard too little would cause no refusal.
+The first failed when two outdated disks were excused, and the second when one was excused though nothing made up for it. Each passed 12 runs on a crowded machine.

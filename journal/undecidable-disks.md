@@ -46,7 +46,7 @@ Only something outside the folders can tell the two apart, which is what `--clus
 ## A store's line cannot be shortened
 
 A store's record keeps where its disk ended at each reboot, and whether a quorum took that on trust. In one history a reboot of long ago was a power cut. In the other it was a restore, and the only node that heard the disk get further has been away ever since.
-The cluster is the same in both until that node returns, and must then [refuse in the second](bug-backups-keep-serving.md). Nor does the word of every known store end this, since the old disk may have forgotten the witness. So no note can be dropped. A hello and a greeting have room for about 30,000.
+The cluster is the same in both until that node returns, and must then [refuse in the second](bug-backups-keep-serving.md). Nor does the word of every known store end this, since the old disk may have forgotten the witness. So no note can be dropped. That a hello has room for only about 30,000 is [a known issue](bug-many-reboots.md).
 
 ## X12: what a node has not heard
 
