@@ -14,7 +14,7 @@ import (
 
 // A covering read must be no earlier than any write that has been acknowledged, in any range. Such a write is at or
 // below the high-water marks of a majority of its range's stores. So the client asks the stores for their marks until it
-// has heard from half of every range's voters, and reads no earlier than the highest. That trusts no clock.
+// has heard from a majority of every range's voters, and reads no earlier than the highest. That trusts no clock.
 //
 // If a range's majority does not answer in two rounds, it may still be acknowledging writes, and no answer can show
 // how far they have got. To refuse would stop the reads of every other range. The read is then made at a
@@ -158,9 +158,9 @@ type markRound struct {
 	awaited int
 
 	// needed is what the answers' directories say. A range may have moved since one of them had news, but
-	// half of its old voters cannot all have missed that.
+	// a majority of its old voters cannot all have missed that.
 	needed    []*seampb.VoterSets
-	heard     map[uint64]bool
+	heard     map[uint64]*seampb.RoutesResponse // by store
 	mark, now int64
 }
 
@@ -169,7 +169,7 @@ type markRound struct {
 func (r *markRound) run(meanwhile func()) (covered bool) {
 	ctx, cancel := context.WithTimeout(r.c.lifetime, cmp.Or(r.c.marks.within, marksWithin))
 	defer cancel()
-	r.asked, r.heard, r.answers = map[*node]bool{}, map[uint64]bool{}, make(chan *seampb.RoutesResponse)
+	r.asked, r.heard, r.answers = map[*node]bool{}, map[uint64]*seampb.RoutesResponse{}, make(chan *seampb.RoutesResponse)
 	if local := r.c.config.Local; local != nil {
 		r.ask(ctx, r.c.nodes.at(local.Addr()))
 	}
@@ -226,7 +226,7 @@ func (r *markRound) take(ctx context.Context, resp *seampb.RoutesResponse) {
 		return
 	}
 	r.c.nodes.learn(resp.Addresses)
-	r.heard[answer.Store], r.mark, r.now = true, max(r.mark, answer.Mark), max(r.now, resp.Now)
+	r.heard[answer.Store], r.mark, r.now = resp, max(r.mark, answer.Mark), max(r.now, resp.Now)
 	sets := cmp.Or(answer.Voters, r.known)
 	if len(sets.GetSets()) > 0 && !slices.ContainsFunc(r.needed, func(s *seampb.VoterSets) bool { return s.Digest == sets.Digest }) {
 		r.needed, r.latest = append(r.needed, sets), sets
@@ -238,18 +238,31 @@ func (r *markRound) take(ctx context.Context, resp *seampb.RoutesResponse) {
 func (r *markRound) covered() bool {
 	for _, sets := range r.needed {
 		for _, set := range sets.Sets {
-			silent := 0
-			for _, store := range set.Stores {
-				if !r.heard[store] {
-					silent++
-				}
-			}
-			if 2*silent > len(set.Stores) {
+			if !r.heardMajority(set.Stores) {
 				return false
 			}
 		}
 	}
 	return len(r.needed) > 0
+}
+
+// heardMajority counts two stores together only if neither knows of another process in the other's place (R19).
+func (r *markRound) heardMajority(voters []uint64) bool {
+	return slices.ContainsFunc(voters, func(first uint64) bool {
+		agreeing := 0
+		for _, store := range voters {
+			if a, b := r.heard[first], r.heard[store]; a != nil && b != nil && !disowns(a, b) && !disowns(b, a) {
+				agreeing++
+			}
+		}
+		return 2*agreeing > len(voters)
+	})
+}
+
+func disowns(a, b *seampb.RoutesResponse) bool {
+	return slices.ContainsFunc(a.HighWater.Fellows, func(p *seampb.Process) bool {
+		return p.Store == b.HighWater.Store && p.Incarnation != b.Process.GetIncarnation()
+	})
 }
 
 // highWater returns nil if the node has not answered. A round does not wait for the slowest node, so

@@ -69,6 +69,19 @@ func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
 	}
 }
 
+// A copy of store 2 has taken its place, and has committed a write with store 3, which is out of reach.
+func TestCoveringReadDoesNotCountAProcessThatWasReplaced(t *testing.T) {
+	const original, copied = 0, 7
+	one := [][]uint64{{1, 2, 3}}
+	for recorded, wantProvisional := range map[uint64]bool{original: false, copied: true} {
+		f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one})
+		f.locked(func() { f.nodes[0].highWater().Fellows = []*seampb.Process{{Store: 2, Incarnation: recorded}} })
+		if got, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil || Provisional(got.Timestamp) != wantProvisional {
+			t.Errorf("with incarnation %d on record, the read is at %#x: %v", recorded, got.Timestamp, err)
+		}
+	}
+}
+
 // Stores 4 and 5 are cut off, and their clocks are two seconds ahead. They are a range's majority, and have acknowledged a write.
 func TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks(t *testing.T) {
 	const written = fakeEpoch + int64(2*time.Second)

@@ -46,7 +46,8 @@ func (c *Client) Describe(ctx context.Context, key []byte) (Range, error) {
 	return c.changeRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: key})
 }
 
-// Split makes key the first key of a range, if it is not already.
+// Split makes key the first key of a range, if it is not already. Like Merge and
+// TransferLeader it changes no key, and may still take effect after it has run out of time.
 func (c *Client) Split(ctx context.Context, key []byte) error {
 	_, err := c.askRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: key})
 	return err

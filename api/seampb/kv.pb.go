@@ -2562,7 +2562,10 @@ type HighWater struct {
 	Store uint64 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Mark  int64  `protobuf:"fixed64,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// From the node's directory, unless the caller has the same. Their addresses then come with the routes'.
-	Voters        *VoterSets `protobuf:"bytes,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	Voters *VoterSets `protobuf:"bytes,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	// The other voters of the store's ranges, each with every incarnation that one of those counts in
+	// full, or with 0 if one counts none. A process that is named as another may have been replaced by a copy.
+	Fellows       []*Process `protobuf:"bytes,4,rep,name=fellows,proto3" json:"fellows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2614,6 +2617,13 @@ func (x *HighWater) GetMark() int64 {
 func (x *HighWater) GetVoters() *VoterSets {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+func (x *HighWater) GetFellows() []*Process {
+	if x != nil {
+		return x.Fellows
 	}
 	return nil
 }
@@ -3038,11 +3048,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWater\x12*\n" +
 	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocessB\v\n" +
-	"\t_admitted\"a\n" +
+	"\t_admitted\"\x8d\x01\n" +
 	"\tHighWater\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x10R\x04mark\x12*\n" +
-	"\x06voters\x18\x03 \x01(\v2\x12.seam.v1.VoterSetsR\x06voters\"J\n" +
+	"\x06voters\x18\x03 \x01(\v2\x12.seam.v1.VoterSetsR\x06voters\x12*\n" +
+	"\afellows\x18\x04 \x03(\v2\x10.seam.v1.ProcessR\afellows\"J\n" +
 	"\tVoterSets\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.seam.v1.VoterSetR\x04sets\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\"\n" +
@@ -3151,16 +3162,17 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	27, // 36: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
 	25, // 37: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
 	28, // 38: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	29, // 39: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	6,  // 40: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	24, // 41: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	7,  // 42: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	26, // 43: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	42, // [42:44] is the sub-list for method output_type
-	40, // [40:42] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 39: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	29, // 40: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	6,  // 41: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	24, // 42: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	7,  // 43: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	26, // 44: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	43, // [43:45] is the sub-list for method output_type
+	41, // [41:43] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }

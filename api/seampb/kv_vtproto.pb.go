@@ -673,6 +673,13 @@ func (m *HighWater) CloneVT() *HighWater {
 	r.Store = m.Store
 	r.Mark = m.Mark
 	r.Voters = m.Voters.CloneVT()
+	if rhs := m.Fellows; rhs != nil {
+		tmpContainer := make([]*Process, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Fellows = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1758,6 +1765,23 @@ func (this *HighWater) EqualVT(that *HighWater) bool {
 	}
 	if !this.Voters.EqualVT(that.Voters) {
 		return false
+	}
+	if len(this.Fellows) != len(that.Fellows) {
+		return false
+	}
+	for i, vx := range this.Fellows {
+		vy := that.Fellows[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Process{}
+			}
+			if q == nil {
+				q = &Process{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3903,6 +3927,18 @@ func (m *HighWater) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Fellows) > 0 {
+		for iNdEx := len(m.Fellows) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Fellows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.Voters != nil {
 		size, err := m.Voters.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4886,6 +4922,12 @@ func (m *HighWater) SizeVT() (n int) {
 	if m.Voters != nil {
 		l = m.Voters.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Fellows) > 0 {
+		for _, e := range m.Fellows {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10072,6 +10114,40 @@ func (m *HighWater) UnmarshalVT(dAtA []byte) error {
 				m.Voters = &VoterSets{}
 			}
 			if err := m.Voters.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fellows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fellows = append(m.Fellows, &Process{})
+			if err := m.Fellows[len(m.Fellows)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -15590,6 +15666,40 @@ func (m *HighWater) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Voters = &VoterSets{}
 			}
 			if err := m.Voters.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fellows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fellows = append(m.Fellows, &Process{})
+			if err := m.Fellows[len(m.Fellows)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -100,6 +100,7 @@ func (r *Replica) publish() {
 		r.env.Directory.Learn(v.Route())
 	}
 	r.countOutrun(v)
+	r.countFellows(v)
 	r.countAlone(v)
 }
 
@@ -128,6 +129,7 @@ func (r *Replica) restrictIn(epoch uint64) {
 		r.env.Directory.Learn(v.Route())
 	}
 	r.countOutrun(v)
+	r.countFellows(v)
 	r.countAlone(v)
 }
 

@@ -1,6 +1,12 @@
 package replica
 
-import "github.com/seamkv/seam/internal/kv/wire"
+import (
+	"sync"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
 
 // raiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
 // It must be given a range's entries in order, and each before any other store has it.
@@ -42,3 +48,53 @@ func (r *Replica) countOutrun(v *View) {
 
 // KnowsVoters reports whether no range has moved on without the directory by what its replica here has logged.
 func (e *Env) KnowsVoters() bool { return e.outrun.Load() == 0 }
+
+// A process whose copy has taken its place may not know it, and still vouch for its mark. Before the copy could
+// help to commit a write, the range's other voters had logged its incarnation (R19). So they can tell.
+type fellows struct {
+	mu       sync.Mutex
+	replicas map[fellow]int
+}
+
+type fellow struct{ store, incarnation uint64 }
+
+func (r *Replica) countFellows(v *View) {
+	members := v.Members
+	if v.State >= Destroyed {
+		members = nil
+	}
+	if members == r.fellows {
+		return
+	}
+	f := &r.env.fellows
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.count(members, r.env.Store, +1)
+	f.count(r.fellows, r.env.Store, -1)
+	r.fellows = members
+}
+
+func (f *fellows) count(members *quorum.Config, self uint64, delta int) {
+	if members == nil {
+		return
+	} else if f.replicas == nil {
+		f.replicas = map[fellow]int{}
+	}
+	for position, m := range members.Members {
+		if key := (fellow{m.Store, m.Incarnation}); m.Store != self && members.Voters().Has(position) {
+			if f.replicas[key] += delta; f.replicas[key] == 0 {
+				delete(f.replicas, key)
+			}
+		}
+	}
+}
+
+// Fellows is for [seampb.HighWater.Fellows]. They are in no order.
+func (e *Env) Fellows() (list []*seampb.Process) {
+	e.fellows.mu.Lock()
+	defer e.fellows.mu.Unlock()
+	for f := range e.fellows.replicas {
+		list = append(list, &seampb.Process{Store: f.store, Incarnation: f.incarnation})
+	}
+	return list
+}

@@ -23,6 +23,8 @@ type Env struct {
 	holdBytes atomic.Int64
 	// outrun counts the replicas whose ranges may have voters that the directory does not show.
 	outrun atomic.Int64
+	// fellows counts the incarnations that the replicas have recorded for other voters.
+	fellows fellows
 	// alone counts the replicas that are, or are about to be, their ranges' only voters.
 	alone atomic.Int64
 }

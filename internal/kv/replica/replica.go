@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -43,6 +44,8 @@ type Replica struct {
 	remnant     remnant
 	// These are set while it counts in Env.outrun and Env.alone.
 	outrun, alone bool
+	// fellows is its part of Env.fellows, or nil.
+	fellows *quorum.Config
 	// countedHolds is its part of Env.holdBytes.
 	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.

@@ -43,6 +43,9 @@ func (s *Store) HighWater() (mark int64, sure bool) {
 	return mark, sure
 }
 
+// Fellows says which processes the store's ranges count as their other voters.
+func (s *Store) Fellows() []*seampb.Process { return s.env.Fellows() }
+
 // ClockFloor is for placement.Store.ClockFloor.
 func (s *Store) ClockFloor() int64 { return s.env.Peers.Floor() }
 

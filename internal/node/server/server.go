@@ -36,6 +36,7 @@ type Store interface {
 	// Witness fills in a word, if the store has one to give.
 	Witness(*seampb.Question, *seampb.Word)
 	HighWater() (mark int64, sure bool)
+	Fellows() []*seampb.Process
 	Leaders() int
 	Lagging() bool
 	Slow() bool

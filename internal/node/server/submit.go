@@ -285,7 +285,7 @@ func (s *Server) highWater(known uint64) *seampb.HighWater {
 	s.withStore(func(st Store) {
 		var sure bool
 		if answer.Mark, sure = st.HighWater(); sure {
-			answer.Store = st.ID()
+			answer.Store, answer.Fellows = st.ID(), st.Fellows()
 		}
 	})
 	if sets := s.cfg.Directory.VoterSets(); sets.Digest != known {
