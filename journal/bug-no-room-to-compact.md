@@ -130,3 +130,15 @@ With every byte taken, 24 of 24 trials then compacted their backlog and freed ha
 
 **Changed tests.** Both expected failures now passed in most runs, so they were made harder. The first hung in only a third of its runs with half the reserve free, and now has nothing. The second used to write
 its backlog to a disk with no room, which no real one allows, and now fills a nearly full one. No other test of room has changed.
+
+## A second reader of the growing ballast
+
+The tests of room passed 202 further runs out of 202, on starved cores with 2, 4 and 16 threads. At the old rate of hangs, one in 120, such a streak would still happen about one time in five.
+
+The smaller tables were tried once with 2 GB of random writes at the default sizes, on a busy machine. Level 0 had up to 134 files where it had 36, and 6 sublevels either way. The longest write took 123 ms where it took 57, and the whole 101 s where it took 84.
+
+By reading, a ballast that was spent can be made again at once while the backlog lasts. That can waste a compaction, but cannot starve them, since it always leaves nearly five times what they must leave free.
+
+One bug was found beside it: [a cut could leave a torn log needed twice](bug-torn-log-was-needed-twice.md).
+
+**The changed tests.** The two expected failures ask for more than they did, and still describe the README's row. Their old set-ups are no longer played. The ordinary tests have their old data, limits and demands.
