@@ -39,5 +39,29 @@ A share has 15 bits of hash, where it had 16. One bit of a tag that a node sends
 **What remains** is the length of one turn. It is counted in keys, since what they will cost is not known before they are applied. The dearest turns that were found take about half a second.
 The longer waits beside large Commits were spent in writing their 2 MiB decisions to the engine. The disk is not divided by certificate, and large puts take it likewise.
 
-**Not explained.** Part of `intruder` was played with its three nodes, its load and its attacker all on two cores. Under its flood of questions, the others' round of calls took 31 and 35 s, and 30 s with the connections' turns taken out.
-An earlier run of the scenario had taken 3 s. In the eleven other attacks that were reached, the round took 5.2 s at most. Each node then runs two busy goroutines on cores that three nodes share, which may be all of it, but that was not shown. The runs were stopped before their checks.
+## A second reader
+
+**Wrong answers.** None was found. Only a node's certificate is believed about the bit in a tag, and the bit can only take freedom away. A coordinator stores nothing that an answer depends on, and a new one learns a recovery's generation as any new client does.
+Only the command line calls `Settle`, and its client has one coordinator. A call that waited for its turn is routed again if its range has split or gone.
+
+**Deadlocks.** None was found by reading. A turn is ended before each wait for a socket, for room or for the pool of decoded bytes, and a gRPC reader that is relieved leaves its turn to its successor. A stalled HTTP reader keeps only its own certificate's places.
+Two delays were read and not played: a range that is behind in applying holds up its caller's other calls at that worker for up to 100 ms, and reads that hang on a disk keep their caller's turns until the store is found hung.
+
+**A lone limited caller** loses nothing that shows above the noise. These are runs of 3 s in a closed loop, against one node on two cores.
+
+| workload | limited, before | limited, now | unlimited, now |
+| --- | --- | --- | --- |
+| `ledger`, thousands of requests a second | 118, 123 | 118, 129 | 136, 116 |
+| `transfers`, thousands a second | | 9.1, 10.3 | 11.0, 10.2 |
+
+**The flood of questions** in `intruder` had slowed the others' round of calls to over 30 s, with everything on two cores. Most of that is the scenario's own doing. Its 24 attackers encode each batch anew, in the process that also runs the others' clients and the proxies between the nodes.
+
+| on two cores, unless it says otherwise | the round |
+| --- | --- |
+| as it is | 32 s |
+| with one turn for each certificate, where there were two | 22 s |
+| the attackers send one batch that was encoded once | 7 s, 8 s |
+| that, and the nodes have two cores to themselves | 3 s |
+| as it is, on four cores | 8 s, 8 s |
+
+**The waits beside large Commits** are a bug, since one client should not delay the others so. They are part of [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md).

@@ -52,6 +52,8 @@ The test was wrong. It failed three runs of three on one core or less, always by
 It now floods one node at a time, with the same 3,000 calls replaced as often, and one goroutine sets their pace. The honest reads and their limit are as they were. The bug is in the node that passes calls on, so each still meets all that it did; only the leader no longer has three floods at once.
 It passed four runs on one core and three on half of one. With the windows shared again it failed four runs of four, as overload. Pacing alone was not enough.
 
+A second reader found it **as strict** for its bug, since each node's window meets the same flood and the honest reads the same limit. It passed three runs of three under the race detector, on four cores that it shared with a compiler.
+
 ## The storms on two cores
 
 `TestStormOfSlowNodes` lasts nine seconds, and must see 20 of most operations succeed. On two cores of a busy machine it fell short twice: once beside a compiler, and once beside `TestProgressWhileFaultsLast`,

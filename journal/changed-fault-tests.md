@@ -954,3 +954,6 @@ Such a store [is left to an operator](bug-replaced-but-not-gone.md#what-it-cost-
 
 Now, if the fault has harmed `CLUSTER`, `PEERS` or `DAMAGED`, the stores that status lists as wiped are declared gone with the others at the next reboot. The cluster must still become whole by itself first.
 After harm to any other file the operator does no more than before. No limit or demand changed. That is **less strict** in that one case, where the test demanded what the guides do not promise.
+
+A second reader agrees that **the test was wrong**. Declaring a store gone cannot be undone, and without those files a node cannot tell its own store from a bad copy of one that is well. So the system must not heal this by itself, and the guide says so.
+The change is a little wider than its cause: it takes every store that status then lists, so in such a storm it would hide a node's failure to disown another. Storms without that harm, and `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved`, still demand that.
