@@ -4,7 +4,7 @@ This is open, as the known issue `flood-of-large-writes`. It costs time and no d
 
 **How it showed.** Beside Commits that each read 2 MiB, [another's put waited for 1 to 2.3 s](bug-processor-shares.md). And `intruder` failed, with its three nodes, load and attacker on four cores (seed 412826110).
 Its attack "listings of many holds" sends Prepares with keys of 4 KB to every node as fast as it can. The fault `wipe` first waits for the cluster to be whole, and a follower of the attacked range stayed behind for the whole minute.
-It was given three snapshots, and fell behind after each. Once the flood had ended, every other check of that run passed.
+It was given three snapshots, and fell behind after each. Once the flood had ended, every other check of that run passed. The eight attacks after that one were played in a second run, which passed.
 
 That attack was then played alone, from the start of a cluster, when the others still share its range.
 
