@@ -4,7 +4,7 @@ Each file is one design decision: the problem, the options with their numbers, t
 of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md).
 
 Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
-today's for each.
+the present one for each.
 
 With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [returning-disks](returning-disks.md) and
 [tail-latency](tail-latency.md).
@@ -27,6 +27,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [damaged-disks](damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
 | [hostile-writes](hostile-writes.md) | Can a client's write stop all three replicas? |
 | [memory](memory.md) | Who owns `node.memory`, and why is the gRPC server still our own? |
+| [scan-buffers](scan-buffers.md) | What bounds the blocks that running scans hold? |
 | [access](access.md) | Who may do what, and how does trust end? |
 | [upgrades](upgrades.md) | How does a cluster move to a new format? |
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
@@ -92,12 +93,13 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [mutants](mutants.md) | Would the tests notice a guard that was gone? |
 | [delayed-threads](delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |
 | [bug-index](bug-index.md) | Which bugs were known at 59bf68e or found since, and what became of each? |
+| [bugs](bugs.md) | What was found before that, and by what? |
+| [reviews](reviews.md) | What was attacked afterwards, and what held? |
 | [promise-checks](promise-checks.md) | What did each check of the promises from outside find? |
 | [admitted](admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
 | [core-read-afresh](core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
+| [review-of-raft](review-of-raft.md) | What did a second one find, with faults that the simulator lacks? |
 | [etcd-write-tail](etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |
 | [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
 | [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
-| [bugs](bugs.md) | What was found before that, and by what? |
-| [reviews](reviews.md) | What was attacked afterwards, and what held? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |

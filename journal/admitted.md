@@ -1,7 +1,7 @@
 # What had been admitted, and how it stands
 
 A reading of this journal at `59bf68e` listed the defects that were admitted but never reproduced (A), the failures that were never explained (U), the fault tests that had been loosened (L),
-and the checks that were stale or blind (C). The missing A numbers became [known bugs](bug-index.md). "Open" means that nothing has been done, unless more is said.
+and the checks that were stale or blind (C). The missing A numbers became [known bugs](bug-index.md). U11 and U12 were added later. "Open" means that nothing has been done, unless more is said.
 
 ## Admitted defects
 
@@ -9,10 +9,10 @@ and the checks that were stale or blind (C). The missing A numbers became [known
 | --- | --- | --- |
 | A6 | A rival copy was heard through a relay. | [Fixed](bug-relayed-rival.md). |
 | A7 | `range recover` missed a stray copy. | [Fixed](f24-recovery-as-shown.md), and tested with a stand-in for the copy. |
-| A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bug-removal-that-nobody-heard-of.md), and the second [fixed](bug-suspended-forced-removal.md). |
+| A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bug-removal-that-nobody-heard-of.md), and the second [fixed](bug-suspended-forced-removal.md), with two more gaps that a second reader saw. |
 | A11 | Backups could make a second cluster. | Reproduced. [They now stop](bug-backups-keep-serving.md) once proof reaches them, and serve until then. |
 | A12 | A table's twin passed for sound. | [Fixed](f07-stale-sectors.md). |
-| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bug-decoding-charged-to-nobody.md) were attacked, and that is fixed. So is [the wedged engine](bug-wedged-engines-piled-up.md), but for Pebble's memtables, which are a known issue. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
+| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bug-decoding-charged-to-nobody.md) were attacked, and that is fixed, as is [what they read ahead](bug-processor-shares.md). So is [the wedged engine](bug-wedged-engines-piled-up.md), but for Pebble's memtables, which are the known issue `wedged-engine-memory`. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
 | A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bug-fetches-on-a-slow-disk.md), and [fixed](bug-no-room-for-a-snapshot.md) where another store has room. |
 | A16 | A restored node was ready too soon, or never. | The first is [fixed](bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
 | A17 | A large store's checks were too slow. | [Fixed](bug-checks-of-a-large-store.md). |
@@ -27,13 +27,15 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U1 | Five runs with transactions failed on crowded machines, and one report was lost unread. | Open. [Crowded runs since](promise-checks.md) have all been judged. |
 | U2 | A returned node refused recent reads for over 30 s. | Not explained, and not seen again in three runs of `restart` (seeds 156545529, 834466858 and 63048111). Its links were not stalled. |
 | U3 | `zone` called 26 ranges unavailable as an outage healed. | Not explained. In two runs (seeds 113039947 and 943284971) no range was called so. A third (113203238) shared two cores with `sleepers`, and its writes took up to 5.6 s, as then. It **failed**: during one outage a range was called unavailable, whose replica found no leader. As the outages healed, none was. |
-| U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
+| U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed, also [for limited certificates](bug-limited-wide-scans.md) and [on slow disks](bug-scans-on-slow-disks.md). `wide` [still fails](promise-checks.md#the-eighth-check) with 27 nodes on six shared cores. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
 | U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Not explained. Four failovers (seeds 81339121 and 382247718) had 0 to 6% more elections than ranges, where 25% are allowed. On two cores beside `zone` (72651059) it was 5%. That run **failed** later, with its nodes waiting 19 ms for a processor: one gave up on a leader about 5 s after a return. |
 | U6 | A count failed for 8 s while status said that all was well. | Not explained, but [status has since learned](f52-links-that-fail-in-turn.md) to report what callers are told. Three minutes of only its faults, `pause-majority`, `delay`, `kill` and `clone`, passed with its seed, in 92,929 operations. |
 | U7 | One seed of 1,300 made no progress while most nodes stayed slow. | [Found again, and explained](review-of-raft.md#the-seed-that-made-no-progress). One node was slow, and the next commit had fixed it. |
 | U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
 | U9 | The engine's files crept up over an hour. | Open. |
 | U10 | Three things were mended on a guess. | Open. |
+| U11 | Under `intruder`'s flood of questions, with everything on two cores, the other clients' round of calls took over 30 s. | [Not explained](bug-processor-shares.md). It was as slow with the connections' turns taken out. |
+| U12 | `threads-transactions` served too little on four cores. | [Explained](review-of-raft.md#delayed-threads). With two workers its own delays fill the run, and with eight it passes. |
 
 ## Loosened tests
 
@@ -63,7 +65,7 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | C4 | Only seeds with a bad disk tear the engine's files. | [A test of the engine](bug-torn-log-was-needed-twice.md) now tears them at every write, and one bug is fixed. Other seeds still do not, so that they replay exactly. |
 | C5 | `make threads` never caught two planted races. | Open. They have not been planted again. |
 | C6 | CI plays no `Manual` scenario. | Still so. [The checks of the promises](promise-checks.md) play some, and name them. |
-| C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | The scenario `held-scan` catches the first. [The second can give no stale answer](review-of-raft.md#two-blind-checks) while every range has a majority. |
+| C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | The scenario `held-scan` catches the first, though CI does not play it. [The second can give no stale answer](review-of-raft.md#two-blind-checks) while every range has a majority. |
 | C8 | `damage` mends a table unnoticed, and the check on status counts overload as service. | The scenarios `unmended` and `swamped` cover these. The storms are as they were. |
 | C9 | The faults at 300 and 1,014 nodes predate much of the code. | Open. They have not been run again. |
-| C10 | The last fixes were never attacked, and no storm plants an entry that halts. | Each bug's file says whether a second reader judged it. No storm plants such an entry. |
+| C10 | The last fixes were never attacked, and no storm plants an entry that halts. | Each bug's file says whether a second reader judged it. No storm plants such an entry. [One review's storms](review-of-raft.md#storms-with-faults-that-the-simulator-lacks) made replicas differ and paused them, but are not kept. |

@@ -11,7 +11,7 @@ acknowledged before it began. But while it runs, a debit can land above that tim
 it can land below on another. The scan then shows the credit alone.
 
 A review found this with no faults at all. One caller wrote `a` and then `z`, and a bystander read 5 ms ahead of the clock, which
-pushed one range's time ahead. With today's fix taken out, 199 of 801 scans in 5 s show `z` ahead of `a`. With it, none of 856 do.
+pushed one range's time ahead. With the fix taken out, 199 of 801 scans in 5 s show `z` ahead of `a`. With it, none of 856 do.
 
 Neither the simulator nor the outside checker could have seen it. Both judged each key alone, and each key alone was right.
 
