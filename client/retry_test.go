@@ -429,12 +429,12 @@ func TestExcessIsHeldBackAndNeverInDoubt(t *testing.T) {
 
 func TestFollowerReadsChooseTheirReplica(t *testing.T) {
 	f := newFake(t, 3)
-	f.warm(Config{})
 	askedBy := func(c *Client, options ...ReadOption) ([]uint64, error) {
 		_, err := c.Get(testContext(t), key, options...)
 		return storesOf(f.sightings()), err
 	}
-	anywhere, zoned := f.client(Config{}), f.client(Config{Zone: "zone3"})
+	// A call that has waited for its route may begin with any replica.
+	anywhere, zoned := f.warm(Config{}), f.warm(Config{Zone: "zone3"})
 	for range 20 {
 		if asked, err := askedBy(anywhere, Recent()); err != nil || slices.Contains(asked, 1) {
 			t.Fatalf("asked %v, of which 1 leads: %v", asked, err)
