@@ -34,7 +34,7 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
 | U9 | The engine's files crept up over an hour. | Open. |
 | U10 | Three things were mended on a guess. | Open. |
-| U11 | Under `intruder`'s flood of questions, with everything on two cores, the other clients' round of calls took over 30 s. | [Not explained](bug-processor-shares.md). It was as slow with the connections' turns taken out. |
+| U11 | Under `intruder`'s flood of questions, with everything on two cores, the other clients' round of calls took over 30 s. | [Mostly explained](bug-processor-shares.md#a-second-reader): the attackers took the processor from the test's own clients. Another of its attacks shows [a known issue](bug-flood-of-large-writes.md), by which `intruder` has **failed** on four cores. |
 | U12 | `threads-transactions` served too little on four cores. | [Explained](review-of-raft.md#delayed-threads). With two workers its own delays fill the run, and with eight it passes. |
 
 ## Loosened tests
