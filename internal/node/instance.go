@@ -101,7 +101,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
 		Self: membership.Self{
 			Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Rewound: in.store.Rewound(),
-			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(), PastFounding: in.store.PastFounding(),
+			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(), PastFounding: in.store.PastFounding(), Followed: n.following,
 			Seeds: cfg.Join, Company: n.company(), Cluster: cfg.Cluster, Versions: cfg.versions(),
 		},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,

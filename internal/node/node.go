@@ -67,6 +67,8 @@ type Node struct {
 	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
 	halted     []*store.ReplicaError
 	lostSector *store.ReadError
+	// following is set while supervise opens the store again for a new lineage.
+	following bool
 
 	// orders go to supervise, which sets rebuilding while it opens the store for one.
 	orders     chan rebuildOrder

@@ -176,21 +176,7 @@ func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 func TestClusterThatWasPutBackWholeGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	all := s.found(3)
-	s.kill(all...)
-	var backups []string
-	for _, m := range all {
-		backups = append(backups, t.TempDir())
-		must(t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
-	}
-	s.start(all...)
-	s.awaitWhole(all...)
-	s.put("new", all...)
-	all[0].hearGoOn(all...)
-	s.kill(all...)
-	for i, m := range all {
-		m.dir = backups[i]
-	}
+	all := s.putBackWhole()
 	for _, m := range all[:2] {
 		s.start(m)
 		s.powerOff(m)
@@ -204,6 +190,42 @@ func TestClusterThatWasPutBackWholeGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
 	all[1].accept()
 	s.expect("old", all...)
 	s.awaitWhole(all...)
+}
+
+// Each word restarts every store, which is then a new incarnation, and the range needs two words.
+func TestWordsAddUpOnMachinesWithNoSyncCounter(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.putBackWhole()
+	for _, m := range all {
+		s.start(m) // to note that its disk is old
+		m.kill()
+		m.memory = ""
+	}
+	s.start(all...)
+	all[0].accept()
+	all[1].accept()
+	s.expect("old", all...)
+}
+
+// putBackWhole returns three machines that are stopped, and have lost the write of "new". Their sync counters have not.
+func (s *site) putBackWhole() []*machine {
+	all := s.found(3)
+	s.kill(all...)
+	var backups []string
+	for _, m := range all {
+		backups = append(backups, s.t.TempDir())
+		must(s.t, os.CopyFS(backups[len(backups)-1], os.DirFS(m.dir)))
+	}
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	all[0].hearGoOn(all...)
+	s.kill(all...)
+	for i, m := range all {
+		m.dir = backups[i]
+	}
+	return all
 }
 
 // The forced removal was harmless when it was made, and the third voter has yet to catch up.

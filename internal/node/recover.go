@@ -211,6 +211,8 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
+	n.following = errors.Is(cause, membership.ErrNewLineage)
+	defer func() { n.following = false }()
 	var err error
 	for pause := firstReopenPause; n.rest(pause); pause = nextPause(pause, err) {
 		err = nil

@@ -65,7 +65,7 @@ func (s *Protocol) weighOverheard(store uint64) {
 }
 
 // Accept takes an operator's word that the ranges may go on with this process's disk, old as it is.
-// It holds for this incarnation, since the next may be on yet another copy.
+// It holds for this incarnation, since the next may be on yet another copy, unless that is Self.Followed.
 func (s *Protocol) Accept() {
 	s.tenure = s.tenure.CloneVT()
 	s.tenure.Accepted = true
