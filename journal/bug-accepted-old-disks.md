@@ -14,7 +14,7 @@ Each leader passes the forfeit to its range in its next entry. That leaves one g
 | `init --force` on a sole voter that knows other stores | A forfeit. |
 | `init --force` on a cluster's only store | Nothing. One disk has each request whole or not at all, so a repeat applies once. A lineage would keep a copy that was vouched for by mistake from yielding to its cluster. |
 | `node remove --force` beside a disk that is known to be old | It is refused. If the disk is restored later, the range waits for the word. |
-| `node remove --force` beside a rebooted disk | Nothing, as [no loss can be seen](undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk). If proof comes, the cluster refuses requests until the word. A forfeit here would leave every repeat unknown after a mere reboot, against P25 and P48. |
+| `node remove --force` beside a rebooted disk | Nothing, as [no loss can be seen](undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk). If proof comes, the cluster refuses requests until the word. A forfeit here would leave every repeat unknown after a mere reboot, against P34. Without one a repeat can pay twice, which is [a known issue](bug-removal-beside-a-restore.md). |
 
 | other options | why not |
 | --- | --- |
@@ -41,3 +41,28 @@ Three tests gave the word while a node was away or kept the others out, which is
 
 - `TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite` now also requires that refusal, and then recovers from both nodes. `TestRecoveryOfADeadNodeBesideAnOldDiskLeadsToTheWord` is the way that keeps the old disk.
 - `TestBackupsStopServingOnceTheyAreShownToBeOld`, where the backups know the witness, and `TestRestoresInTurnDoNotStopACluster` declare the witness gone before the word.
+
+## A second reader
+
+The fix stays. The tests of `cmd/seam` and `internal/node` pass, and so do the 26 original reproducers of F18 to F32. No storm or simulation gives this word, so the runbook was followed on real processes, once or twice for each case.
+
+| case | what happened |
+| --- | --- |
+| Two disks put back | One word ended the wait. The repeat of an earlier transfer got an unknown outcome, and paid nothing. |
+| All three put back | Two words ended it. A transfer that was wholly lost applied once. |
+| The command killed nine times, a node killed twice meanwhile, and then two commands at once | One of the two was taken, and the balances were right. A word given on a stale `seam status` begins a lineage for nothing, and says that it was not taken. |
+| A third node dead for good, beside one old disk or two | No dead end. The word and the forced removal are refused, and each names `seam range recover`, after which the word is taken. |
+| Backups that refuse, with two of four nodes dead | The recovery took a minute and said that it was not finished, without naming the word. The word then worked. The runbook now says so. |
+| The word given to copies of all three, while the originals ran | No original was fenced, and each side kept its own data. An original that then rebooted with the copies in its `--join` list sometimes exited as a copy, with its data intact. It did that before the fix too. |
+| Two disks put back under 1,500 transfers a second | No hold was left, the replicas agreed, and new transfers passed their audit. The earlier balances were not audited, since they may be half applied. |
+| The command killed, and a node then started on its newest disk | The disk was fenced. The guides had said that an interrupted command gives up nothing, and are corrected. |
+
+Each word uses one of 256 recoveries, and a whole cluster that is put back needs a word for many of its nodes. So one of several hundred nodes may run out. That was not tried.
+
+**The changed tests** are as strict as they were about answers. Each has lost a path that the design now refuses, which is the fix's cost in availability.
+
+- The test of a forced removal keeps its refusal and both its reads, and gains a second refusal. It no longer keeps the old disk, but the new test of a recovery does.
+- The two tests of backups keep every assertion, and declare the witness gone only after the refusals are checked. `TestRestoresInTurnDoNotStopACluster` no longer has a witness running after the word. `TestCopyOfAWholeClusterStaysApart` still has nodes that do.
+
+**The two words that leave no forfeit.** For a cluster's only store that is no bug: a copy of one moment has each transaction whole or not at all, so its repeat leaves it applied once. Reads of the past lack the lost writes, as the runbook warns.
+For a forced removal it is [a bug, which was reproduced](bug-removal-beside-a-restore.md).

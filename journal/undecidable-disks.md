@@ -32,6 +32,8 @@ away, then the clone and the third have the same memory, disks and messages in b
 
 **Impossible** if C heard nothing of B after the copy was made. A is dead. In one history B rebooted. In the other B and A acknowledged a write, and B was restored. The range waits in both, and only the operator can know which it is.
 
+That the repeat of a transaction can then apply twice is [a known issue](bug-removal-beside-a-restore.md).
+
 **Fixed** if C did hear B get further, or B's machine has not rebooted: [the removal is refused](bug-forced-removal-beside-an-old-disk.md).
 
 ## X10: init on a wiped node

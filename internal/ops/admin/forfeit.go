@@ -21,7 +21,7 @@ var ErrNodeAway = errors.New(`every node must be up before writes are given up. 
 // transactions as a recovery does, so it is one, in which no store is lost and every range gets a gap.
 //
 // The lineage comes first. So no range goes on by the word under a leader that does not know of
-// the gap, and a command that is interrupted has given up nothing.
+// the gap, even if the command is interrupted.
 func (c *Client) forfeit(ctx context.Context, addr string) (*seampb.InitResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
