@@ -66,3 +66,8 @@ Each word uses one of 256 recoveries, and a whole cluster that is put back needs
 
 **The two words that leave no forfeit.** For a cluster's only store that is no bug: a copy of one moment has each transaction whole or not at all, so its repeat leaves it applied once. Reads of the past lack the lost writes, as the runbook warns.
 For a forced removal it is [a bug, which was reproduced](bug-removal-beside-a-restore.md).
+
+## A later reader
+
+The forfeit was read against splits, merges, seals, snapshots and rebuilds. Two bugs were found and fixed: a rebuild [passed over it](bug-refused-write-in-a-tail.md), and with no sync counter
+[each word undid the one before](bug-second-word-undid-the-first.md). Its new and changed tests of nodes passed seven times each, three of them with the race detector. The three changed tests require the same answers as before.

@@ -92,3 +92,8 @@ became a voter as soon as before, in 20 ms. Fewer replicas had moved during the 
 Of 60 seeds, 10 were late without that command, and none with it.
 
 The other changed tests only add demands, and the expected failure that became `TestWrongLeaderIsFoundOutThoughItsFollowersMove` is stricter. The one that is left now reads on B and not on D, which a fix need not make a member. Both are copies of A.
+
+## A later reader
+
+With `routes`, the script `recover_with_transactions` has its first limit and its first answer again. It no longer requires a caller to find the rebuilt range unaided within that second, which was luck of the draw.
+The expected failure that reads on B is as strict as on D: it was run, and fails on the wrong value, as does that of the split.

@@ -21,3 +21,7 @@ Such a party stays a member though its store is dead, so the removal goes on wai
 ## What it cost
 
 Such a range has two live replicas until an operator acts. It is disputed, and so waits for one anyway. Nothing that is stored or sent has changed.
+
+## A second reader
+
+The change only keeps a member for longer, in a range that already waits for an operator, and its test shows that a removal by force still ends the wait. It was read, and no bug was found.

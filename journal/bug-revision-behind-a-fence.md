@@ -9,3 +9,8 @@ another range had acknowledged, and was not provisional. The read's own answer w
 **The fix.** A scan keeps the later of the two. The range had reached either before the first seal was sent, which is all that R23 asks.
 
 **The test** is `TestScanCoversItsMarkThoughADeposedLeaderAnswersAFence`, and the mutant is `mark-outlasts-fence`. It cost nothing, and nothing that is stored or sent has changed.
+
+## A second reader
+
+Every other place where a scan takes a timestamp was read, and none has this fault. A piece that splits off keeps its parent's, a snapshot scan takes the largest, and the read of a single piece is confirmed after its look.
+A deposed leader's look shows only what was committed. No test was changed.

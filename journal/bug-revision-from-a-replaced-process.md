@@ -14,3 +14,7 @@ The simulator's check was not kept, since asking a store for its mark moves its 
 
 **The cost.** `HighWater` has a new field, with an entry for each store that shares a range. Nothing that is stored has changed. After a reboot, a node does not count beside one that has yet to apply its new record in some range.
 If the range's third voter is down too, revisions are provisional for that long. They also are while a range of two voters has lost one, and so its majority.
+
+## A second reader
+
+This was read, and not attacked with faults. The new rule counts no round that the old one would not, so its only risk is a provisional revision where none is needed, as while a range has yet to record a reboot.

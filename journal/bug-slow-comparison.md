@@ -22,3 +22,8 @@ each against one view and against five, and `TestComparisonJudgesEachViewByItsOw
 ## What it cost
 
 Nothing. A snapshot whose history does reach back has every value that the store then had, so the store reads no more than that and its own garbage.
+
+## A second reader
+
+One pass needs the views to be in order and apart, or a sound snapshot would be refused. The store's index gives them so. The seek skips only what could raise no objection.
+The changed test keeps every case and its expectation against one view, and adds five views, so it is stricter. No bug was found.

@@ -24,3 +24,8 @@ Two other ways in were reproduced and closed. Each is now a case of `TestRecover
   opened and closed with it. The cost is a second opening in that case. Options that are garbled or unreadable are passed over.
 
 The mutant `R18 ingest` still takes away the same sync, and is as strict as it was.
+
+## A later reader
+
+Opening twice keeps the engine's note of the Raft log, so a lost tail is still found. A cut that waits for a large batch cannot keep compactions back for good, since their backoff ends by itself.
+The tests of this and of a wedged engine's cache passed 40 times, and also with the race detector. The changed tests only add demands. No bug was found.

@@ -15,3 +15,7 @@ A piece's name is hashed once more where it applies, so it can match no transact
 
 A caller can still confirm a guess at the ID and the bounds of a span delete that deleted keys of its own, which tells of no key's contents. It can also leave traces on its own keys,
 and so have those blurred that share their range. That changes no answer: after a recovery it can get undated requests refused there, and dated ones never.
+
+## A second reader
+
+The check was read against what an honest caller sends. It asks for a scope on just the condition on which the caller adds one, and the scope is dropped before the log. No bug was found. The mutant `scope` was only adapted to the new line.

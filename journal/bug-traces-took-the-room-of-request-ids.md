@@ -13,3 +13,7 @@
 **The tests** are `TestTracesTakeNoRoomFromAKeysOwnRequestIDs`, `TestEmptiedRangesMergeThoughTheirKeysHaveTraces` and `TestStoredSplitKeyDoesNotReadThroughTheLastKey`.
 
 **The cost.** `Progress` has a new field, which is a local estimate. By default one key can now hold 192 MiB of traces beside its IDs. Emptied ranges still stop merging at 128 MiB of traces, until those expire.
+
+## A second reader
+
+Every use of the two counts was read. They are local estimates, and reach an entry only as the leader's flags, so replicas cannot come to differ by them. The changed test of a full key sums both, and is as strict. No bug was found.
