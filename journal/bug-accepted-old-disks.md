@@ -54,6 +54,7 @@ The fix stays. The tests of `cmd/seam` and `internal/node` pass, and so do the 2
 | A third node dead for good, beside one old disk or two | No dead end. The word and the forced removal are refused, and each names `seam range recover`, after which the word is taken. |
 | Backups that refuse, with two of four nodes dead | The recovery took a minute and said that it was not finished, without naming the word. The word then worked. The runbook now says so. |
 | The word given to copies of all three, while the originals ran | No original was fenced, and each side kept its own data. An original that then rebooted with the copies in its `--join` list sometimes exited as a copy, with its data intact. It did that before the fix too. |
+| The word given to two copies beside the real third node, while their originals were paused | It was refused at first, as the third still knew an original, and then taken. The two originals were fenced when they woke, with their data intact, as after any recovery. |
 | Two disks put back under 1,500 transfers a second | No hold was left, the replicas agreed, and new transfers passed their audit. The earlier balances were not audited, since they may be half applied. |
 | The command killed, and a node then started on its newest disk | The disk was fenced. The guides had said that an interrupted command gives up nothing, and are corrected. |
 
