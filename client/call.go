@@ -297,9 +297,9 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 func (k *call) Context() context.Context { return k.ctx }
 
 // Respond takes the local node's answer. It runs inside the store, so a retry
-// must leave this goroutine.
+// must leave this goroutine. A batch's call ends on it, or answers that nothing counts could pile up.
 func (k *call) Respond(resp *seampb.Response) {
-	if resp.Error != nil || k.done != nil || k.step != nil {
+	if resp.Error != nil || k.done != nil && k.batch == nil || k.step != nil {
 		go k.answered(resp)
 		return
 	}

@@ -52,11 +52,11 @@ func Run(ctx context.Context, most uint64) {
 func nextDue() time.Time { return time.Now().Add(every*3/4 + rand.N(every/2)) }
 
 // heap is in bytes. All that was allocated since the last collection counts as garbage.
-type heap struct{ live, garbage, allocated uint64 }
+type heap struct{ live, garbage, allocated, limit uint64 }
 
 func readHeap() heap {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
 	metrics.Read(samples)
 	live := max(samples[0].Value.Uint64(), 4<<20) // the runtime counts no less
-	return heap{live, max(samples[1].Value.Uint64(), live) - live, samples[2].Value.Uint64()}
+	return heap{live, max(samples[1].Value.Uint64(), live) - live, samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }

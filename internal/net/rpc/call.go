@@ -212,7 +212,7 @@ func (call *Call) Reply(response any, err error) {
 		c.shedder.end(now, call.deadline.Sub(now), call.timeout, err == nil)
 	}
 	var buf *[]byte
-	if err == nil {
+	if err == nil && !call.closed.Load() {
 		buf, err = c.s.encode(response)
 	}
 	st := statusOf(err)

@@ -97,6 +97,7 @@ type Server struct {
 	overloadedUntil atomic.Int64
 	hot             hotKeys
 	readers         chan func()
+	large           largeReads
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
 
@@ -127,6 +128,7 @@ func New(cfg Config) *Server {
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
 	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(cfg.Memory, true)
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
+	s.large.places = placesFor(cfg.Memory.Reads)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.era, s.endEra = context.WithCancel(s.closing)

@@ -84,11 +84,12 @@ func (t *ticket) Respond(resp *seampb.Response) {
 		refund += t.price.all - t.price.n*t.price.least
 	}
 	t.s.budget.give(t.caller, refund)
-	latency := &t.s.metrics.Reads
-	if t.writes {
-		latency = &t.s.metrics.Writes
+	if now := time.Since(t.s.epoch); t.writes {
+		t.s.metrics.Writes.observe(now - t.arrived)
+	} else {
+		t.s.metrics.Reads.observe(now - t.arrived)
+		t.s.large.note(resp, now)
 	}
-	latency.observe(time.Since(t.s.epoch) - t.arrived)
 	if e := resp.Error; e != nil && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME || e.Code == seampb.Error_OVERLOADED) {
 		if t.s.metrics.Failed.Add(1); e.Code == seampb.Error_OVERLOADED {
 			t.s.noteOverload()
@@ -129,6 +130,13 @@ func (t *ticket) submit(reqs []*seampb.Request) {
 }
 
 func (t *ticket) submitGroup(reqs []*seampb.Request) {
+	if !t.writes && t.s.large.recent(t.arrived) {
+		if !t.s.large.enter() {
+			t.s.refuseExcess(reqs, t)
+			return
+		}
+		defer t.s.large.leave()
+	}
 	if why := t.s.submit(reqs, t); why != "" {
 		t.s.refuse(reqs, t, seampb.Error_UNAVAILABLE, why)
 	}
