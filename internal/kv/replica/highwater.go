@@ -89,6 +89,12 @@ func (f *fellows) count(members *quorum.Config, self uint64, delta int) {
 	}
 }
 
+func (f *fellows) forget() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	clear(f.replicas)
+}
+
 // Fellows is for [seampb.HighWater.Fellows]. They are in no order.
 func (e *Env) Fellows() (list []*seampb.Process) {
 	e.fellows.mu.Lock()

@@ -62,6 +62,10 @@ func Rebuild(env *Env, all []*Replica, hostOf func(rangeID uint64) Host, req *se
 	if err := env.Engine.Sync(); err != nil {
 		return nil, err
 	}
+	// The replicas so far are dropped, and must count no longer. Env.alone errs on the safe side, and the log reads it meanwhile.
+	env.fellows.forget()
+	env.outrun.Store(0)
+	env.holdBytes.Store(0)
 	return LoadAll(env, hostOf)
 }
 

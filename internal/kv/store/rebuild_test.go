@@ -67,3 +67,20 @@ func TestRebuiltRangeAppliesNoWriteThatWasRefusedAsTooOld(t *testing.T) {
 		})
 	}
 }
+
+// A rebuild loads every replica twice. A store that went on naming a process would never be counted beside its successor.
+func TestStoreThatTookPartInARebuildFollowsItsFellowsReboots(t *testing.T) {
+	t.Parallel()
+	c := newStepped(t)
+	c.rebuild = &seampb.RecoverRequest{Store: c.stores[0].ID()}
+	for i := range 2 {
+		c.restart(i)
+		c.gossip.announce(c.stores[0].Store, c.stores[1].Store, c.stores[2].Store)
+		c.run(10 * time.Second)
+	}
+	for _, p := range c.stores[0].Fellows() {
+		if rebooted := c.stores[1]; p.Store == rebooted.ID() && p.Incarnation != rebooted.Incarnation() {
+			t.Errorf("it still names incarnation %x", p.Incarnation)
+		}
+	}
+}
