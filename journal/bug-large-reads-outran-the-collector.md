@@ -15,3 +15,7 @@ In 30 attacks the node then took 319 MiB at most, against 839 in 30 beside them 
 
 **The cost.** While large values are read, all of a node's reads share those places, and one that has waited three seconds is refused for overload. The speed of that was not measured. Nothing stored or sent changed.
 The places begin with the first large answer, and the brake acts between groups of 64 reads, so this is a bound by measurement and not by proof.
+
+## A second reader
+
+The change was read, and its attack was not run again. A batch's calls already ended inside the store, and no read takes a second place while it holds one. Its tests passed ten times with the race detector, and so did the etcd API's, once. No bug was found.

@@ -17,4 +17,6 @@ If the range's third voter is down too, revisions are provisional for that long.
 
 ## A second reader
 
-This was read, and not attacked with faults. The new rule counts no round that the old one would not, so its only risk is a provisional revision where none is needed, as while a range has yet to record a reboot.
+The new rule counts no round that the old one would not, so its only risk is a provisional revision where none is needed. A store that had [taken part in a rebuild](bug-rebuild-counted-replicas-twice.md) ran that risk for good, and is fixed.
+In 160 simulated seeds, with restores, copies and bad disks, every store named only its running fellows' present incarnations within 90 s of each storm's end. That check was not kept.
+A halted or paused replica may go on naming an old one, which was not tried.
