@@ -78,6 +78,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 
 | | left |
 | --- | --- |
+| [Writes that an operator gave up left half a transaction, and its repeat applied twice](bug-accepted-old-disks.md) | |
 | [The simulator's audit blamed a request for votes that a leader had overtaken](bug-audit-knew-of-no-leader.md) | |
 | [A repeat could be answered before its writes were resolved](bug-await-born-early.md) | |
 | [Backups go on serving once they are shown to be old](bug-backups-keep-serving.md) | |
@@ -93,39 +94,55 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Keys were cleared on old news of their other voters](bug-clearing-on-old-news.md) | |
 | [A clock that was earlier than the certificates shut its node out](bug-clock-before-the-certificates.md) | |
 | [Commands and the console stayed with a revoked node](bug-commands-stayed-with-a-revoked-node.md) | |
-| [A wrong leader is copied over both followers before any check](bug-copied-before-a-check.md) | `copied-before-a-check` |
+| [A wrong leader was copied over both followers before any check](bug-copied-before-a-check.md) | `copied-before-a-check` |
+| [An install could rest on a table that was never sealed](bug-copied-table-was-not-sealed.md) | |
 | [A stranger closed a port with 200 hellos a second](bug-costly-curve.md) | |
+| [A voter's word that it kept some keys counted for ever](bug-custody-never-expired.md) | |
 | [A snapshot installed beside a bad page dropped its neighbors' keys](bug-cut-beside-a-bad-page.md) | |
 | [A damaged entry of the log outvoted the only right replica](bug-damaged-entry-outvotes.md) | |
 | [A damaged table was not called so if Pebble met it first](bug-damaged-table-met-in-the-background.md) | |
 | [Decoding took memory and time that nobody was charged for](bug-decoding-charged-to-nobody.md) | |
+| [A new leader forgot that two digests had differed](bug-difference-forgotten-by-the-next-leader.md) | |
 | [A leader saw two digests differ, and went on answering](bug-difference-without-a-verdict.md) | |
 | [A dispute went on after the keys had been put right](bug-dispute-outlasts-its-cure.md) | |
+| [A repair could leave a disputed range stuck](bug-dispute-stuck-in-a-repair.md) | |
 | [A disputed range acknowledged a put that two replicas had no time for](bug-disputed-entry-ended-early.md) | |
 | [A disputed leader took its own word for holds and decisions](bug-disputed-leader-took-its-own-word.md) | |
+| [A flood at its own address kept a distant client from ever connecting](bug-distant-client-shut-out.md) | |
+| [A diverged leader that could commit nothing never handed over](bug-diverged-leader-could-commit-nothing.md) | |
 | [A diverged leader kept its range down while both followers were draining](bug-diverged-leader-with-no-successor.md) | |
+| [A removal that began before a dispute settled it, once its node had died](bug-earlier-removal-outlasted-its-node.md) | |
 | [With three equally slow disks, leadership kept moving](bug-equally-slow-disks.md) | |
 | [A long fetch passed for a hung disk, and one follower's fetches kept out another's](bug-fetches-on-a-slow-disk.md) | |
 | [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
+| [`TestFollowerReadsChooseTheirReplica` failed now and then](bug-flaky-follower-reads-choose.md) | |
 | [Four tests of identity failed on a crowded machine](bug-flaky-identity-tests.md) | |
 | [`TestWrongAnswersAreCaught` failed now and then](bug-flaky-wrong-answers-are-caught.md) | |
+| [A limited client's flood of large writes delays the others](bug-flood-of-large-writes.md) | `flood-of-large-writes` |
 | [A forced removal beside a disk that was known to be old](bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
 | [An earlier `CLUSTER` file founded the cluster again](bug-founded-again.md) | |
-| [A founding that was interrupted twice left a cluster with no range](bug-founding-interrupted-twice.md) | |
+| [Power cuts during `seam init` left a cluster that never served](bug-founding-interrupted-twice.md) | |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
 | [With every clock set back, a committed timestamp was called the future](bug-future-with-clocks-set-back.md) | |
 | [A transaction that no recovery had touched was left unknown](bug-gaps-covered-across-recoveries.md) | |
+| [A member's malformed gossip could stop any node](bug-gossip-panic.md) | |
+| [Too many greetings for a slow node, and too few for a seed](bug-greetings-and-seeds.md) | |
 | [A node with little memory spent most of its processor on garbage](bug-heap-limit-of-a-small-node.md) | |
 | [A hold was spared for disks that had long been quick again](bug-holds-spared-too-long.md) | |
 | [`seam init` outran the members that were looking for its nodes](bug-init-outran-the-old-members.md) | |
 | [A large value at a range's end had it split one key at a time](bug-large-last-value.md) | |
+| [Reads of a large value outran the collector](bug-large-reads-outran-the-collector.md) | |
+| [A limited certificate's wide scans ran out of time under faults](bug-limited-wide-scans.md) | |
 | [A range that lost nothing committed on votes that a recovery had lost](bug-living-home-committed-lost-votes.md) | |
 | [After a reboot, a lone node gave up the damaged end of its log](bug-lone-node-gave-up-its-tail.md) | |
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
+| [A store that has rebooted 30,000 times is shut out](bug-many-reboots.md) | `many-reboots` |
 | [Mending wrote zeros over an acknowledged write](bug-mending-ignored-the-sync-counter.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
+| [News did not cross the one link that worked](bug-news-found-no-link.md) | |
+| [A replica with no room for its copy was stuck, and status did not say why](bug-no-room-for-a-copy.md) | |
 | [A voter with no room for a snapshot stayed behind](bug-no-room-for-a-snapshot.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
@@ -134,18 +151,24 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [An STM on healthy ranges hung while the first range was lost](bug-past-reads-needed-the-first-range.md) | |
 | [A `Txn` that read only the past waited for a hold](bug-past-txn-waits-for-a-hold.md) | |
 | [A paused replica could not campaign after a change of members](bug-paused-behind-its-voters.md) | |
+| [A paused replica never answered a survey](bug-paused-replica-answered-no-survey.md) | |
 | [A Prepare gave up its place too early](bug-prepare-yields-too-early.md) | |
 | [Waiting Prepares kept their own caller's Commits out](bug-prepares-kept-commits-out.md) | |
+| [A limited client's flood took the processor from the others](bug-processor-shares.md) | |
 | [A promise to a founder was forgotten](bug-promise-to-a-founder-was-forgotten.md) | |
 | [All promises to a founder shared one deadline](bug-promises-shared-one-deadline.md) | |
 | [Reads were refused for good at revisions that only looked provisional](bug-provisional-without-cause.md) | |
-| [A queue that outlasted its callers let none of them commit](bug-queue-outlasts-its-callers.md) | `hot-keys-without-deadlines` |
+| [A queue that outlasted its callers let none of them commit](bug-queue-outlasts-its-callers.md) | |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
+| [On slow disks, a reader's fences stopped the writers](bug-reader-stopped-writers-on-slow-disks.md) | |
+| [After a rebuild, a store went on naming its fellows' old incarnations](bug-rebuild-counted-replicas-twice.md) | |
 | [Tables of receipts passed for a backlog, for ever](bug-receipts-passed-for-a-backlog.md) | |
 | [One read ended every node that it was sent to](bug-refused-current-read.md) | |
+| [A recovery applied a write that had been refused, beside its retry](bug-refused-write-in-a-tail.md) | |
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
 | [A release went to an earlier folder of the same store](bug-release-of-an-earlier-folder.md) | |
 | [A remnant lacked records and holds, and was skipped on too little evidence](bug-remnant-was-not-enough.md) | |
+| [A forced removal beside an unseen restore lets a repeat pay twice](bug-removal-beside-a-restore.md) | `removal-beside-a-restore` |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | |
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
@@ -154,14 +177,19 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A damaged store that was long replaced is still waited for](bug-replaced-but-not-gone.md) | |
 | [A restored cluster exited when one node knew of what it gave up](bug-restored-cluster-exits.md) | |
 | [A restored spare node said that it was ready](bug-restored-spare-is-ready.md) | |
+| [A revision could miss an acknowledged write if a deposed leader answered a fence](bug-revision-behind-a-fence.md) | |
 | [A revision could miss the writes of a range that had just moved](bug-revision-behind-a-move.md) | |
+| [A process that its copy had replaced still counted towards a revision](bug-revision-from-a-replaced-process.md) | |
 | [An STM missed acknowledged writes after a conflict](bug-revision-of-a-failed-txn.md) | |
 | [A scan waited at one range's bar while it fenced the others](bug-scans-barred-ranges-in-turn.md) | |
+| [On slow disks, a current scan of busy ranges never ended](bug-scans-on-slow-disks.md) | |
 | [A disk that was restored after another was shut out](bug-second-restore-shut-out.md) | |
+| [With no sync counter, each word for an old disk undid the one before](bug-second-word-undid-the-first.md) | |
 | [A store that was set aside ended a dispute, in favor of the wrong value](bug-set-aside-ends-a-dispute.md) | |
 | [A limited client could shut out etcd calls that a node passes on](bug-shared-window.md) | |
 | [A short storm could miss its own hard case](bug-short-storm-missed-its-hard-case.md) | |
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
+| [Comparing a snapshot took far longer than installing it](bug-slow-comparison.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
 | [A leader passed on data that its own log named as wrong](bug-snapshot-past-a-logged-verdict.md) | |
@@ -175,12 +203,19 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A stranger spoke for a copy, and a client followed its recovery](bug-stranger-spoke-for-a-copy.md) | |
 | [One forced removal missed another](bug-suspended-forced-removal.md) | |
 | [Tests that failed on a crowded machine](bug-tests-on-a-crowded-machine.md) | |
+| [A power cut and a restart could cost a sound store](bug-torn-log-was-needed-twice.md) | |
+| [A trace confirmed a limited caller's guess](bug-trace-confirmed-a-guess.md) | |
+| [Traces took the room of request IDs](bug-traces-took-the-room-of-request-ids.md) | |
 | [Transactions of one age barred each other](bug-transactions-of-one-age.md) | |
 | [The note of a trust died with its leader](bug-trust-dies-with-its-leader.md) | |
 | [Two stores that cannot open take the majority from their ranges](bug-two-stores-cannot-open.md) | `two-stores-cannot-open` |
+| [A repeat applied again after a recovery, if its request ID had no date](bug-undated-id-applied-again.md) | |
 | [Sound disks that could not save their peers were taken for copies](bug-unsaved-introduction.md) | |
+| [A copy from before a store joined had it declared gone](bug-unused-store-had-joined.md) | |
 | [A transaction committed on a vote that a recovery had lost](bug-vote-that-a-recovery-lost.md) | |
 | [A returning voter never caught up with a range that kept splitting](bug-voter-chased-a-splitting-range.md) | |
-| [The defence against hostile fences starved honest scans](bug-wide-counts.md) | `limited-wide-scans` |
+| [Two tests waited for a sync that a voter need not make](bug-voter-had-nothing-to-sync.md) | |
+| [Wedged engines kept their memory, and could pile up](bug-wedged-engines-piled-up.md) | `wedged-engine-memory` |
+| [The defence against hostile fences starved honest scans](bug-wide-counts.md) | |
 | [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |
