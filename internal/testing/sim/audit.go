@@ -27,16 +27,26 @@ type audit struct {
 	// terms has the term of each entry that a leader has sent, by range, leader's term and index.
 	terms map[[3]uint64]uint64
 	// led has the stores that a leader has written to, by range, term and store.
-	led    map[[3]uint64]bool
-	common int
+	led map[[3]uint64]bool
+	// leaders has the highest commit index that a leader has sent, and that leader's term, by range.
+	leaders map[uint64]leaderWord
+	common  int
 }
 
+type leaderWord struct{ term, commit uint64 }
+
 func newAudit(c *Cluster) *audit {
-	return &audit{c: c, images: map[*Node]*image{}, terms: map[[3]uint64]uint64{}, led: map[[3]uint64]bool{}}
+	return &audit{c: c, images: map[*Node]*image{}, terms: map[[3]uint64]uint64{}, led: map[[3]uint64]bool{}, leaders: map[uint64]leaderWord{}}
+}
+
+// replaced reports whether an entry can never apply, since one of a later term has been committed in its place.
+func (a *audit) replaced(rangeID, index, term uint64) bool {
+	leader := a.leaders[rangeID]
+	return index <= leader.commit && a.terms[[3]uint64{rangeID, leader.term, index}] > term
 }
 
 func (a *audit) image(n *Node) (im *image, err error) {
-	im, err = takeImage(n, a.images[n])
+	im, err = takeImage(n, a.images[n], a.replaced)
 	a.images[n] = im
 	return im, err
 }
@@ -55,6 +65,9 @@ func (a *audit) sent(p Packet) {
 		}
 		if m.Kind == wire.Message_APPEND {
 			a.led[[3]uint64{m.Range, m.Term, p.Batch.To}] = true
+			if m.Commit > a.leaders[m.Range].commit {
+				a.leaders[m.Range] = leaderWord{m.Term, m.Commit}
+			}
 		}
 		always := m.Kind == wire.Message_VOTE || m.Kind == wire.Message_VOTE_RESPONSE || m.Control.GetFrozen() != nil
 		if !always && (m.Control != nil || !a.picks(p.From)) {

@@ -33,7 +33,7 @@ type engineMoment struct {
 }
 
 // takeImage reuses what it can of the node's last one, which may be nil. It does not change the run.
-func takeImage(n *Node, last *image) (*image, error) {
+func takeImage(n *Node, last *image, replaced func(rangeID, index, term uint64) bool) (*image, error) {
 	im := &image{engineAt: engineMoment{disk: n.disk, process: n.process}, logSyncs: n.syncCounter.seq}
 	if n.process != nil {
 		im.engineAt.syncs = n.Store().Engine().Syncs()
@@ -57,7 +57,7 @@ func takeImage(n *Node, last *image) (*image, error) {
 		return nil, err
 	}
 	for _, r := range log.Ranges() {
-		if err := im.checkLog(r); err != nil {
+		if err := im.checkLog(r, replaced); err != nil {
 			return nil, fmt.Errorf("range %d %w", r.ID(), err)
 		}
 	}
@@ -85,7 +85,7 @@ func readRecords[T any, P interface {
 }
 
 // checkLog holds R8, R9, R17 and R18 of the disk itself.
-func (im *image) checkLog(log *raftlog.Range) error {
+func (im *image) checkLog(log *raftlog.Range, replaced func(rangeID, index, term uint64) bool) error {
 	id, applied := log.ID(), im.progress[log.ID()]
 	switch {
 	case log.Meta().Replica <= im.tombstones[id].GetReplica():
@@ -99,9 +99,10 @@ func (im *image) checkLog(log *raftlog.Range) error {
 		return nil // the log is to be reset
 	}
 	entries, err := entriesFrom(log, applied.GetIndex()+1)
-	for _, e := range entries {
+	for i, e := range entries {
 		change, _ := raftgroup.ChangeIn(e)
-		if attempt := change.GetCommit().GetFreeze().GetAttempt(); attempt != nil && !im.frozen(attempt) {
+		attempt, index := change.GetCommit().GetFreeze().GetAttempt(), applied.GetIndex()+1+uint64(i)
+		if attempt != nil && !im.frozen(attempt) && !replaced(id, index, im.term(id, index)) {
 			return fmt.Errorf("has logged a merge with range %d, which is not frozen", attempt.Right)
 		}
 	}
