@@ -6,3 +6,7 @@
 Any replica may answer, so the test was wrong to count on the order there.
 
 **The fix.** The test's clients make one put before they read. What it requires of the reads is unchanged. With six copies on one core, 13 of 900 runs failed before, and none of 900 after.
+
+## A second reader
+
+By reading, the change is sound: every assertion is as it was, and what the puts asked is cleared before the reads. The test no longer judges which replica a client without a route asks first, and that is a preference on which no answer rests.
