@@ -40,6 +40,30 @@ func TestArbitraryTracesLeaveUnlikeReplicasAlike(t *testing.T) {
 	}
 }
 
+// A merge joins holds from left to right, and a restart loads them in the order of their votes.
+func TestRestartBetweenAMergeAndAResolveLeavesTheSameTraces(t *testing.T) {
+	play := func(habit func(*twin)) string {
+		r := newTwin(t)
+		r.reshape()
+		left, right := steps{r.ranges[0], 1}, steps{r.ranges[1], 1}
+		deleteAll := tracing(spanning(writing("a", seampb.Step_DELETE)), 7)
+		left.Closed = right.prepare(deleteAll)
+		voted := left.prepare(deleteAll)
+		r.reshape()
+		habit(r)
+		if left.resolve(voted + 1); len(left.Traces) != 2 {
+			t.Fatalf("the traces are %v", left.Traces)
+		}
+		return fmt.Sprintf("the traces %v and the digest %x", left.Traces, left.Digest())
+	}
+	want := play(habits[0])
+	for i, habit := range habits {
+		if got := play(habit); got != want {
+			t.Errorf("replica %d has %s, and replica 0 has %s", i, got, want)
+		}
+	}
+}
+
 // habits are the ways in which replicas differ. Each is done between entries, now and then.
 var habits = []func(*twin){
 	func(*twin) {}, // keeps its garbage, its cache, and its batch for as long as it can

@@ -7,6 +7,7 @@ package holds
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -81,7 +82,16 @@ func (h Hold) Of(id ID) bool { return h.ID() == id && h.Undecided() }
 // Set is some holds. The nil Set is empty.
 type Set struct {
 	// points are in the order of their keys, and then of their arrival.
-	points, spans []Hold
+	points []Hold
+	// spans are in the order of compareSpans. Their traces and proofs keep the order in which they
+	// are applied, so it must be the same whether they came by votes, a merge or a restart.
+	spans []Hold
+}
+
+// compareSpans orders holds by all that names their records.
+func compareSpans(a, b Hold) int {
+	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Nonce, b.Nonce), cmp.Compare(a.Born, b.Born),
+		cmp.Compare(a.Leg.Index, b.Leg.Index), bytes.Compare(a.key, b.key))
 }
 
 // Len returns the number of holds.
@@ -210,7 +220,8 @@ func (t *Table) Bytes() int64 {
 // Add takes over a hold.
 func (t *Table) Add(h Hold) {
 	if h.key, h.nonce, h.size = h.Leg.Key, h.Nonce, sizeOf(h); h.Leg.IsSpan() {
-		t.set.spans = append(t.set.spans, h)
+		at, _ := slices.BinarySearchFunc(t.set.spans, h, compareSpans)
+		t.set.spans = slices.Insert(t.set.spans, at, h)
 	} else {
 		_, limit := t.set.around(h.Leg)
 		t.set.points = slices.Insert(t.set.points, limit, h)
