@@ -79,6 +79,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | | left |
 | --- | --- |
 | [Writes that an operator gave up left half a transaction, and its repeat applied twice](bug-accepted-old-disks.md) | |
+| [The simulator's audit blamed a merge that a later leader had replaced](bug-audit-blamed-a-replaced-merge.md) | |
 | [The simulator's audit blamed a request for votes that a leader had overtaken](bug-audit-knew-of-no-leader.md) | |
 | [A repeat could be answered before its writes were resolved](bug-await-born-early.md) | |
 | [Backups go on serving once they are shown to be old](bug-backups-keep-serving.md) | |
@@ -129,6 +130,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A member's malformed gossip could stop any node](bug-gossip-panic.md) | |
 | [Too many greetings for a slow node, and too few for a seed](bug-greetings-and-seeds.md) | |
 | [A node with little memory spent most of its processor on garbage](bug-heap-limit-of-a-small-node.md) | |
+| [A replica that restarted after a merge was taken for diverged](bug-holds-in-another-order.md) | |
 | [A hold was spared for disks that had long been quick again](bug-holds-spared-too-long.md) | |
 | [`seam init` outran the members that were looking for its nodes](bug-init-outran-the-old-members.md) | |
 | [A large value at a range's end had it split one key at a time](bug-large-last-value.md) | |

@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "477faaeb9bb2dedf118084610b4ce62ddd296e47"
+const earlierCommit = "1579e82e7915c519e6bfb9eb1ee5868b1d78d5dd"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
