@@ -25,3 +25,9 @@ The table keeps holds on spans sorted by all that names their records, however t
 ## What it cost
 
 A binary search for each hold on a span. Nothing stored or sent changes form. In the case above, a replica with the fix leaves the traces in the order in which a restarted one did before.
+
+## A second reader
+
+A second reader found no fault, by reading alone. No two holds compare equal: a command's legs have different indexes, and the pieces of one leg begin at different keys. Votes, splits, merges, snapshots and restarts all go through `Table.Add`.
+Holds on one key are still in the order of their arrival, but applying an entry only sums them, asks whether there is any, or picks the attempt's own. Decisions are sorted wherever they are listed, and the table's digest has no order.
+The reading covered the table, traces and proofs, and no other state.
