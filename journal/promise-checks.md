@@ -462,3 +462,58 @@ The scenarios behind four [unexplained failures](admitted.md#unexplained-failure
 One run of `upgrade` had the client of d9addc0c and the nodes of df6a9a9d, before the protocol's number was raised. Its report named wrong balances and vanished keys.
 The old nodes refused every step with a field that they did not know, and the script never got its cluster back, so nothing was read back. As with N22, the judge then takes each transaction of unknown outcome for undone.
 The history was not kept, so this was not traced case by case. A storm whose nodes refuse the same steps, and which did read back, showed no wrong answer. Such a client is now refused as it connects.
+
+## The ninth check
+
+A ninth reader ran the five lanes of `scripts/promises.sh` side by side at 06eac37d, on 21 cores that the whole CI and other tests used too. The load average was 70 to 270.
+From the fourth minute on, the time that the host took was sampled, and it was mostly 45 to 60% of all processor time. So one lane did not end in the 16 minutes that it had.
+Of the 32 runs, 28 passed, 3 failed, and 1 has no verdict. No lost write or wrong answer was found, though one run seemed to show some. No run was repeated.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `every-fault` | 137037482 | 99,580 | passed |
+| `every-fault-tls` | 389807704 | 80,861 | passed |
+| `copies` | 989661158 | 36,364 | passed |
+| `tangle` | 325646831 | 28,184 | passed |
+| `mixed` | 283875008 | 11,451 + 5,809 | passed |
+| `limited` | 139771422 | 8,817 + 5,001 | passed |
+| `clocks` | 82505223 | 7,569 + 4,347 | passed |
+| `recover` | 146535862 | 11,237 + 6,526 | passed |
+| `power` | 657134395 | 10,623 + 5,703 | passed |
+| `slow-syncs` | 555285156 | 6,617 + 1,500 | **failed** `replay-undecided`, and so `replay-read` and `replay-write`: N25 |
+| `fsync` | 866218561 | 419 | passed |
+| `corrupt` | 528498828 | 4,038 | passed |
+| `disk-needed` | 917724491 | 280 | passed |
+| `disk-all-full` | 455188684 | 780 | passed |
+| `space` | 961839880 | 15,968 | passed |
+| `kept` | 13096853 | 19,848 | passed |
+| `unmended` | 575329719 | 42,541 | passed |
+| `alone` | 978701858 | 9,879 | passed |
+| `bank` | 223006422 | 12,401 | **failed** `sufficient`: N24 |
+| `dated-ids` | 447842117 | 3,880 | passed |
+| `dead-callers` | 838583545 | 1,762 | passed |
+| `deposed` | 563633881 | 16,502 | passed |
+| `elastic` | 159359019 | 177,176 | passed |
+| `fold-one-down` | 539517916 | 27,815 | passed |
+| `forgetful-reboot` | 42743130 | 18,510 | passed |
+| `reboot-in-turn` | 856380000 | 41,249 | passed |
+| `undecided` | 934834303 | 1,573 | passed |
+| `wide` | 697353711 | | stopped for lack of time, and not judged |
+| `access` | 619696827 | 10,443 | passed |
+| `intruder` | 980520738 | 55,662 | **failed** `script`: N26 |
+| `forger` | 796878043 | 36,358 | passed |
+| `swamped` | 955366462 | 228 | passed |
+
+| | bug | cause |
+| --- | --- | --- |
+| N24 | `bank` made 363 transfers through the Go client, of the 1,000 that it demands, and fell short of six other counts. Every other check held. | Probably the crowded machine, since `bank` is [bound by its processors](bug-tests-on-a-crowded-machine.md#what-bank-and-the-backlog-tests-need). The median current get took 321 ms before the first fault, and syncs took 25 to 68 ms after the last. The host's share was not sampled during this run, and was 59% a minute later. |
+| N25 | As N11: eight transactions with request IDs had no answer after 75 s of repeats (P35). | **Not explained in full.** Faults ran for 68 of the first 76 s, with 47 kills and syncs of up to 640 ms. But three of the eight had been seen to apply by 37 s, and their repeats went unanswered for 38 s more. |
+| N26 | During `intruder`'s attack "listings of many holds", `wipe` waited a minute for the cluster to be whole, and gave up. The attacks after that one were not played. Every other check held. | The attack and the fault are those of [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md). Answers fell from about 200 a second to about 20, and came back as the flood ended. But besides one under-replicated range, status called four unavailable, which that issue's file does not record. The crowded machine may be why; that was not shown. |
+
+The run of N25 also had 82 findings of `replay-read` and 31 of `replay-write`, because its unanswered transactions were missing from the judge's model.
+The judge adds one at a time, and only if that puts off the first wrong answer. Here two had added to one account at neighboring timestamps, so neither helped alone.
+Seven of the eight were put in by hand, each once and whole, at timestamps that answers showed. The 158 writes and 309 reads of the accounts were then run through the judge's model, and all agreed with it.
+With only the one that the search can place, 31 writes and 79 reads did not. The saved record cuts long lines, so the other keys could not be judged again, and a branch that depended on them was taken as answered
+(or, for one unanswered etcd transaction, as later reads showed it). The other three findings fit three counts that reach beyond the accounts, and in whose span the seven create a key; those counts were not recomputed.
+
+Nothing later than 06eac37d was checked, and the README's known issues were left to their own tests.
