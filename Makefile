@@ -37,8 +37,9 @@ define test_all_but
 $(GOTEST) $(2) $$(go list ./... | grep -vxF "$$(go list $(1) ./internal/testing/chaos)")
 SEAM_ROOM_FOR_STORMS=1 $(GOTEST) $(2) ./internal/testing/chaos
 endef
+# The nodes' tests mostly wait, and two cores play only two at a time.
 test-rest:
-	$(call test_all_but,$(SIMULATED))
+	$(call test_all_but,$(SIMULATED),-timeout 30m)
 # Packages run side by side, so each plays at most eight tests at once: more would starve their clusters.
 test-race-rest:
 	$(call test_all_but,$(SIMULATED) $(STORE),$(RACE) -parallel $$(n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? n : 8))))
