@@ -46,6 +46,9 @@ test-race-rest:
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
+#
+# The tag is off by default, so that "make test" needs only Go. CI turns it on, and so should you after a change
+# to how faults are handled. No gain was measured (journal/length-of-ci.md has what the storms cost).
 tagged_files = $(shell grep -rl --include='*_test.go' '^//go:build $(1)' .)
 tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1)) /dev/null | cut -c6- | paste -sd'|' -)
 tagged_packages = $(sort $(dir $(call tagged_files,$(1))))
@@ -58,6 +61,9 @@ test-system:
 	$(SYSTEMTEST) $(filter-out ./client/,$(call tagged_packages,system))
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
+#
+# Their tag, "knownbugs", is off by default, as they cannot fail a run. Turn it on to see whether a bug still
+# shows. No gain was measured, and no journal entry discusses it.
 test-known-bugs:
 	$(GOTEST) -v -tags system,knownbugs $(call only_tagged,knownbugs) $(call tagged_packages,knownbugs)
 

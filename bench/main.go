@@ -57,6 +57,9 @@ func parseFlags() (*options, error) {
 	if err != nil {
 		return nil, err
 	}
+	// seam-tls, seam-calm and baseline are left out by default, as each is another run. Name them to measure TLS,
+	// archival or another version. The first two's figures are at node.Config.CertsDir and ledger.Config.Archive, and
+	// the first baseline's are in journal/baseline.md.
 	systems := flag.String("systems", "seam,seam-etcd,etcd", "what to run: seam, seam-etcd (Seam through the etcd API), seam-tls, seam-calm (no archival), etcd, baseline")
 	rates := flag.String("rates", "20000", "requests a second, one run for each; 0 is a closed loop")
 	faults := flag.String("faults", "pause,restart", "what befalls one node after another, in turn: pause or restart (after a drain), kill, or none")
@@ -64,6 +67,7 @@ func parseFlags() (*options, error) {
 	flag.IntVar(&o.accounts, "accounts", 1_000_000, "how many accounts to load")
 	flag.IntVar(&o.ranges, "ranges", 48, "how many ranges to split them into")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long each run's traffic lasts")
+	// It is off by default, for the reason at ledger.Config.HotRate (journal/measurements.md).
 	flag.IntVar(&o.hotRate, "hot-rate", 0, "adds a second to one key, on top of each rate")
 	flag.BoolVar(&o.archive, "archive", true, "archive old journal spans")
 	flag.DurationVar(&o.faultEvery, "fault-every", 30*time.Second, "the time between faults; the first comes after a third of it")

@@ -56,18 +56,31 @@ type Config struct {
 	// the first two endpoints that agree decide, or one if no other answers within a
 	// second. A node of any other cluster is sent no request, so an address that has
 	// been reused counts as one that is down.
+	//
+	// It is empty by default, as few callers have the ID at hand. Set it wherever another cluster may come to have one
+	// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs.md, "A new client paid
+	// into another cluster").
 	Cluster string
 	// TLS secures every connection. If nil, connections are in plain text. If it has
 	// VerifyConnection, that is also called for each open connection every two seconds, and an
 	// error closes the connection.
+	//
+	// It gains encryption and a role, and is off by default as it needs certificates. Set it for nodes that run with
+	// --certs (journal/access.md). In one run its cost was lost in the noise (docs/performance.md).
 	TLS *tls.Config
 	// Zone makes follower reads prefer the replicas in that zone.
+	//
+	// That spares them the way to another zone. It is off by default, as a client cannot tell where it runs. Set it if
+	// the nodes have zones. No gain was measured, and no journal entry discusses it.
 	Zone string
 	// Timeout is how long a request is retried if its context has no deadline.
 	// The default is 15 seconds.
 	Timeout time.Duration
 	// OverloadTimeout, if set, is how long a request is retried while it is being
 	// refused for overload, whatever its deadline.
+	//
+	// It is off by default, so that a request has all of its time. Set it if a caller would rather hear of overload
+	// early; a node's own client has 2 s. No gain was measured, and no journal entry discusses it.
 	OverloadTimeout time.Duration
 	// MaxPending bounds the unfinished requests, and likewise the transactions; any more fail at once with
 	// ErrOverloaded. The default is 262,144.

@@ -63,6 +63,10 @@ func AtConfirmed(timestamp int64) ReadOption {
 
 // Recent reads the committed state at a timestamp that the replica picks, at
 // most a few seconds old if it is connected, from a follower if one can answer.
+//
+// It spares the leader, and is off by default as it is not linearizable. Use it where an answer may be seconds
+// old. A follower read once took 1.6 ms at the median and a current one 2.9, before those were made quicker
+// (journal/witnessed-reads.md).
 func Recent() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.mode, o.timestamp, o.confirmed = seampb.Read_RECENT, 0, false
@@ -75,6 +79,10 @@ func Recent() ReadOption {
 // it began, and it never holds back a write. But it is not linearizable: of two
 // writes to different ranges that are made one after the other while it runs, it
 // may show only the second.
+//
+// That is why it is off by default. Use it where that order does not matter, above all if many callers scan a
+// large cluster. With eight callers scanning eight ranges, it took 6.5 ms at the median against 10, and with one
+// it gained little (journal/scans.md).
 func Snapshot() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.snapshot = true
@@ -88,6 +96,10 @@ func Snapshot() ReadOption {
 //
 // While the majority of some other range is out of reach, that cannot be known, and the timestamp is [Provisional].
 // So give Covering to the later reads [At] it as well. They then miss no such write, or fail with [ErrProvisional].
+//
+// It is off by default for its cost. Use it if other keys will be read at the timestamp. No gain was measured. The
+// etcd API always pays for it, and its current reads went from 0.7 to 2.2 ms at the median
+// (journal/f04-revisions-for-other-keys.md).
 func Covering() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.covering = true
@@ -132,6 +144,9 @@ func KeysOnly() ReadOption {
 // the whole span, not only for the keys returned, so that later pages read at
 // it miss no write that was acknowledged before the first. It costs requests
 // to every range of the span.
+//
+// That is why it is off by default. Use it to read further pages by hand. Neither its gain nor its cost was
+// measured (journal/client.md).
 func ForPaging() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.forPaging = true
@@ -180,6 +195,10 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 //
 // A key that holds request.max-bytes of names, by default over two million, answers
 // new ones with [ErrRefused]. One that is so busy needs [DatedRequestID].
+//
+// Writes have no name by default, as the client's own retries apply once without one, and a record for every write
+// raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md). Name a write that
+// another call or process may repeat.
 func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
 
 // DatedRequestID is [RequestID] for a name that comes with a date: [Client.Now] from
@@ -188,6 +207,9 @@ func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
 // [ErrUnknownOutcome] if the name may have been forgotten, which is after
 // request.keep, or sooner on a key with request.max-bytes of newer ones. So does
 // a transaction or a span delete that "seam range recover" may have made the cluster forget.
+//
+// It is not the default, as the caller must keep the date. Use it on a busy key: by arithmetic, 2,000 undated
+// names a second fill one in 20 minutes. That was not measured at full size (journal/request-ids.md).
 func DatedRequestID(id string, date int64) WriteOption {
 	return WriteOption{requestID: id, date: max(date, 1)}
 }
@@ -200,6 +222,9 @@ func WithPrevious() WriteOption { return WriteOption{wantPrevious: true} }
 
 // WithTotal makes an add in a [Txn] return the counter's new value. It must then have the
 // key to itself, which costs throughput on a busy one. [Client.Add] always returns it.
+//
+// That is why it is off by default. Use it only where the total is needed. Its cost was worked out, and not
+// measured (journal/transactions.md).
 func WithTotal() WriteOption { return WriteOption{wantPrevious: true} }
 
 // If makes a write to one key fail with [ErrConditionFailed] unless all the
@@ -212,6 +237,9 @@ func If(conditions ...*seampb.Condition) WriteOption { return WriteOption{condit
 func EachPiece(fn func(Piece) error) WriteOption { return WriteOption{eachPiece: fn} }
 
 // FromStart lets [Client.DeleteSpan] take an empty start for the start of the keyspace.
+//
+// It and [ToEnd] are off by default, so that a bound left empty by mistake deletes nothing. Give them only when
+// that is meant. No gain was measured, and no journal entry discusses them.
 func FromStart() WriteOption { return WriteOption{fromStart: true} }
 
 // ToEnd lets [Client.DeleteSpan] take an empty end for the end of the keyspace.

@@ -11,6 +11,9 @@
 # the first. It is away from just before the delete for AWAY seconds (100), so it misses
 # the first merges and returns while the deleted data is still history. RATE is the
 # traffic in requests a second (5000). SEAM names the program. Details are kept in OUT.
+#
+# PAUSE is off by default, as only the caller knows how to stop a server. Set it to measure a return by snapshots:
+# the paused one of three was sent 5,072 MB, and at most 532 MB were staged (journal/archival.md).
 set -eu
 out=$1 gigabytes=$2 seconds=$3
 shift 3

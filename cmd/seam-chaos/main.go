@@ -49,6 +49,8 @@ func newPlayer(cmd *cobra.Command, rate int) *player {
 	flags := cmd.Flags()
 	flags.StringVar(&p.Binary, "seam", filepath.Join(filepath.Dir(self), "seam"), "the seam `program`")
 	flags.StringVar(&p.Dir, "dir", "", "keep the evidence in this `folder` (default: a temporary one, kept only after a failure)")
+	// --certs puts TLS under the faults too. It is off by default, as it needs certificates. Give it after a change to
+	// connections. No gain was measured, but such a run found journal/bug-clock-before-the-certificates.md.
 	flags.StringVar(&p.Certs, "certs", "", "a `folder` made by seam certs (default: insecure)")
 	flags.Uint64Var(&p.Seed, "seed", 0, "fixes the order of faults and the clients' choices (default: random)")
 	flags.IntVar(&p.Rate, "rate", rate, "the most operations a second")
@@ -92,6 +94,9 @@ func runCommand() *cobra.Command {
 	p := newLocalPlayer(cmd, stormRate)
 	nodes := cmd.Flags().Int("nodes", 5, "the size of the cluster")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
+	// "damage" and "slow-disk" are dealt only if named, and no journal entry says why. Name them after a change to how
+	// disks are used. No gain was measured. journal/damaged-disks.md and journal/slow-machines.md are about what they
+	// test.
 	faults := cmd.Flags().StringSlice("faults", chaos.FaultNames(), `the faults to deal; "damage" and "slow-disk" are two more`)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Storm(*nodes, *duration, *faults)
@@ -110,8 +115,14 @@ func replayCommand() *cobra.Command {
 	flags.IntVar(&plan.Nodes, "nodes", 5, "the size of the cluster")
 	flags.DurationVar(&plan.Duration, "duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
 	flags.StringSliceVar(&plan.Faults, "faults", chaos.FaultNames(), "the faults to deal: those of run, and "+strings.Join(chaos.FurtherFaultNames(), ", "))
+	// --odd-keys tries the edges of keys' order and length. It is off by default, as plain keys are easier to read in
+	// a record. Give it after a change to how keys are stored. No gain was measured; its runs are in
+	// journal/promise-checks.md.
 	flags.BoolVar(&plan.OddKeys, "odd-keys", false, "use keys that are prefixes of each other, full of zeros and ones, or of the greatest length")
 	flags.IntVar(&plan.LargestValue, "largest-value", 20000, "the size of the largest value, in `bytes`")
+	// --threads widens races between real threads. Such delays caught five of seven planted races at least once, and a
+	// plain storm none. It is off by default, as it needs a special build and slows the nodes. Give it after a change
+	// to what threads share (journal/delayed-threads.md).
 	flags.StringSliceVar(&plan.Threads, "threads", nil, "delay threads at these `sites`, such as holds or replica/read.go:Read")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Replay(plan)
@@ -135,6 +146,8 @@ func scenarioCommand() *cobra.Command {
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
 	p := newLocalPlayer(cmd, stormRate)
+	// --small saves time. It is off by default, as only the full size shows what a scenario is for. Give it to repeat
+	// a failure of go test. No gain was measured (journal/changed-fault-tests.md lists the sizes).
 	small := cmd.Flags().Bool("small", false, "play what go test does: the scenarios that have a small size, at that size")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		var errs []error
@@ -165,6 +178,8 @@ func recordCommand() *cobra.Command {
 	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or a few, for a weaker verdict that says PARTIAL")
 	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")
+	// --partitioned keeps a true alarm from failing the run. It is off by default, as it excuses some false ones. Give
+	// it only if you cut links. No gain was measured (journal/changed-fault-tests.md, "A cluster in two parts").
 	cmd.Flags().BoolVar(&p.Partitioned, "partitioned", false, "you will cut links between nodes, so all may rightly think that ranges are unavailable")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*endpoints) == 0 || len(*metrics) < len(*endpoints) {

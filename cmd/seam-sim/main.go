@@ -26,7 +26,9 @@ var (
 	seeds    = flag.Int("seeds", 200, "how many seeds to run")
 	parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	failures = flag.Int("failures", 10, "stop after this many have failed")
-	twice    = flag.Bool("twice", false, "run each seed again, and require the same trace")
+	// -twice shows that seeds replay exactly, as 600 of 600 once did (journal/simulator.md). It is off by default, as
+	// it doubles the work. Give it after a change that might bring in a real clock or chance.
+	twice = flag.Bool("twice", false, "run each seed again, and require the same trace")
 
 	seed     = flag.Uint64("seed", 0, "run only this seed, and print its log")
 	rangeIDs = flag.String("range", "", "with -seed: print the messages of these ranges, such as 4,7")

@@ -83,15 +83,20 @@ func newLedger() *cobra.Command {
 		return errors.Join(printReport(s.out, report, s.json), err)
 	})
 	addLedgerFlags(cmd.Flags(), &cfg)
+	// --api etcd lets the same traffic measure etcd, or Seam's etcd API. It is off by default, as the ledger is the Go
+	// client's job. Give it to compare them. It has no gain of its own (journal/etcd-api.md).
 	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
 	suggest(cmd, "api", "native", "etcd")
 	cmd.Flags().IntVar(&clients, "clients", 0, "how many native clients share the traffic (default: by the rate)")
+	// --each-second shows when a stall fell, and whether the driver stalled too. It is off by default, as it replaces
+	// the progress. Give it to trace a tail. No gain was measured (journal/etcd-write-tail.md).
 	cmd.Flags().BoolVar(&eachSecond, "each-second", false, "in place of the progress, print each second's Unix time, requests, and p99 in ms of writes, current reads, follower reads and the driver's own lag")
 	return cmd
 }
 
 func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.SortFlags = false
+	// The fields of ledger.Config explain the flags that are off by default.
 	f.Int64Var(&c.Accounts, "accounts", c.Accounts, "how many accounts to load")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "split the accounts into this many ranges while loading")
 	f.Float64Var(&c.Rate, "rate", c.Rate, "requests a second; 0 is a closed loop")

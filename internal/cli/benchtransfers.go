@@ -71,6 +71,7 @@ func newTransfers() *cobra.Command {
 
 func addTransfersFlags(f *pflag.FlagSet, c *transfers.Config) {
 	f.SortFlags = false
+	// The fields of transfers.Config explain the flags that are off by default.
 	f.IntVar(&c.Accounts, "accounts", c.Accounts, "how many accounts to open")
 	f.Float64Var(&c.Skew, "skew", c.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
 	f.BoolVar(&c.House, "house", c.House, "make one house account a side of every transfer")

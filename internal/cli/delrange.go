@@ -23,6 +23,7 @@ that was never set cannot erase everything.`,
 		Example: "  seam del-range journal/2023/ journal/2024/\n  seam del-range --prefix journal/2024/\n  seam del-range journal/2031/ '' --to-end",
 	}
 	id := addRequestIDFlag(cmd)
+	// Both are off by default, for the reason at client.FromStart.
 	fromStart := cmd.Flags().Bool("from-start", false, "let an empty START mean the start of the keyspace")
 	toEnd := cmd.Flags().Bool("to-end", false, "let an empty END mean the end of the keyspace")
 	var bounds spanArgs

@@ -149,6 +149,9 @@ answer: see "Lose a majority" in docs/operations.md.`,
 		}
 		return s.remove(ctx, node, noWait)
 	})
+	// --force frees the replicas that wait for a dead node. It is off by default, as it cannot wait for the ranges to
+	// confirm, and that disk may hold the last copy of a write. Give it only for a node that will never return. No
+	// gain was measured (journal/operator-commands.md, journal/bug-forced-removal-beside-an-old-disk.md).
 	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished; for a forced one, first bring up every node that ran then")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the move has begun")

@@ -63,7 +63,12 @@ showed, and run it again. See "Two disks are lost" in docs/operations.md.`,
 		return s.print(report, `Every range serves. Those that were rebuilt gain replicas as nodes allow: watch "seam status".`)
 	})
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would be rebuilt")
+	// --yes lets a script recover. It is off by default, as a recovery may lose writes and cannot be undone. Give it
+	// only after reading a --dry-run. No gain was measured. journal/rebuilding-a-range.md is about the command, and
+	// not this flag.
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
+	// --allow-empty lets such a span serve again. It is off by default, as it would erase a span that only seems lost.
+	// Give it once the data is known to be gone. No gain was measured (journal/rebuilding-a-range.md).
 	cmd.Flags().BoolVar(&allowEmpty, "allow-empty", false, "start a span empty if no replica of it is left")
 	return cmd
 }

@@ -53,6 +53,9 @@ docs/operations.md.`,
 		}
 		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
+	// --force ends a wait that only an operator can end. It is off by default, as it can found a second cluster or
+	// give up acknowledged writes. Give it only if the nodes that answer are all that hold data, or status asks for
+	// it. No gain was measured (journal/f20-init-on-a-wiped-node.md, journal/bug-accepted-old-disks.md).
 	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if some --join nodes do not answer, another cluster knows their addresses, or their clocks are behind")
 	return cmd
 }

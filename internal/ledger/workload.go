@@ -35,6 +35,9 @@ type Config struct {
 	// given each seed once, unless Reuse is set.
 	Seed uint64
 	// Reuse goes on with the accounts of the seed's earlier runs, if there were any.
+	//
+	// It saves loading them again, and is off by default so that a run does not depend on earlier ones. Set it for
+	// repeated runs on large data. The time saved was not measured, and no journal entry discusses it.
 	Reuse         bool
 	Shard, Shards int
 
@@ -46,8 +49,14 @@ type Config struct {
 	// House is the fraction of writes that add to the house account.
 	House float64
 	// HotRate is how many more adds a second go to it, in an open loop of their own.
+	//
+	// It is off by default, as House already gives the ledger its busy key. Set it to measure one key apart: 20,000
+	// adds a second beside 100,000 ops/s had a p99 of 4.2 ms (docs/performance.md, journal/measurements.md).
 	HotRate float64
 	// RequestIDs gives each write of the traffic one. The house account's are dated.
+	//
+	// It is off by default, as the client's retries apply once without them. Set it to measure their records, which
+	// raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md).
 	RequestIDs bool
 
 	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
@@ -56,6 +65,9 @@ type Config struct {
 	Concurrency int
 	Duration    time.Duration
 	// Settle is a pause between loading and the traffic, in which a new cluster can balance.
+	//
+	// It is off by default, as it lengthens the run. Set it on a large or new cluster. Runs at scale waited 45 to 90
+	// s, and the gain was not measured apart (journal/scale.md).
 	Settle time.Duration
 	// Stop, if it is closed, ends the traffic before Duration has passed.
 	Stop <-chan struct{}
@@ -64,6 +76,9 @@ type Config struct {
 	// MinAge and MaxAge bound how far in the past follower reads are.
 	MinAge, MaxAge time.Duration
 
+	// Archive deletes old spans of the journal, so that ranges merge under the traffic. It is off by default, so that
+	// a plain run measures the traffic alone. Set it for the main job, as bench/ does. With light archival the write
+	// p99 was 12.5, 7.3 and 7.7 ms, against 7.5, 7.3 and 6.8 (docs/performance.md, journal/measurements.md).
 	Archive bool
 	// ArchiveRate is in spans a second. It sizes the backlog even without Archive.
 	ArchiveRate float64
@@ -74,6 +89,9 @@ type Config struct {
 	MergeAfter time.Duration
 
 	// Period, if set, has the report give the latencies of each stretch of this length.
+	//
+	// It is off by default, as it lengthens the report. Set it if conditions change during the run. No gain was
+	// measured, and no journal entry discusses it.
 	Period time.Duration
 	// Progress, if set, is called as each phase begins and then every second,
 	// never concurrently.

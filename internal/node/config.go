@@ -32,20 +32,39 @@ type Config struct {
 	// machine's name or IP address in place of a wildcard.
 	Advertise string
 	// HTTP is where metrics, health and the console are served, if anywhere.
+	//
+	// It is off by default, as it opens a second port. Set it on any node that is monitored. No gain was measured.
+	// journal/strangers.md says what a stranger can do at that port, and no entry discusses the default.
 	HTTP string
 	// Join lists nodes of the cluster, and may include this one.
 	Join []string
 	// Cluster, if set, is the ID of the only cluster that the node may be in.
+	//
+	// It keeps a wiped node from joining or founding another. It is off by default, as there is no ID before "seam
+	// init". Set it on every node after that. No gain was measured (journal/f20-init-on-a-wiped-node.md).
 	Cluster string
 	// Machine defaults to the host's name.
+	//
+	// A Zone spreads each range over zones, so that it can outlast the loss of one. There is none by default, as a
+	// node cannot tell which machines fail together. Set it wherever there are several. No gain was measured against a
+	// cluster without zones (journal/placement.md).
 	Machine, Zone string
 
 	// Exactly one of CertsDir and Insecure must be set.
+	//
+	// Neither is on by default, so that nobody runs unprotected by accident. CertsDir gains encryption, roles and
+	// revocation (journal/access.md), and is for any cluster whose data matters. Insecure saves making certificates,
+	// and is for trials. It gains no measured speed: in one run at 175,000 ops/s, the cost of TLS was lost in the
+	// noise (docs/performance.md, journal/measurements.md).
 	CertsDir string
 	Insecure bool
 
 	// SyncCounterDir is a folder in memory, such as /dev/shm, that lets a restarted
 	// store prove that its disk is current (R19). If empty, it never can.
+	//
+	// It is empty here by default, as only the caller knows of such a folder. "seam start" gives /dev/shm where there
+	// is one, and so should any other caller. A restart of the process then need not be recorded in every range, which
+	// took 2.2 to 3.0 s for 8,001 ranges after a power cut (journal/returning-disks.md).
 	SyncCounterDir string
 	// Settings default to settings.Default().
 	Settings settings.Settings

@@ -20,6 +20,10 @@ const spareProcessors = 2
 // TuneRuntime fits Go's scheduler and garbage collector to a node; see
 // journal/tail-latency.md. It affects the whole process, so only a process that is
 // one node should call it. GOMAXPROCS, GOMEMLIMIT and GOGC take precedence.
+//
+// Those three are unset by default, as the node fits itself to its cores and to node.memory. Set one only to
+// experiment. GOGC=400 gained nothing beyond the noise, and GOMAXPROCS gives up two spare processors, whose gain
+// rests on weak evidence (journal/tail-latency.md). No gain from GOMEMLIMIT was measured.
 func TuneRuntime(s settings.Settings) {
 	tuneMalloc()
 	if os.Getenv("GOMAXPROCS") == "" {

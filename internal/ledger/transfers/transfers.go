@@ -30,6 +30,9 @@ type Config struct {
 	// Skew is the exponent of the Zipf distribution of both sides; 0 is uniform.
 	Skew float64
 	// House makes the house account one side of every transfer, and the payer of half.
+	//
+	// It is off by default, as it is the extreme of heat. Set it to measure that: three servers carried 30,500 to
+	// 32,300 transfers a second, against 31,000 on Zipf accounts (docs/performance.md, journal/transactions.md).
 	House bool
 
 	// Rate is in transfers a second. At 0 the loop is closed, with Concurrency in flight.
@@ -38,9 +41,17 @@ type Config struct {
 	// ReadRate is how many current reads of a balance are sent each second.
 	ReadRate float64
 	// AuditEvery, unless 0, is the pause between readings of all the balances at one timestamp.
+	//
+	// Both add answers that are checked while transfers run. They are off by default, so that a run measures transfers
+	// alone. Set them to check reads, or to time them beside holds. No gain was measured. journal/transaction-api.md
+	// says how they are checked.
 	AuditEvery time.Duration
 	// Settle is a pause after the accounts are opened. The traffic then runs for WarmUp
 	// before it is measured for Duration.
+	//
+	// Settle is off by default, as it lengthens the run. Set it so that new ranges' leaders can spread;
+	// bench/transfers.sh gives 8 s. Its gain was not measured apart, and the journal discusses only the ledger's
+	// (journal/scale.md).
 	Settle, WarmUp, Duration time.Duration
 
 	// Progress, if set, is called as each phase begins and then every second, never concurrently.

@@ -23,23 +23,39 @@ type Config struct {
 	// Keys are all that requests may write, in order.
 	Keys []string
 	// Still keeps load and counts out of the gossip, and has no store avoided, so that nothing moves by itself.
+	//
+	// It and the other modes below are off by default, so that a test has only what it asks for. Turn one on to test
+	// its subject; the storms choose by seed (mixOf, Run). None has a measured gain. Still is for scripts that must
+	// choose every move (journal/changed-fault-tests.md, "Slow nodes").
 	Still bool
 	// Mistakes runs membership's decisions on every node, under an operator who makes mistakes.
+	//
+	// With one or the other of two guards taken out, 30 and 41 of 60 such seeds failed (journal/identity.md).
 	Mistakes bool
 	// Damage gives the storms a disk that damages its files. What that does depends on
 	// how far Pebble's own goroutines have got, so such a run does not replay exactly.
+	//
+	// In 700 such seeds, 3,136 stores were set aside (journal/damaged-disks.md).
 	Damage bool
 	// Cold lets reads need the disk, as Pace.Uncached and Node.Evict say.
+	//
+	// See journal/waiting-for-the-disk.md.
 	Cold bool
 	// Transactions adds those to the storms, with callers that die and pause.
+	//
+	// See journal/transactions.md.
 	Transactions bool
 	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
+	//
+	// It slows a run, so one seed in three has it. It catches the bug of journal/f01-votes-for-an-unsynced-log.md.
 	Audit bool
 	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
 	ReconcileShare time.Duration
 	// CheckEvery is how often every replica is looked over.
 	CheckEvery time.Duration
 	// WrongClock gives one node, and some callers, clocks that are wrong by years.
+	//
+	// See journal/clocks.md.
 	WrongClock bool
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace

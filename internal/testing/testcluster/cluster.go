@@ -36,6 +36,9 @@ type Config struct {
 	// NoInit leaves the nodes waiting for Init.
 	NoInit bool
 	// Secure makes certificates, and has the nodes require them.
+	//
+	// It and NoInit are off by default, as most tests want a plain cluster that serves. Set them to test access or
+	// founding. No gain was measured, and no journal entry discusses them.
 	Secure bool
 }
 
@@ -116,6 +119,8 @@ func (c *Cluster) Restart(i int) {
 	c.Kill(i)
 	s := c.slots[i]
 	level := slog.LevelError
+	// SEAM_TEST_LOG shows the nodes' whole logs. It is off by default, as they bury a test's own output. Set it to
+	// trace a failure. No gain was measured, and no journal entry discusses it.
 	if os.Getenv("SEAM_TEST_LOG") != "" {
 		level = slog.LevelDebug
 	}
