@@ -158,7 +158,9 @@ func (r *Replica) replayTail(b *mvcc.Batch, all []*Replica) error {
 			span.End = c.Split.Key // later writes to the right half were sent on
 		case c.GetThresholds() != nil && !frozen:
 			r.raiseThresholds(c.Thresholds)
-		case c.GetCommit() != nil: // the right range is still here, as it was frozen (R9)
+		case c.GetCommit() != nil:
+			// R9 keeps the right range here if the merge can still apply. If it cannot, that range may
+			// have thawed or gone, and its thresholds at worst end the history early.
 			if i := slices.IndexFunc(all, func(o *Replica) bool { return o.rangeID == c.Commit.Right.GetId() }); i >= 0 {
 				d := &all[i].data
 				r.raiseThresholds(&wire.Thresholds{History: d.GCThreshold, Requests: d.RequestThreshold, Dated: d.DatedThreshold, Calls: d.CallThreshold})
