@@ -957,3 +957,48 @@ After harm to any other file the operator does no more than before. No limit or 
 
 A second reader agrees that **the test was wrong**. Declaring a store gone cannot be undone, and without those files a node cannot tell its own store from a bad copy of one that is well. So the system must not heal this by itself, and the guide says so.
 The change is a little wider than its cause: it takes every store that status then lists, so in such a storm it would hide a node's failure to disown another. Storms without that harm, and `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved`, still demand that.
+
+## From `2fe6910f` to `44f1a676`
+
+A second reader, who had written none of these, read every test file that lost lines in that span, and ran none of them. The runs that are named are those of the linked entries.
+The two changes [before that](#the-stms-levels-and-the-recoverys-shared-helper), to `TestSTM` and `recoverUnder`, were read again, and their verdicts stand.
+
+### Those that are looser in some way
+
+None of them accepts an answer that it used to refuse.
+
+| change | verdict |
+| --- | --- |
+| `make test-rest` allows each package 30 minutes, not 15 (`44f1a676`) | **Looser** as a limit, for the storms' package too, and on every machine. No test's own limit changed, and none reads the deadline. A hang still fails, but a package that became twice as slow would pass, and so would a long stall in a wait that has no limit of its own. |
+| `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` (`2f22a668`) | **Looser in its workload**, and changed after a failure. It has 3,000 calls at once, not 9,000, and a slow machine renews them less often. No test now gives the leader all three floods together. It is as strict for its bug, and [failed four runs of four without the fix](bug-tests-on-a-crowded-machine.md#the-cause-and-the-change). |
+| `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers` (`81116a0b`) | **Looser in its callers**, who now stop at their deadlines. [The old form would fail](bug-queue-outlasts-its-callers.md#changed-tests), so nothing demands progress among callers that commit after their time. The Go client does not do that. The rate and the limit are the same, and two demands are new. |
+| The audit passes over a logged merge that was replaced (`0024c679`) | **Looser, and rightly.** It needs an entry of a later term that a leader has sent at that index, and has committed. Such a merge can never apply. An entry that the audit did not see excuses nothing. No test shows that the exception is no wider. |
+| Three tests of old disks and backups (`9bda22c4`) | **As strict about answers, and looser about availability.** `TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite`, `TestBackupsStopServingOnceTheyAreShownToBeOld` and `TestRestoresInTurnDoNotStopACluster` had the operator's word taken while a node was away. [That is now refused](bug-accepted-old-disks.md#changed-tests), so each first gives that node up. The first demands the refusal. |
+| `TestFollowerReadsChooseTheirReplica` (`29c3711b`) | **Narrower**, and changed after a failure. It no longer judges the first read of a client that has no route. Every assertion is as it was. |
+| `TestGreetingsToASlowNodeDoNotPileUp` (`fdc41830`) | **Looser by design.** Its bound is the product's, which rose from four to eight. It waits 5 s, not 3, in which a node with no bound would begin about twelve, and that is still within the 8 s for which it judges. |
+| `TestFounderEndsWithItsRangeWhereverItsPowerIsCutThreeTimes` (`f9e33fb3`) | **Looser** under the race detector, where it cuts twice. `make test` still cuts three times. The tests of cut foundings also have logs of 1 MiB, and no longer the default. |
+| The scenario `upgrade` begins with `1579e82e` | **Looser.** Formats changed, so no earlier build can be replaced node by node. That commit has the same product as `44f1a676`, so for now the scenario shows only a rolling restart. |
+| The script `recover_with_transactions` tells its callers the routes (`d0206273`) | **Narrower.** Its second is as it was, but a caller need not find the rebuilt range unaided within it. |
+| The expected failures of room (`0669b92e`) | **Harder, and they cannot fail CI.** Their old set-ups, which now mostly pass, were dropped and not made ordinary tests. The second shows its bug in only about one run of four, where it did every time. |
+
+### Those that are as strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `70d82c2b` and `02a33cd2` | **As strict.** They add tests and mutants. The helper's new field is nil in every older test. |
+| `34a4868c` | **As strict.** The set-up moved to `putBackWhole` with every step in its order. The respelled mutant still lets a word pass to any incarnation. `accept` only logs more. |
+| Random harm is moved off a table's parity (`d0a9aecf`) | **Stricter** than just before, and as it was before there was parity. It draws the same numbers, the sizes match the seal's, and the footer is still hit. No random harm now begins in the parity, but `TestOneBadPageOfATableIsMendedAndTwoAreNot` spoils every page. |
+| `eachDamage` loses a manifest's copy too, and `TestAnySyncOfTheFolderOrAManifestMayFail` counts no copies (`448ec2db`) | **Stricter.** Both meet again what the copy had hidden, and the second also fails on any report of damage. |
+| `badpage_test.go`, `twins_test.go` and `unreadable_test.go` (`2a6f16a1`) | **As strict.** The seal grew by one page, and the first two count back by that much more. The third needs a file that opening reads, and takes another. |
+| `sectors_test.go` and `sectors_known_test.go` (`2a6f16a1`) | **Stricter.** The old expected failure must now pass, with the same bit flipped and one more in every table. The test of bad tables flips the same bit. The expected failure for the logs is new. |
+| `scenario_deposed.go` (`23d679c9`) | **As strict.** The loop's body became `handTo`, with the same calls and limit. |
+| `outdated_test.go` has its voters hold an election (`01e362af`) | **As strict.** The witness still hears news from one voter at a time, and takes no part in the ranges. The restores and the demands are the same. |
+| `consistency_known_test.go` became `TestWrongLeaderIsFoundOutThoughItsFollowersMove` | **Stricter.** It has the same steps and demand, must pass, and then demands the right value everywhere. Its settings differ, and no periodic check can help it. |
+| `scan_known_test.go` and `transact_known_test.go` | **Stricter.** Each must now pass, with the same callers and limit. |
+| `old_disks_known_test.go` became `TestRepeatPaysNothingTwiceAfterOldDisksAreAccepted` | **Stricter.** It must pass, makes sure that the third node has the payments, and tries an undated ID too. |
+| `TestQueueThatItsCallersOutlastFailsNone` (`692a1709`) | **As strict.** Seed 1 still allows no late call. The allowance of one in twenty is only for six new seeds. |
+| `recover_transactions_test.go` and `chaos/recover_test.go` | **Stricter.** No leg may apply twice, where an undated one that a recovery might have lost was excused. The rest moved into helpers. |
+| `vouch_known_test.go` reads on B, not D | **As strict.** Both are copies of the wrong leader. |
+| `compare_test.go`, `powercut_test.go`, `receipts_test.go`, `traces_test.go`, `alike_test.go`, `next_test.go`, `consistency_test.go`, `recovery_test.go` and `disown_test.go` | **As strict.** Each keeps its old cases and demands, and gains others. |
+| `site_test.go`, `room_test.go`, `log_test.go` and `sim/transact.go` | **As strict.** They follow the code, print more, or add a fault that no older test turns on. |
+| The table of mutants | **As strict.** None was dropped. Some follow their code's new spelling, and two name a new test. |
