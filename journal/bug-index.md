@@ -124,6 +124,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
 | [An earlier `CLUSTER` file founded the cluster again](bug-founded-again.md) | |
 | [Power cuts during `seam init` left a cluster that never served](bug-founding-interrupted-twice.md) | |
+| [A key that was full of request IDs had its neighbors refused](bug-full-key-refused-its-neighbors.md) | |
 | [A reader could fill a range's list of fences](bug-full-list-of-fences.md) | |
 | [With every clock set back, a committed timestamp was called the future](bug-future-with-clocks-set-back.md) | |
 | [A transaction that no recovery had touched was left unknown](bug-gaps-covered-across-recoveries.md) | |
@@ -141,6 +142,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
 | [A store that has rebooted 30,000 times is shut out](bug-many-reboots.md) | `many-reboots` |
 | [Mending wrote zeros over an acknowledged write](bug-mending-ignored-the-sync-counter.md) | |
+| [Merges made quiet keys forget their dated request IDs early](bug-merge-spread-early-forgetting.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
 | [News did not cross the one link that worked](bug-news-found-no-link.md) | |

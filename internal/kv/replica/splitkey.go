@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -53,12 +55,15 @@ func (j *searchJob) Step() (bool, error) {
 	return true, err
 }
 
+func (j *searchJob) size() placement.Size {
+	return placement.Size{Live: j.data.LiveBytes, Stored: j.snapshotBytes, Records: j.data.NamedBytes + j.data.DatedBytes}
+}
+
 func (j *searchJob) halveLive() (*wire.Split, error) {
 	if key, left, err := j.SplitKey(j.data.Closed, j.data.LiveBytes/2); key != nil || err != nil {
 		return &wire.Split{Key: key, LeftBytes: left}, err
 	}
-	size := placement.Size{Live: j.data.LiveBytes, Stored: j.snapshotBytes, Records: j.data.NamedBytes + j.data.DatedBytes}
-	if size.Overfull(j.settings) {
+	if j.size().Overfull(j.settings) {
 		return j.halveStored()
 	}
 	return nil, nil
@@ -67,6 +72,10 @@ func (j *searchJob) halveLive() (*wire.Split, error) {
 // halveStored finds no key if most of the range is tombstones that both halves would need.
 func (j *searchJob) halveStored() (*wire.Split, error) {
 	key, err := j.StoredSplitKey(j.data.StoredBytes / 2)
+	leftBytes := j.data.LiveBytes / 2
+	if key == nil && err == nil && j.size().Records > placement.MaxLasting(j.settings) {
+		key, leftBytes, err = j.besideOnlyKey()
+	}
 	if key == nil || err != nil {
 		return nil, err
 	}
@@ -75,5 +84,25 @@ func (j *searchJob) halveStored() (*wire.Split, error) {
 	if copied := left.Bytes() + right.Bytes() - t.Bytes(); copied > j.snapshotBytes/2 {
 		return nil, nil
 	}
-	return &wire.Split{Key: key, LeftBytes: j.data.LiveBytes / 2}, nil
+	return &wire.Split{Key: key, LeftBytes: leftBytes}, nil
+}
+
+// besideOnlyKey returns a boundary that takes other keys out of the range of the only one that stores
+// anything, or nil once it is alone. Request IDs are limited by the range, so they would share its limit.
+func (j *searchJob) besideOnlyKey() (boundary []byte, leftBytes int64, err error) {
+	only, err := j.FirstStoredKey()
+	if err != nil {
+		return nil, 0, err
+	}
+	if j.span.Contains(only) && !bytes.Equal(only, j.span.Start) {
+		return only, 0, nil
+	}
+	next := keys.Next(j.span.Start)
+	if len(next) > keys.MaxKeySize {
+		next = keys.Prefix(j.span.Start[:keys.MaxKeySize]).End
+	}
+	if len(next) == 0 || !j.span.Contains(next) {
+		return nil, 0, nil
+	}
+	return next, j.data.LiveBytes, nil
 }

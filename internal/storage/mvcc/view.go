@@ -187,6 +187,18 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 	return key, v.it.Error()
 }
 
+// FirstStoredKey returns the first key under which anything is stored, or nil.
+func (v *View) FirstStoredKey() ([]byte, error) {
+	if !v.it.First() {
+		return nil, v.it.Error()
+	}
+	first, err := parseEntry(v.it.Key())
+	if err != nil {
+		return nil, err
+	}
+	return appendUserKey(nil, first.owner), nil
+}
+
 // entries is one of Pebble's iterators, or a pointread.Merge.
 type entries interface {
 	SeekGE(stored []byte) bool

@@ -3,10 +3,12 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
@@ -180,6 +182,56 @@ func TestBusyKeysRecordsAreBounded(t *testing.T) {
 	}
 	if again := namedAdd(s, "z~", "rent"); again.Timestamp != kept.Timestamp || taken < limit/200 {
 		t.Errorf("after %d more names, the first got %v", taken, again)
+	}
+}
+
+// A refused write stores nothing, so a key that shared the full one's range would never be split from it.
+func TestKeyThatIsFullOfNamesRefusesNoOtherKey(t *testing.T) {
+	t.Parallel()
+	for _, full := range []string{"z~m", "z~m" + strings.Repeat("\xff", keys.MaxKeySize-3)} {
+		config := Config()
+		config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 64<<10, 256<<10
+		s := open(config)
+		for i := 0; namedAdd(s, full, fmt.Sprint(i)).Error == nil; i++ {
+			s.RunFor(10 * time.Millisecond)
+		}
+		do(t, s, "run 30s")
+		for _, key := range []string{"z~a", "z~m\x00", "z~n"} {
+			if got := namedAdd(s, key, "first"); got.Error != nil {
+				t.Errorf("beside a full key of %d bytes, %q got %v", len(full), key, got)
+			}
+		}
+		if got := namedAdd(s, full, "another"); got.Error.GetCode() != seampb.Error_REFUSED {
+			t.Errorf("the full key got %v", got)
+		}
+		finish(t, s)
+	}
+}
+
+// A split copies the threshold, and a merge takes the later one. With the smaller limit, what the busy key keeps is small enough to merge.
+func TestKeyThatForgetsDatedNamesEarlyCostsNoOtherKeyItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []int64{16 << 10, 64 << 10} {
+		config := Config()
+		config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 8<<10, limit
+		config.Settings.HistoryKeep, config.Settings.RangeMergeAfter = time.Second, time.Second
+		s := open(config)
+		dated := func(key string, i int, date int64) *seampb.Response {
+			add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
+			return unjudgedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, i), Dated: true, Born: date, Mutation: add})
+		}
+		date := s.Clock()
+		first := dated("z~z", 0, date)
+		for i := 0; dated("z~m", 0, date).Error == nil; i++ {
+			dated("z~m", i+1, s.Clock())
+			s.RunFor(200 * time.Millisecond)
+		}
+		dated("z~n", 0, s.Clock())
+		do(t, s, "run 60s")
+		if again := dated("z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
+			t.Errorf("with room for %d bytes, the quiet key's write got %v, and its repeat %v", limit, first, again)
+		}
+		finish(t, s)
 	}
 }
 
