@@ -36,7 +36,7 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U10 | Three things were mended on a guess. | Open. |
 | U11 | Under `intruder`'s flood of questions, with everything on two cores, the other clients' round of calls took over 30 s. | [Mostly explained](bug-processor-shares.md#a-second-reader): the attackers took the processor from the test's own clients. Another of its attacks shows [a known issue](bug-flood-of-large-writes.md), by which `intruder` has **failed** on four cores. |
 | U12 | `threads-transactions` served too little on four cores. | [Explained](review-of-raft.md#delayed-threads). With two workers its own delays fill the run, and with eight it passes. |
-| U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | Open, with no test. The host took over half of the processor time, which is not shown to be the cause. No answer was wrong. |
+| U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | [Reproduced on starved cores, and explained](bug-repeat-needs-longer.md): no call had the time for all its commits while the faults lasted. That showed [one bug that is fixed](bug-repeat-stayed-aside.md), and the known issue `repeat-needs-longer`. A starved run can still **fail** so. |
 | U14 | `rolling` waited 116 s for its leaders to be balanced, in one crowded run. | The host took half of the processor time, and a node logged that it was avoided for 97 s because its work waited for a processor. |
 
 ## Loosened tests

@@ -175,6 +175,8 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A forced removal beside an unseen restore lets a repeat pay twice](bug-removal-beside-a-restore.md) | `removal-beside-a-restore` |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | |
+| [Repeats go unanswered while the cluster stays slow](bug-repeat-needs-longer.md) | `repeat-needs-longer` |
+| [A repeat stayed behind every newcomer for up to a minute](bug-repeat-stayed-aside.md) | |
 | [A repeat of a paid transaction was called invalid](bug-repeat-too-large-to-send.md) | |
 | [With slow syncs, a transaction's repeats each began anew](bug-repeats-began-anew.md) | |
 | [A transaction that was repeated from new clients was always the youngest](bug-repeats-from-new-clients.md) | |

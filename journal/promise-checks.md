@@ -507,7 +507,7 @@ Of the 32 runs, 28 passed, 3 failed, and 1 has no verdict. No lost write or wron
 | | bug | cause |
 | --- | --- | --- |
 | N24 | `bank` made 363 transfers through the Go client, of the 1,000 that it demands, and fell short of six other counts. Every other check held. | Probably the crowded machine, since `bank` is [bound by its processors](bug-tests-on-a-crowded-machine.md#what-bank-and-the-backlog-tests-need). The median current get took 321 ms before the first fault, and syncs took 25 to 68 ms after the last. The host's share was not sampled during this run, and was 59% a minute later. |
-| N25 | As N11: eight transactions with request IDs had no answer after 75 s of repeats (P35). | **Not explained in full.** Faults ran for 68 of the first 76 s, with 47 kills and syncs of up to 640 ms. But three of the eight had been seen to apply by 37 s, and their repeats went unanswered for 38 s more. |
+| N25 | As N11: eight transactions with request IDs had no answer after 75 s of repeats (P35). | [Since reproduced and explained](bug-repeat-needs-longer.md), and in part the known issue `repeat-needs-longer`. Faults ran for 68 of the first 76 s, with 47 kills and syncs of up to 640 ms. But three of the eight had been seen to apply by 37 s, and their repeats went unanswered for 38 s more. |
 | N26 | During `intruder`'s attack "listings of many holds", `wipe` waited a minute for the cluster to be whole, and gave up. The attacks after that one were not played. Every other check held. | The attack and the fault are those of [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md). Answers fell from about 200 a second to about 20, and came back as the flood ended. But besides one under-replicated range, status called four unavailable, which that issue's file does not record. The crowded machine may be why; that was not shown. |
 
 The run of N25 also had 82 findings of `replay-read` and 31 of `replay-write`, because its unanswered transactions were missing from the judge's model.

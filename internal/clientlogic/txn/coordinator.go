@@ -79,7 +79,9 @@ func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
 		caller.Done(nil, err)
 		return
 	}
-	t.standing = co.standings.of(txn.RequestId)
+	if t.standing = co.standings.of(txn.RequestId); t.stoodAside {
+		t.since = min(t.since, co.cluster.Now()) // it gave way to callers that still had time, and a repeat is one (R33)
+	}
 	co.enter(t)
 }
 

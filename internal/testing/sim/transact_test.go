@@ -38,18 +38,23 @@ func putBoth(id string) *seampb.Txn {
 	return &seampb.Txn{RequestId: []byte(id), Then: []*seampb.Step{put("a"), put("m")}}
 }
 
-// The queue for two hot keys is longer than a call may last, so only a transaction that keeps its age can reach its head.
-func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
-	t.Parallel()
-	c := startStill("a", "m")
-	defer c.Close()
-	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
+// startRivals keeps forty callers queueing for the keys of putBoth.
+func startRivals(c *Cluster) {
 	for i := range 40 {
 		rival := c.NewCoordinator(fmt.Sprint("rival", i))
 		var again func(*seampb.Response)
 		again = func(*seampb.Response) { rival.Transact(putBoth(""), time.Minute, again) }
 		again(nil)
 	}
+}
+
+// The queue for two hot keys is longer than a call may last, so only a transaction that keeps its age can reach its head.
+func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
+	startRivals(c)
 	c.RunFor(5 * time.Second)
 	for calls := 1; calls <= 30; calls++ {
 		call := c.NewCoordinator(fmt.Sprint("caller", calls)).Transact(putBoth("a1"), time.Second/2, nil)
@@ -64,6 +69,89 @@ func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
 		}
 	}
 	t.Error("thirty calls went unanswered")
+}
+
+// After an outage, the callers that leave the head of a queue are very old, so those behind them give up a minute.
+// A repeat that took that over would be behind every newcomer for so long, though the cluster is sound again.
+func TestRepeatOfATransactionThatStoodAsideIsNotBehindNewcomers(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
+	born := c.Clock()
+	send := func(kind seampb.TxnCommand_Kind, nonce uint64) {
+		w := &seampb.Write{Key: []byte("m"), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: kind}}
+		if kind == seampb.TxnCommand_PREPARE {
+			w.Txn.Legs = []*seampb.Leg{{Key: w.Key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
+			w.Txn.Home, w.Txn.Since, w.Txn.Patience = []byte("a"), born-int64(time.Minute)+int64(nonce), int64(2*time.Second)
+			w.Txn.StoodAside = true // so it keeps its place
+		}
+		c.Do(&seampb.Request{Write: w}, time.Minute, nil)
+		c.RunFor(50 * time.Millisecond)
+	}
+	const deserters = 6
+	for nonce := range uint64(deserters) {
+		send(seampb.TxnCommand_PREPARE, 1+nonce)
+	}
+	caller := c.NewCoordinator("caller")
+	call := func(limit time.Duration) *Call {
+		named := putBoth("a1")
+		call := caller.newTxnCall(named, limit, nil)
+		caller.logic.Run(named, punctual{call})
+		return call.Call
+	}
+	first := call(time.Second)
+	c.RunFor(50 * time.Millisecond)
+	for nonce := range uint64(deserters - 1) { // the last keeps the key until the call is over
+		send(seampb.TxnCommand_RESOLVE, 1+nonce)
+	}
+	if first.Wait().Error == nil {
+		t.Fatal("no repeat was needed")
+	}
+	c.RunFor(3 * time.Second)
+	startRivals(c)
+	c.RunFor(time.Second)
+	for range 30 {
+		if call(time.Second).Wait().Error == nil {
+			return
+		}
+	}
+	t.Error("thirty repeats went unanswered: ", c.Err())
+}
+
+// In repeatWithin, a commit crosses four links, which each take up to half more than usual, and waits for a quick disk.
+const repeatLink, longestCommit = 20 * time.Millisecond, 130 * time.Millisecond
+
+// repeatWithin has a transaction answered, and then repeats it up to twenty times. Each call has the same limit.
+// It returns how many repeats went unanswered.
+func repeatWithin(t *testing.T, named *seampb.Txn, limit time.Duration) (unanswered int) {
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Pace.Link = Delay{Usual: repeatLink}
+	caller := c.NewCoordinator("caller")
+	answered := func(what *seampb.Txn, limit time.Duration) bool {
+		call := caller.newTxnCall(what, limit, nil)
+		caller.logic.Run(what, punctual{call})
+		if c.RunFor(limit + time.Second); call.Response == nil || c.Err() != nil {
+			t.Fatal("a call did not end: ", c.Err())
+		}
+		return call.Response.Error == nil
+	}
+	if !answered(putBoth(""), 5*time.Second) || !answered(named, limit) { // the one finds the leaders for the other
+		t.Fatal("a first call went unanswered")
+	}
+	for unanswered < 20 && !answered(named, limit) {
+		unanswered++
+	}
+	return unanswered
+}
+
+// The request ID is in the home's range, so the repeat prepares and commits before it finds the outcome, and then asks twice.
+func TestRepeatIsAnsweredInTheTimeOfFourCommits(t *testing.T) {
+	t.Parallel()
+	if n := repeatWithin(t, putBoth("a1"), 4*longestCommit); n > 0 {
+		t.Errorf("%d repeats went unanswered", n)
+	}
 }
 
 // Callers share an age if they read a coarse clock, or are told when to be born. Unless the range gives a key to the
