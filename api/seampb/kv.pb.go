@@ -1789,6 +1789,8 @@ type Descriptor struct {
 	ChangeTerm  uint64 `protobuf:"varint,8,opt,name=change_term,json=changeTerm,proto3" json:"change_term,omitempty"`
 	// The stores that the range is on its way to, during a move for balance.
 	Heading []uint64 `protobuf:"varint,9,rep,packed,name=heading,proto3" json:"heading,omitempty"`
+	// The generation by which these keys last lost a voter that nobody had compared with the leader, or 0.
+	Unheard uint64 `protobuf:"varint,10,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// The cluster that the range belongs to. Generations compare only within one.
 	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1886,6 +1888,13 @@ func (x *Descriptor) GetHeading() []uint64 {
 		return x.Heading
 	}
 	return nil
+}
+
+func (x *Descriptor) GetUnheard() uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
 }
 
 func (x *Descriptor) GetCluster() string {
@@ -2968,7 +2977,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06FUTURE\x10\x06\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
-	"\aREFUSED\x10\b\"\xaa\x02\n" +
+	"\aREFUSED\x10\b\"\xc4\x02\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2983,6 +2992,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vchange_term\x18\b \x01(\x04R\n" +
 	"changeTerm\x12\x18\n" +
 	"\aheading\x18\t \x03(\x04R\aheading\x12\x18\n" +
+	"\aunheard\x18\n" +
+	" \x01(\x04R\aunheard\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\"\x86\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +

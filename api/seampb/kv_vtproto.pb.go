@@ -443,6 +443,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.NextReplica = m.NextReplica
 	r.ChangeIndex = m.ChangeIndex
 	r.ChangeTerm = m.ChangeTerm
+	r.Unheard = m.Unheard
 	r.Cluster = m.Cluster
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1439,6 +1440,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Unheard != that.Unheard {
+		return false
 	}
 	if this.Cluster != that.Cluster {
 		return false
@@ -3186,6 +3190,11 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.Unheard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unheard))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Heading) > 0 {
 		var pksize2 int
 		for _, num := range m.Heading {
@@ -4659,6 +4668,9 @@ func (m *Descriptor) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Unheard != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unheard))
 	}
 	l = len(m.Cluster)
 	if l > 0 {
@@ -8353,6 +8365,25 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Heading", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			m.Unheard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unheard |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 15:
 			if wireType != 2 {
@@ -13891,6 +13922,25 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Heading", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			m.Unheard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unheard |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 15:
 			if wireType != 2 {

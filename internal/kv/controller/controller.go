@@ -194,6 +194,8 @@ func (ctl *Controller) Step(c *wire.Control) {
 		ctl.takeDigest(c.Origin, c.DigestAnswer)
 	case c.SourcesAnswer != nil:
 		ctl.sources[c.Origin] = c.SourcesAnswer
+	case c.Objection != nil:
+		ctl.takeLateObjection(c.Origin, c.Objection.Generation)
 	case c.CopyKept != 0:
 		ctl.takeKept(c.CopyKept)
 	case c.IdsWanted != 0:

@@ -89,6 +89,7 @@ func (ctl *Controller) takeStep(step placement.Step) bool {
 		return ctl.TransferTo(step.Store)
 	}
 	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Outgoing: step.Outgoing, Heading: step.Heading}
+	change.Unheard = ctl.dropsUnheard(step)
 	if !ctl.state().Allows(change) {
 		return false
 	}

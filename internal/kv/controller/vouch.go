@@ -15,6 +15,7 @@ import (
 // check does not wait for its turn. It has done its work once such a voter vouches for the leader.
 //
 // If no such voter is at hand, the one that is refilled may be the last. It then compares what it can as the snapshot arrives.
+// One that is dropped meanwhile compares before it clears its keys, which is in replica/witness.go.
 
 // vouching is how far the leader has got with that.
 type vouching struct {
@@ -23,6 +24,8 @@ type vouching struct {
 	until, retryAt time.Duration
 	// generation is the one in which it last ended.
 	generation uint64
+	// unheard are the voters that gave no digest then, if nobody vouched.
+	unheard []uint64
 }
 
 // oweVoucher follows the install of a snapshot. A check from before that says nothing of what was copied.
@@ -74,6 +77,11 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 		return true
 	}
 	*v = vouching{generation: s.Range.Generation}
+	if c == nil || !c.urgent {
+		v.unheard = s.Range.Voters()
+	} else if !ctl.vouchedFor(c) {
+		v.unheard = ctl.unanswered()
+	}
 	if c != nil && len(c.answers) == placement.Replication {
 		ctl.judge(c) // they agree, or a verdict would be owed
 	} else if c != nil && len(ctl.awaited()) == 0 {
@@ -86,6 +94,12 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 func (ctl *Controller) dropsWitness(step placement.Step) bool {
 	store, _ := ctl.env.Cluster().Store(step.Outgoing)
 	return step.Action == placement.EnterJoint && step.Outgoing != 0 && store.Status != placement.Gone
+}
+
+// dropsUnheard reports whether that voter may be the last that could show the leader to be wrong.
+func (ctl *Controller) dropsUnheard(step placement.Step) bool {
+	v := &ctl.vouching
+	return ctl.dropsWitness(step) && ctl.state().Steady() && v.generation == ctl.desc().Generation && slices.Contains(v.unheard, step.Outgoing)
 }
 
 func (ctl *Controller) vouchedFor(c *consistencyCheck) bool {
@@ -124,6 +138,25 @@ func (ctl *Controller) TakeObjection(store uint64) {
 		ctl.differing, ctl.check = rangestate.Opposed(own, other), nil
 	}
 	ctl.ReconcileIn(0)
+}
+
+// takeLateObjection is told, again and again, that data which a store has from an earlier generation contradicts the range's.
+// The voters cannot outvote one that was dropped unheard: they may all be copies, which a check has since found to agree.
+func (ctl *Controller) takeLateObjection(store, generation uint64) {
+	switch s := ctl.state(); {
+	case !s.Steady() || ctl.sawDifference() || ctl.changing():
+	case s.Range.Unheard <= generation:
+		ctl.TakeObjection(store)
+	case ctl.propose(s.DisputeWith(s.Range.OnStore(ctl.env.Store), store, ctl.leaving)):
+		ctl.env.Counters.Disagreements.Add(1)
+		ctl.logger().Error("replicas hold different data, as one that was replaced has shown", "store", store)
+		ctl.keptBy, ctl.meter.checkAt = nil, ctl.clock.Now()
+	}
+}
+
+func (ctl *Controller) leaving(id uint64) bool {
+	store, _ := ctl.env.Cluster().Store(id)
+	return store.Leaving
 }
 
 // objection returns the store whose objection awaits a verdict, or 0.

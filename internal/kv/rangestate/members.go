@@ -55,6 +55,9 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 		if outgoing := desc.OnStore(change.Outgoing); outgoing != nil {
 			outgoing.Leaving = true
 		}
+		if change.Unheard {
+			desc.Unheard = desc.Generation + 2 // it is a member for two more entries
+		}
 	case wire.MemberChange_LEAVE_JOINT:
 		for _, m := range desc.Members {
 			m.Learner, m.Joining = m.Learner || m.Leaving, false

@@ -92,6 +92,7 @@ func (s State) commit(c *wire.Commit, at Position) State {
 	next := s.nextGeneration(at)
 	next.Merge, next.Range.End = nil, c.Right.End
 	next.Range.Generation = max(next.Range.Generation, c.Right.Generation+1)
+	next.Range.Unheard = max(next.Range.Unheard, c.Right.Unheard)
 	return next
 }
 

@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"math"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -52,6 +53,26 @@ func (s State) noteDifference(c *wire.Change) State {
 // Opposed returns two members as parties that differ.
 func Opposed(a, b *seampb.Member) []*wire.Party {
 	return []*wire.Party{{Replica: a.Replica, Store: a.Store, Opinion: a.Replica}, {Replica: b.Replica, Store: b.Store, Opinion: b.Replica}}
+}
+
+// formerVoter stands for the ID of a party that had left before the dispute, perhaps from another range.
+const formerVoter = math.MaxUint64
+
+// DisputeWith returns the change by which a store that was dropped unheard contradicts a member.
+// That store clears nothing until it has kept a copy.
+func (s State) DisputeWith(m *seampb.Member, store uint64, leaving func(store uint64) bool) *wire.Change {
+	parties := Opposed(m, &seampb.Member{Replica: formerVoter, Store: store})
+	parties[0].WasLeaving, parties[1].WasLeaving, parties[1].Kept = leaving(m.Store), leaving(store), true
+	return s.disputing(parties)
+}
+
+// HasHeard reports whether the log has dealt with the objection of a store whose data is of a generation.
+// One that is no voter, and was not dropped unheard, has been outvoted.
+func (s State) HasHeard(store, generation uint64) bool {
+	if slices.ContainsFunc(s.Parties, func(p *wire.Party) bool { return p.Store == store }) {
+		return true
+	}
+	return s.Range.Unheard <= generation && (!slices.Contains(s.Range.Voters(), store) || s.Range.OnStore(store).Replica == s.Diverged)
 }
 
 // HoldsInDoubt reports whether the members may have different holds, decisions or thresholds.

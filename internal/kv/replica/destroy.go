@@ -75,7 +75,8 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 	}
 	since := cmp.Or(r.remnant.dismissedAt, r.host.Now())
 	r.remnant.dismissedAt = since
-	if by := proof.by; by == nil && !r.MayClear(nil, since) || len(by.GetEnd()) > 0 && !r.MayClear(by.End, since) {
+	heard := r.HasTestified(nil, proof.by == nil)
+	if by := proof.by; by == nil && !r.MayClear(nil, since) || len(by.GetEnd()) > 0 && !r.MayClear(by.End, since) || !heard {
 		return false, nil
 	}
 	r.destroy(b, proof.by)

@@ -64,6 +64,10 @@ type custody struct {
 	askedAt time.Duration
 }
 
+func (r *Replica) hasSaved(span keys.Span) bool {
+	return r.remnant.savedAt == r.raft.Applied().Index && r.remnant.savedFrom <= string(span.Start)
+}
+
 // MayClear reports whether the replica's keys from one on can go, though nothing takes their place. since is when
 // the clearing became due: nothing that was asked earlier counts. If they cannot, it asks who keeps them, and
 // after RemnantPatience sets about saving them, so a later call will succeed. Call it exclusively.
@@ -73,7 +77,7 @@ func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 		return true
 	}
 	span := r.desc().Span().Intersect(keys.Span{Start: from})
-	if span.Empty() || k.savedAt == r.raft.Applied().Index && k.savedFrom <= string(span.Start) {
+	if span.Empty() || r.hasSaved(span) {
 		return true
 	}
 	doubts, known := r.doubts(span, max(since, r.host.Now()-custodyLasts-k.slack))
@@ -139,7 +143,10 @@ func (r *Replica) askForCustody(doubts []doubt) {
 // TakeCustody takes another voter's answer. Call it on the worker.
 func (r *Replica) TakeCustody(answer *wire.Custody) {
 	k, askedAt, start := &r.remnant, time.Duration(answer.AskedAt), string(answer.Start)
-	if !r.state.HasData() || answer.Generation != r.desc().Generation || k.answers[start].askedAt >= askedAt {
+	if !r.state.HasData() || answer.Generation != r.desc().Generation {
+		return
+	}
+	if r.takeSources(answer); k.answers[start].askedAt >= askedAt {
 		return
 	}
 	if k.answers == nil {

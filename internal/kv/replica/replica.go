@@ -42,6 +42,7 @@ type Replica struct {
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords
 	remnant     remnant
+	witness     witness
 	// These are set while it counts in Env.outrun and Env.alone.
 	outrun, alone bool
 	// fellows is its part of Env.fellows, or nil.
@@ -134,6 +135,14 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.tell(c.Origin, r.rangeID, &wire.Control{SourcesAnswer: &wire.Digest{Sources: r.checker.lineage.from(r.env.Store)}})
 	case c.DigestAgreed != nil:
 		r.checker.takeAgreement(c.DigestAgreed)
+	case c.ValuesQuestion != nil:
+		r.answerValues(c.Origin, c.ValuesQuestion)
+	case c.ValuesAnswer != nil:
+		r.takeValues(c.ValuesAnswer)
+	case c.Objection != nil && r.state.HasData() && r.rangeState.HasHeard(c.Origin, c.Objection.Generation):
+		r.tell(c.Origin, c.Objection.Range, &wire.Control{ObjectionHeard: c.Objection.CloneVT()})
+	case c.ObjectionHeard != nil:
+		r.takeObjectionHeard(c.ObjectionHeard)
 	case c.KeepCopy != 0:
 		r.checker.keepCopy(c.Origin, c.KeepCopy)
 	case r.raft.Serving(), c.CopyKept != 0 && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot

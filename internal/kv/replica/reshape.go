@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -38,6 +39,16 @@ func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
 	if commit := e.Change.Commit; takesEffect && commit != nil && !r.holdsRight(commit) {
 		r.raft.Halt(e.Index, fmt.Errorf("it merges with range %d, which is not frozen here", commit.Right.Id))
 		return nil
+	}
+	if takesEffect && e.Change.Split != nil {
+		right, err := owners.RightHalf(next.RightHalf().Range)
+		if err != nil {
+			return err
+		}
+		if right == nil && !r.HasTestified(e.Change.Split.Key, true) { // its keys would be cleared (R22)
+			r.clock.WakeIn(peers.Interval)
+			return nil
+		}
 	}
 	r.take(e)
 	r.raft.FinishApplying()

@@ -62,10 +62,7 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 	}
 	desc := h.RangeState.Range
 	earlier := r.desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
-	rebuilt := slices.ContainsFunc(h.Progress.Lost, func(g *wire.Gap) bool {
-		return g.Generation > r.desc().Generation && !r.data.Lost.Include(decodeGap(g))
-	})
-	if !earlier || rebuilt {
+	if !earlier || r.rebuiltSince(h.Progress.Lost) {
 		return
 	}
 	data, err := r.env.Engine.Pin(r.span.Intersect(desc.Span()), r.data.Tombstones)
@@ -73,11 +70,22 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 		r.host.Fail(err)
 		return
 	}
-	complete := r.data.Closed
-	if unstored := r.data.Holds.Holds().Unstored(); unstored != 0 { // R28
-		complete = min(complete, unstored-1)
+	c.Include(data, r.complete())
+}
+
+// rebuiltSince reports whether later data with these gaps may lack writes that the replica has.
+func (r *Replica) rebuiltSince(lost []*wire.Gap) bool {
+	return slices.ContainsFunc(lost, func(g *wire.Gap) bool {
+		return g.Generation > r.desc().Generation && !r.data.Lost.Include(decodeGap(g))
+	})
+}
+
+// complete returns the time up to which the replica has every write (R28).
+func (r *Replica) complete() int64 {
+	if unstored := r.data.Holds.Holds().Unstored(); unstored != 0 {
+		return min(r.data.Closed, unstored-1)
 	}
-	c.Include(data, complete)
+	return r.data.Closed
 }
 
 // SnapshotContradicted is told that a store has refused a snapshot, as its own data differs. Call it on the worker.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -134,6 +135,7 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 			continue
 		}
 		if err := s.maySubsume(h, held.Value, plan); err != nil {
+			held.Value.NoteInTheWay()
 			w := s.workerOf(held.Value.RangeID())
 			if w.Post(held.Value.Wake); h.Pressing {
 				w.Post(held.Value.Raft().AskToBePressed)
@@ -142,12 +144,30 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 		}
 		plan.subsumed = append(plan.subsumed, held.Value)
 	}
+	witness := unheard(desc, plan.subsumed, widest)
 	if widest != nil && !widest.MayClear(desc.End, since) {
 		plan.retryUntil = since + widest.RemnantPatience() + 2*peers.Interval // by then it has begun to save them
 		return plan, fmt.Errorf("range %d may have the last copy of the keys beyond it", widest.RangeID())
 	}
+	if witness != nil {
+		plan.retryUntil = since + witness.RemnantPatience()
+		return plan, fmt.Errorf("range %d has keys that are yet to be compared", witness.RangeID())
+	}
 	plan.attachment, err = replica.DecodeAttachment(h.Attachment)
 	return plan, err
+}
+
+// unheard returns a replica that must first compare keys which a snapshot would take from it (R22), or nil. They all set about it.
+func unheard(desc *seampb.Descriptor, subsumed []*replica.Replica, widest *replica.Replica) (witness *replica.Replica) {
+	for _, r := range subsumed {
+		if r.DroppedUnheard(desc) && !r.HasTestified(nil, true) {
+			witness = r
+		}
+	}
+	if widest != nil && !widest.HasTestified(desc.End, true) {
+		witness = widest
+	}
+	return witness
 }
 
 // maySubsume says why a snapshot may not replace a replica that it overlaps, or nil.

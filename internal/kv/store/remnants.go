@@ -23,7 +23,11 @@ func (w *worker) answerCustody(from raftgroup.Sender, rangeID uint64, q *wire.Cu
 		return
 	}
 	if s.supersedes(keys.Span{Start: q.Start, End: q.End}, q.Generation) {
-		w.Answer(from, s.env.Control(rangeID, &wire.Control{CustodyAnswer: q.CloneVT()}))
+		answer := q.CloneVT()
+		if r := w.Local(rangeID); r != nil {
+			answer.Sources = r.SourcesFor(q)
+		}
+		w.Answer(from, s.env.Control(rangeID, &wire.Control{CustodyAnswer: answer}))
 	}
 }
 

@@ -173,7 +173,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -921,8 +921,14 @@ type Control struct {
 	// From a voter's store that has no replica yet to another, and its answer to the process that asked.
 	CustodyQuestion *Custody `protobuf:"bytes,63,opt,name=custody_question,json=custodyQuestion,proto3" json:"custody_question,omitempty"`
 	CustodyAnswer   *Custody `protobuf:"bytes,64,opt,name=custody_answer,json=custodyAnswer,proto3" json:"custody_answer,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From a replica that is about to lose some keys to a voter that has them now, and its answer.
+	ValuesQuestion *Values `protobuf:"bytes,77,opt,name=values_question,json=valuesQuestion,proto3" json:"values_question,omitempty"`
+	ValuesAnswer   *Values `protobuf:"bytes,78,opt,name=values_answer,json=valuesAnswer,proto3" json:"values_answer,omitempty"`
+	// From that replica to the voters, if an answer contradicts its data, and their word that the log has dealt with it.
+	Objection      *Values `protobuf:"bytes,79,opt,name=objection,proto3" json:"objection,omitempty"`
+	ObjectionHeard *Values `protobuf:"bytes,80,opt,name=objection_heard,json=objectionHeard,proto3" json:"objection_heard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -1109,6 +1115,138 @@ func (x *Control) GetCustodyAnswer() *Custody {
 	return nil
 }
 
+func (x *Control) GetValuesQuestion() *Values {
+	if x != nil {
+		return x.ValuesQuestion
+	}
+	return nil
+}
+
+func (x *Control) GetValuesAnswer() *Values {
+	if x != nil {
+		return x.ValuesAnswer
+	}
+	return nil
+}
+
+func (x *Control) GetObjection() *Values {
+	if x != nil {
+		return x.Objection
+	}
+	return nil
+}
+
+func (x *Control) GetObjectionHeard() *Values {
+	if x != nil {
+		return x.ObjectionHeard
+	}
+	return nil
+}
+
+// Values asks for a hash of each value in a span that was written by one time, and can be read at another (R22).
+type Values struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are the asker's.
+	Range      uint64 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Start      []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	// An answer may end sooner, and be read later.
+	End       []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	WrittenBy int64  `protobuf:"fixed64,5,opt,name=written_by,json=writtenBy,proto3" json:"written_by,omitempty"`
+	ReadAt    int64  `protobuf:"fixed64,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	// In an answer: the hashes in the order of their keys, and the span's gaps.
+	Hashes        []uint64 `protobuf:"fixed64,7,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Lost          []*Gap   `protobuf:"bytes,8,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Values) Reset() {
+	*x = Values{}
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Values) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Values) ProtoMessage() {}
+
+func (x *Values) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Values.ProtoReflect.Descriptor instead.
+func (*Values) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Values) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Values) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Values) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Values) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Values) GetWrittenBy() int64 {
+	if x != nil {
+		return x.WrittenBy
+	}
+	return 0
+}
+
+func (x *Values) GetReadAt() int64 {
+	if x != nil {
+		return x.ReadAt
+	}
+	return 0
+}
+
+func (x *Values) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Values) GetLost() []*Gap {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 // Digest is a hash of all of a range's replicated state, as of a check's entry in its log.
 type Digest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1126,7 +1264,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1276,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1289,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1209,7 +1347,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1359,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1372,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -1308,7 +1446,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1458,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1471,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -1369,18 +1507,20 @@ func (x *Survey) GetRoster() uint64 {
 type Custody struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These three are the asker's. The time is a reading of its monotonic clock.
-	Range         uint64 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	AskedAt       int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
-	Start         []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	Range      uint64 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	AskedAt    int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Start      []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End        []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// In an answer: as in a Digest, if they would show that the keys need no further witness.
+	Sources       []uint64 `protobuf:"varint,6,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1532,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1545,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Custody) GetRange() uint64 {
@@ -1443,6 +1583,13 @@ func (x *Custody) GetEnd() []byte {
 	return nil
 }
 
+func (x *Custody) GetSources() []uint64 {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 // ReadIndexRequest asks whether the sender still leads some ranges (R2).
 type ReadIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1455,7 +1602,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1614,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1627,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadIndexRequest) GetRound() uint64 {
@@ -1508,7 +1655,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1667,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1680,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadIndexResponse) GetRound() uint64 {
@@ -1574,7 +1721,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1733,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1746,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1698,7 +1845,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1857,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1870,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1815,7 +1962,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1974,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1987,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -1968,7 +2115,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alearner\x18\x1e \x01(\bR\alearner\"\xe5\b\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\xd2\n" +
+	"\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
@@ -1993,7 +2141,23 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x10sources_question\x18K \x01(\bR\x0fsourcesQuestion\x12;\n" +
 	"\x0esources_answer\x18L \x01(\v2\x14.seam.wire.v1.DigestR\rsourcesAnswer\x12@\n" +
 	"\x10custody_question\x18? \x01(\v2\x15.seam.wire.v1.CustodyR\x0fcustodyQuestion\x12<\n" +
-	"\x0ecustody_answer\x18@ \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\"\x7f\n" +
+	"\x0ecustody_answer\x18@ \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\x12=\n" +
+	"\x0fvalues_question\x18M \x01(\v2\x14.seam.wire.v1.ValuesR\x0evaluesQuestion\x129\n" +
+	"\rvalues_answer\x18N \x01(\v2\x14.seam.wire.v1.ValuesR\fvaluesAnswer\x122\n" +
+	"\tobjection\x18O \x01(\v2\x14.seam.wire.v1.ValuesR\tobjection\x12=\n" +
+	"\x0fobjection_heard\x18P \x01(\v2\x14.seam.wire.v1.ValuesR\x0eobjectionHeard\"\xdd\x01\n" +
+	"\x06Values\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"written_by\x18\x05 \x01(\x10R\twrittenBy\x12\x17\n" +
+	"\aread_at\x18\x06 \x01(\x10R\x06readAt\x12\x16\n" +
+	"\x06hashes\x18\a \x03(\x06R\x06hashes\x12%\n" +
+	"\x04lost\x18\b \x03(\v2\x11.seam.wire.v1.GapR\x04lost\"\x7f\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
@@ -2015,7 +2179,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +
 	"\x05range\x18\x03 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
-	"\x06roster\x18\x04 \x01(\x06R\x06roster\"\x82\x01\n" +
+	"\x06roster\x18\x04 \x01(\x06R\x06roster\"\x9c\x01\n" +
 	"\aCustody\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
 	"\n" +
@@ -2023,7 +2187,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\fR\x03end\"@\n" +
+	"\x03end\x18\x05 \x01(\fR\x03end\x12\x18\n" +
+	"\asources\x18\x06 \x03(\x04R\asources\"@\n" +
 	"\x10ReadIndexRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06claims\x18\x02 \x03(\x04R\x06claims\"A\n" +
@@ -2083,7 +2248,7 @@ func file_internal_kv_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
@@ -2092,60 +2257,67 @@ var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(*Message)(nil),           // 4: seam.wire.v1.Message
 	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
 	(*Control)(nil),           // 6: seam.wire.v1.Control
-	(*Digest)(nil),            // 7: seam.wire.v1.Digest
-	(*MergeTerms)(nil),        // 8: seam.wire.v1.MergeTerms
-	(*Survey)(nil),            // 9: seam.wire.v1.Survey
-	(*Custody)(nil),           // 10: seam.wire.v1.Custody
-	(*ReadIndexRequest)(nil),  // 11: seam.wire.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 12: seam.wire.v1.ReadIndexResponse
-	(*Transfer)(nil),          // 13: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 14: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 15: seam.wire.v1.IDGrant
-	(*Reach)(nil),             // 16: seam.wire.v1.Reach
-	(*seampb.Route)(nil),      // 17: seam.v1.Route
-	(*Attempt)(nil),           // 18: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 19: seam.v1.Descriptor
-	(*RangeState)(nil),        // 20: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 21: seam.wire.v1.Progress
+	(*Values)(nil),            // 7: seam.wire.v1.Values
+	(*Digest)(nil),            // 8: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 9: seam.wire.v1.MergeTerms
+	(*Survey)(nil),            // 10: seam.wire.v1.Survey
+	(*Custody)(nil),           // 11: seam.wire.v1.Custody
+	(*ReadIndexRequest)(nil),  // 12: seam.wire.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil), // 13: seam.wire.v1.ReadIndexResponse
+	(*Transfer)(nil),          // 14: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 15: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 16: seam.wire.v1.IDGrant
+	(*Reach)(nil),             // 17: seam.wire.v1.Reach
+	(*seampb.Route)(nil),      // 18: seam.v1.Route
+	(*Attempt)(nil),           // 19: seam.wire.v1.Attempt
+	(*Gap)(nil),               // 20: seam.wire.v1.Gap
+	(*seampb.Descriptor)(nil), // 21: seam.v1.Descriptor
+	(*RangeState)(nil),        // 22: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 23: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
 	4,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	11, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
-	12, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
-	13, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	15, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	12, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
+	13, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
+	14, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	16, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
 	0,  // 6: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
 	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
 	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	16, // 9: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
-	17, // 10: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	9,  // 11: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	9,  // 12: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	8,  // 13: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	8,  // 14: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	18, // 15: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	18, // 16: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	18, // 17: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	18, // 18: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	18, // 19: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	7,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	7,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	7,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	7,  // 23: seam.wire.v1.Control.sources_answer:type_name -> seam.wire.v1.Digest
-	10, // 24: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
-	10, // 25: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
-	17, // 26: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	19, // 27: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 28: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	14, // 29: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	20, // 30: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	21, // 31: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	17, // 9: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
+	18, // 10: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	10, // 11: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	10, // 12: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	9,  // 13: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	9,  // 14: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	19, // 15: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	19, // 16: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	19, // 17: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	19, // 18: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	19, // 19: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	8,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	8,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	8,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	8,  // 23: seam.wire.v1.Control.sources_answer:type_name -> seam.wire.v1.Digest
+	11, // 24: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
+	11, // 25: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
+	7,  // 26: seam.wire.v1.Control.values_question:type_name -> seam.wire.v1.Values
+	7,  // 27: seam.wire.v1.Control.values_answer:type_name -> seam.wire.v1.Values
+	7,  // 28: seam.wire.v1.Control.objection:type_name -> seam.wire.v1.Values
+	7,  // 29: seam.wire.v1.Control.objection_heard:type_name -> seam.wire.v1.Values
+	20, // 30: seam.wire.v1.Values.lost:type_name -> seam.wire.v1.Gap
+	18, // 31: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	21, // 32: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 33: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	15, // 34: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	22, // 35: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	23, // 36: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }
@@ -2160,7 +2332,7 @@ func file_internal_kv_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_peer_proto_rawDesc), len(file_internal_kv_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1961,7 +1961,9 @@ type MemberChange struct {
 	Store    uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	Outgoing uint64                 `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// Becomes the descriptor's.
-	Heading       []uint64 `protobuf:"varint,4,rep,packed,name=heading,proto3" json:"heading,omitempty"`
+	Heading []uint64 `protobuf:"varint,4,rep,packed,name=heading,proto3" json:"heading,omitempty"`
+	// The outgoing voter gave no digest, and no other has vouched for the leader.
+	Unheard       bool `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2022,6 +2024,13 @@ func (x *MemberChange) GetHeading() []uint64 {
 		return x.Heading
 	}
 	return nil
+}
+
+func (x *MemberChange) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 type Thresholds struct {
@@ -2390,12 +2399,13 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06Commit\x12,\n" +
 	"\x06freeze\x18\x01 \x01(\v2\x14.seam.wire.v1.FreezeR\x06freeze\x12)\n" +
 	"\x05right\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05right\x12\x16\n" +
-	"\x06closed\x18\x03 \x01(\x10R\x06closed\"\xde\x01\n" +
+	"\x06closed\x18\x03 \x01(\x10R\x06closed\"\xf8\x01\n" +
 	"\fMemberChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.seam.wire.v1.MemberChange.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x01(\x04R\boutgoing\x12\x18\n" +
-	"\aheading\x18\x04 \x03(\x04R\aheading\"M\n" +
+	"\aheading\x18\x04 \x03(\x04R\aheading\x12\x18\n" +
+	"\aunheard\x18\x06 \x01(\bR\aunheard\"M\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +

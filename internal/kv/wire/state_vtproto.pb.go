@@ -652,6 +652,7 @@ func (m *MemberChange) CloneVT() *MemberChange {
 	r.Kind = m.Kind
 	r.Store = m.Store
 	r.Outgoing = m.Outgoing
+	r.Unheard = m.Unheard
 	if rhs := m.Heading; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1675,6 +1676,9 @@ func (this *MemberChange) EqualVT(that *MemberChange) bool {
 		}
 	}
 	if this.Outgoing != that.Outgoing {
+		return false
+	}
+	if this.Unheard != that.Unheard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3632,6 +3636,16 @@ func (m *MemberChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unheard {
+		i--
+		if m.Unheard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Outgoing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outgoing))
 		i--
@@ -4522,6 +4536,9 @@ func (m *MemberChange) SizeVT() (n int) {
 	}
 	if m.Outgoing != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outgoing))
+	}
+	if m.Unheard {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8912,6 +8929,26 @@ func (m *MemberChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unheard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13463,6 +13500,26 @@ func (m *MemberChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unheard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

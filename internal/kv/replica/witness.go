@@ -1,0 +1,336 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// A replica that was away may be the last that is no copy of a wrong leader (R22). So before it loses keys that no snapshot
+// is held against, it compares them, a page at a time, with a voter of the range that has them now. It does so if
+//
+//   - that range has since dropped a voter unheard, or
+//   - this store is one of its voters, and no two others are known to be independent.
+//
+// Each value that was written in the replica's time, and that the voter can still read, must be here and the same.
+// If it is not, the replica objects until the range's log has that, and then keeps a remnant.
+
+const (
+	// A page ends after so many hashes, or after so many bytes have been read for it.
+	pageHashes, pageBytes = 8 << 10, 4 << 20
+	// voterPatience is how long one voter has to answer. After witnessPatience with no answer from
+	// any, keys that are in the way of another replica are saved as a remnant instead.
+	voterPatience   = 5 * peers.Interval
+	witnessPatience = 10 * time.Second
+)
+
+// witness is the replica's part in that, on either side.
+type witness struct {
+	// answering is set while it reads a page for another.
+	answering bool
+	*testimony
+}
+
+// testimony is how far the comparison has got. It holds for one applied index.
+type testimony struct {
+	applied uint64
+	// The keys from the first up to the rest need no more.
+	first []byte
+	rest  keys.Span
+	done  bool
+	// question is the open one. asked counts its copies, the first of which was sent at silentSince.
+	question             *wire.Values
+	asked                int
+	silentSince, askedAt time.Duration
+	comparing, inTheWay  bool
+	// contradicted is set while the question's answer awaits a verdict, and objected once any has had one.
+	contradicted, objected bool
+	// custodians are the answers in which voters have named their data's sources.
+	custodians []*wire.Custody
+}
+
+// generation is the last in which the replica was a member.
+func (r *Replica) generation() uint64 {
+	if r.raft.Removed() {
+		return r.desc().Generation - 1
+	}
+	return r.desc().Generation
+}
+
+// DroppedUnheard reports whether the replica may be a voter that a later range has lost uncompared. Call it exclusively.
+func (r *Replica) DroppedUnheard(later *seampb.Descriptor) bool {
+	return later.GetUnheard() > r.generation()
+}
+
+// NoteInTheWay is told that a snapshot waits for the replica to go. Call it exclusively.
+func (r *Replica) NoteInTheWay() {
+	if t := r.witness.testimony; t != nil {
+		t.inTheWay = true
+	}
+}
+
+// HasTestified reports whether the replica's keys from one on have shown all that they can. If not it
+// sets about that, so a later call will succeed. inTheWay says that another replica waits. Call it exclusively.
+func (r *Replica) HasTestified(from []byte, inTheWay bool) bool {
+	if !r.state.HasData() || r.doubted() { // the log has its opinion
+		return true
+	}
+	span := r.desc().Span().Intersect(keys.Span{Start: from})
+	if span.Empty() {
+		return true
+	}
+	t := r.testimony()
+	if t == nil || bytes.Compare(span.Start, t.first) < 0 {
+		t = &testimony{applied: r.raft.Applied().Index, first: span.Start, rest: span}
+		r.witness.testimony = t
+	}
+	t.inTheWay = t.inTheWay || inTheWay
+	owner := r.nextToCompare(t)
+	unanswered := t.asked > placement.Replication && !t.comparing && !t.contradicted &&
+		r.host.Now() >= t.silentSince+witnessPatience+r.remnant.slack && (t.inTheWay || !r.DroppedUnheard(owner.GetRange()))
+	needsRemnant := t.done && t.objected || !t.done && unanswered
+	span.Start = t.first
+	if t.done && !t.objected || needsRemnant && r.hasSaved(span) {
+		return true
+	}
+	r.host.Post(func() {
+		if r.testify(t); needsRemnant && r.testimony() == t && !r.remnant.busy {
+			r.saveRemnant(span)
+		}
+	})
+	return false
+}
+
+// testimony returns nil unless one is under way for the present data.
+func (r *Replica) testimony() *testimony {
+	if t := r.witness.testimony; t != nil && r.state.HasData() && t.applied == r.raft.Applied().Index {
+		return t
+	}
+	return nil
+}
+
+// nextToCompare passes over the keys that need no witness, and returns the range that has the next, if that is known.
+func (r *Replica) nextToCompare(t *testimony) *seampb.Route {
+	for !t.done {
+		owner := r.env.Directory.Lookup(t.rest.Start)
+		desc := owner.GetRange()
+		switch {
+		case desc.GetGeneration() <= r.generation():
+			return nil
+		case t.contradicted, r.DroppedUnheard(desc):
+			return owner
+		case slices.Contains(desc.Voters(), r.env.Store) && !t.hasTwoOpinions(t.rest.Intersect(desc.Span())):
+			return owner
+		}
+		t.passTo(desc.End)
+	}
+	return nil
+}
+
+func (t *testimony) passTo(end []byte) {
+	t.done = keys.CompareEnds(end, t.rest.End) >= 0
+	t.rest.Start, t.question, t.asked, t.contradicted = end, nil, 0, false
+}
+
+// hasTwoOpinions reports whether two other voters have a span's keys, and neither is a copy of the other.
+func (t *testimony) hasTwoOpinions(span keys.Span) bool {
+	var seen []*wire.Digest
+	for _, a := range t.custodians {
+		if (keys.Span{Start: a.Start, End: a.End}).Covers(span) {
+			seen = append(seen, &wire.Digest{Sources: a.Sources})
+		}
+	}
+	return slices.ContainsFunc(seen, func(a *wire.Digest) bool {
+		return slices.ContainsFunc(seen, func(b *wire.Digest) bool { return rangestate.Vouches(a, b) })
+	})
+}
+
+// SourcesFor returns nil unless the replica has all the keys in question, and its sources go back to the asker's time. Call it on the worker.
+func (r *Replica) SourcesFor(q *wire.Custody) []uint64 {
+	if !r.state.HasData() || !r.span.Covers(keys.Span{Start: q.Start, End: q.End}) || r.desc().Unheard > q.Generation {
+		return nil
+	}
+	return r.checker.lineage.from(r.env.Store)
+}
+
+func (r *Replica) takeSources(answer *wire.Custody) {
+	t := r.testimony()
+	if answer = answer.CloneVT(); t == nil || len(answer.Sources) == 0 {
+		return
+	}
+	if answer.AskedAt = 0; !slices.ContainsFunc(t.custodians, answer.EqualVT) {
+		t.custodians = append(t.custodians, answer)
+		r.collectIfObsolete()
+	}
+}
+
+// testify sends the next question or objection, if one is due. A question goes to each voter in turn, and first to the leader.
+func (r *Replica) testify(t *testimony) {
+	if r.testimony() != t {
+		return
+	}
+	owner, now := r.nextToCompare(t), r.host.Now()
+	if t.done || t.comparing || t.asked > 0 && now < t.askedAt+voterPatience {
+		return
+	}
+	if t.asked == 0 {
+		t.silentSince = now
+	}
+	if t.asked, t.askedAt = t.asked+1, now; owner == nil {
+		return
+	}
+	if t.question == nil {
+		t.question = &wire.Values{
+			Range: r.rangeID, Generation: r.generation(), Start: t.rest.Start, End: t.rest.End,
+			WrittenBy: r.complete(), ReadAt: max(r.complete(), r.data.GCThreshold),
+		}
+	}
+	voters := slices.DeleteFunc(owner.Range.Voters(), func(store uint64) bool {
+		return store == r.env.Store || r.env.Peers.Health(store) == peers.Silent
+	})
+	for i, store := range voters {
+		if t.contradicted {
+			r.tell(store, owner.Range.Id, &wire.Control{Objection: t.question})
+		} else if i == (max(slices.Index(voters, owner.Leader), 0)+t.asked-1)%len(voters) {
+			r.tell(store, owner.Range.Id, &wire.Control{ValuesQuestion: t.question})
+		}
+	}
+}
+
+// answerValues ignores a question that it cannot answer now, as it will be repeated.
+func (r *Replica) answerValues(store uint64, q *wire.Values) {
+	able := func() bool {
+		return r.Supersedes(r.View(), q.Generation) && r.state.HasData() && r.span.Contains(q.Start) && r.data.Closed >= q.WrittenBy
+	}
+	if r.witness.answering || !able() {
+		return
+	}
+	r.witness.answering = true
+	answer := q.CloneVT()
+	r.host.Background(Vouching, func() Job {
+		if r.witness.answering = able(); !r.witness.answering {
+			return nil
+		}
+		span := r.span.Intersect(keys.Span{Start: answer.Start, End: answer.End})
+		answer.End, answer.ReadAt, answer.Lost = span.End, max(answer.ReadAt, r.data.GCThreshold), encodeGaps(r.data.Lost.Within(span))
+		var read int
+		return r.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
+			if len(answer.Hashes) == pageHashes || read >= pageBytes {
+				answer.End = bytes.Clone(item.Key)
+				return false
+			}
+			if read += len(item.Key) + len(item.Value); item.Modified <= answer.WrittenBy {
+				answer.Hashes = append(answer.Hashes, hashValue(item))
+			}
+			return true
+		}, func(whole bool) {
+			if r.witness.answering = false; whole {
+				r.tell(store, answer.Range, &wire.Control{ValuesAnswer: answer})
+			}
+		})
+	})
+}
+
+// answers reports whether a message is about the open question. What it says is true however late it comes.
+func (t *testimony) answers(a *wire.Values) bool {
+	if t == nil || t.question == nil {
+		return false
+	}
+	q := t.question
+	return a.Generation == q.Generation && a.WrittenBy == q.WrittenBy && a.ReadAt >= q.ReadAt && bytes.Equal(a.Start, q.Start)
+}
+
+// takeValues requires the answer's values to be among the replica's. If they are as of its own time, they must be all of them.
+func (r *Replica) takeValues(a *wire.Values) {
+	t := r.testimony()
+	if !t.answers(a) || t.comparing || t.contradicted {
+		return
+	}
+	q, a := t.question, a.CloneVT()
+	if r.rebuiltSince(a.Lost) {
+		r.passTo(t, a.End)
+		return
+	}
+	t.comparing = true
+	r.host.Background(Vouching, func() Job {
+		if r.testimony() != t {
+			return nil
+		}
+		theirs, missing := a.Hashes, false
+		return r.scanValues(r.span.Intersect(keys.Span{Start: a.Start, End: a.End}), q.ReadAt, func(item *seampb.Item) bool {
+			if len(theirs) > 0 && theirs[0] == hashValue(item) {
+				theirs = theirs[1:]
+			} else if a.ReadAt == a.WrittenBy {
+				missing = true
+			}
+			return !missing
+		}, func(whole bool) {
+			switch t.comparing = false; {
+			case t.question != q:
+			case whole && (missing || len(theirs) > 0):
+				r.logger().Error("this replica's data contradicts that of the range which has its keys now", "from", string(a.Start), "to", string(a.End))
+				t.contradicted, t.asked = true, 0
+				r.testify(t)
+			default: // data that cannot be read says nothing
+				r.passTo(t, a.End)
+			}
+		})
+	})
+}
+
+// takeObjectionHeard leaves the other ranges of the replica's keys to be compared.
+func (r *Replica) takeObjectionHeard(a *wire.Values) {
+	if t := r.testimony(); t.answers(a) && t.contradicted {
+		if owner := r.nextToCompare(t); owner != nil {
+			t.objected = true
+			r.passTo(t, owner.Range.End)
+		}
+	}
+}
+
+func (r *Replica) passTo(t *testimony, end []byte) {
+	t.passTo(end)
+	if r.testify(t); t.done {
+		r.collectIfObsolete()
+	}
+}
+
+func hashValue(item *seampb.Item) uint64 {
+	var numbers []byte
+	for _, n := range []uint64{xxhash.Sum64(item.Key), xxhash.Sum64(item.Value), uint64(item.Modified), uint64(item.Created), uint64(item.Version)} {
+		numbers = binary.LittleEndian.AppendUint64(numbers, n)
+	}
+	return xxhash.Sum64(numbers)
+}
+
+// scanValues returns a job that visits some of the replica's values. It then tells the worker whether they could be read.
+func (r *Replica) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) Job {
+	data, err := r.env.Engine.Pin(span, r.data.Tombstones)
+	if err != nil {
+		r.host.Fail(err)
+		return nil
+	}
+	return &scanJob{data, func() error {
+		err := data.Scan(at, visit)
+		r.host.Post(func() { then(err == nil) })
+		return err
+	}}
+}
+
+type scanJob struct {
+	*mvcc.View
+	scan func() error
+}
+
+func (j *scanJob) Step() (bool, error) { return true, j.scan() }
