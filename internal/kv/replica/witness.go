@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -54,8 +55,10 @@ type testimony struct {
 	asked                int
 	silentSince, askedAt time.Duration
 	comparing, inTheWay  bool
-	// contradicted is set while the question's answer awaits a verdict, and objected once any has had one.
-	contradicted, objected bool
+	// contradicted is set while the question's answer awaits a verdict.
+	contradicted bool
+	// objected are the keys from the first that has had one.
+	objected *keys.Span
 	// custodians are the answers in which voters have named their data's sources.
 	custodians []*wire.Custody
 }
@@ -97,19 +100,32 @@ func (r *Replica) HasTestified(from []byte, inTheWay bool) bool {
 	}
 	t.inTheWay = t.inTheWay || inTheWay
 	owner := r.nextToCompare(t)
-	unanswered := t.asked > placement.Replication && !t.comparing && !t.contradicted &&
-		r.host.Now() >= t.silentSince+witnessPatience+r.remnant.slack && (t.inTheWay || !r.DroppedUnheard(owner.GetRange()))
-	needsRemnant := t.done && t.objected || !t.done && unanswered
-	span.Start = t.first
-	if t.done && !t.objected || needsRemnant && r.hasSaved(span) {
+	if t.done && t.objected == nil {
+		return true
+	}
+	keep, settled := *cmp.Or(t.objected, &t.rest), t.done || r.hasWaitedEnough(t, owner)
+	if settled && r.hasSaved(keep) {
 		return true
 	}
 	r.host.Post(func() {
-		if r.testify(t); needsRemnant && r.testimony() == t && !r.remnant.busy {
-			r.saveRemnant(span)
+		if r.testify(t); settled && r.testimony() == t && !r.remnant.busy && !r.hasSaved(keep) {
+			r.saveRemnant(keep)
 		}
 	})
 	return false
+}
+
+// hasWaitedEnough reports whether a remnant must do instead of an answer. The keys' range may be lost, and others must not wait for it.
+func (r *Replica) hasWaitedEnough(t *testimony, owner *seampb.Route) bool {
+	if t.asked == 0 || t.comparing || t.contradicted {
+		return false
+	}
+	silence := r.host.Now() - t.silentSince
+	long := t.asked > placement.Replication && silence >= witnessPatience+r.remnant.slack
+	if r.DroppedUnheard(owner.GetRange()) {
+		return long && t.inTheWay
+	}
+	return long || r.hasSaved(t.rest) && silence >= r.RemnantPatience() // no voter would even say that it has them
 }
 
 // testimony returns nil unless one is under way for the present data.
@@ -293,7 +309,7 @@ func (r *Replica) takeValues(a *wire.Values) {
 func (r *Replica) takeObjectionHeard(a *wire.Values) {
 	if t := r.testimony(); t.answers(a) && t.contradicted {
 		if owner := r.nextToCompare(t); owner != nil {
-			t.objected = true
+			t.objected = cmp.Or(t.objected, new(t.rest))
 			r.passTo(t, owner.Range.End)
 		}
 	}

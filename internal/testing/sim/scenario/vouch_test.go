@@ -210,25 +210,153 @@ func TestRangeThatNobodyCanVouchForStillSplitsAndIsRepaired(t *testing.T) {
 	}
 }
 
-// B never had the key, and C is gone before B is back. C returns with the right value, to find that it has been replaced.
-func TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway(t *testing.T) {
-	t.Parallel()
+// startWithRareChecks has A lead, and keep so many entries of its log. A dead node is soon replaced.
+func startWithRareChecks(t *testing.T, entries int64) *Script {
+	config := Config()
+	config.Settings.LogMaxEntries, config.Settings.NodeDeadAfter, config.Settings.RangeCheckEvery = entries, 5*time.Second, 1000*time.Hour
+	s := start(t, config)
+	do(t, s, "transfer a A", "run 10s")
+	return s
+}
+
+// startWithAnUnheardVoter has D replace C, which has the only right value of a. B never had the key, and C is gone before B is back.
+func startWithAnUnheardVoter(t *testing.T) *Script {
 	s := startWithAWrongLeader(t, "crash B kill", "put a 1", "fill b e 10", "run 2s", "crash C kill")
-	do(t, s, "start B", "run 5s", "join", "run 30s", "start C", "run 30s")
-	if got := do(t, s, "on B get a recent"); got != "a=1\n" && !strings.Contains(got, "UNAVAILABLE") {
+	do(t, s, "start B", "run 5s", "join", "run 30s")
+	return s
+}
+
+// expectNoWrongRead asks every node that runs, and requires a dispute.
+func expectNoWrongRead(t *testing.T, s *Script, key string) {
+	t.Helper()
+	for _, n := range s.Nodes {
+		if n.Store() == nil {
+			continue
+		}
+		if got := do(t, s, "on "+n.Name+" get "+key+" recent"); got != key+"=1\n" && !strings.Contains(got, "UNAVAILABLE") && !strings.Contains(got, "no replica of the key") {
+			t.Errorf("a read on %s gives %s%s", n.Name, got, s.Status())
+		}
+	}
+	if got := do(t, s, "get "+key); !strings.Contains(got, "UNAVAILABLE") || !strings.Contains(s.Status(), "disputed") {
 		t.Errorf("a read gives %s%s", got, s.Status())
 	}
 }
 
-// The same, but C is still a member. The snapshot of the left half clears its right value of y.
-func TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit(t *testing.T) {
+func TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway(t *testing.T) {
 	t.Parallel()
+	s := startWithAnUnheardVoter(t)
+	do(t, s, "start C", "run 30s")
+	if got := do(t, s, "on B get a recent"); got != "a=1\n" && !strings.Contains(got, "UNAVAILABLE") {
+		t.Errorf("a read gives %s%s", got, s.Status())
+	}
+	if got := do(t, s, "kept C"); !strings.Contains(got, "range-1-replica") {
+		t.Errorf("C had the only right value, and %s", got)
+	}
+	do(t, s, "leave C", "until-no disputed")
+}
+
+func TestReplacedReplicaIsHeardWhateverHappensMeanwhile(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string][]string{
+		"the history moves on":  {"fill b e 10", "run 5m", "fill b e 10", "run 5m", "start C"},
+		"the range splits":      {"split b", "split a0", "start C"},
+		"it is merged again":    {"split b", "run 1s", "merge b", "start C"},
+		"a copy leads":          {"drain A", "run 5s", "start C"},
+		"answers are lost":      {"drop lost values_answer", "start C", "run 1m", "release lost"},
+		"objections are lost":   {"drop lost objection", "start C", "run 1m", "crash C kill", "release lost", "start C"},
+		"its disk is full":      {"start C", "space C full"},
+		"it is to have another": {"hold late values_answer", "leave D", "start C", "run 3s", "release late"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startWithAnUnheardVoter(t)
+			do(t, s, script...)
+			do(t, s, "run 30s")
+			expectNoWrongRead(t, s, "a")
+		})
+	}
+}
+
+// Only the right half is wrong, and only that was left unheard.
+func TestMergedRangeHearsTheVoterThatItsRightHalfLost(t *testing.T) {
+	t.Parallel()
+	s := startWithRareChecks(t, 8)
+	do(t, s, "split m", "transfer y A", "run 10s")
+	do(t, s, "crash B kill", "put y 1", "fill n q 10", "run 2s", "crash C kill", "corrupt A y", "start B", "run 5s", "join", "run 30s", "merge m")
+	do(t, s, "start C", "run 30s")
+	expectNoWrongRead(t, s, "y")
+}
+
+// startWithAMissedSplit has C miss a split at m, with the only right value of y. It needs a snapshot of the left half.
+func startWithAMissedSplit(t *testing.T) *Script {
 	config := Config()
 	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 1000*time.Hour
 	s := start(t, config)
 	do(t, s, "transfer a A", "run 10s", "crash B kill", "put y 1", "fill b e 10", "run 2s", "crash C kill", "corrupt A y")
-	do(t, s, "start B", "run 5s", "begin halves split m", "run 5s", "fill b e 10", "run 2s", "start C", "run 30s")
-	if got := do(t, s, "on C get y recent"); got != "y=1\n" && !strings.Contains(got, "UNAVAILABLE") {
-		t.Errorf("a read gives %s%s", got, s.Status())
+	do(t, s, "start B", "run 5s", "begin halves split m", "run 5s", "fill b e 10", "run 2s")
+	return s
+}
+
+func TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit(t *testing.T) {
+	t.Parallel()
+	s := startWithAMissedSplit(t)
+	do(t, s, "start C", "run 30s")
+	expectNoWrongRead(t, s, "y")
+	if got := do(t, s, "kept C", "put a 2", "run 5s", "stored C a"); !strings.Contains(got, "range-1-replica") || !strings.HasSuffix(got, "a=2\n") {
+		t.Errorf("C must keep its value, and catch up with the left half: %s%s", got, s.Status())
+	}
+}
+
+// C catches up with the left half from its log, but has heard already that the right half has another use for it.
+func TestSplitClearsNoRightHalfUnheard(t *testing.T) {
+	t.Parallel()
+	s := startWithRareChecks(t, 50)
+	do(t, s, "crash B kill", "put y 1", "fill b l 10", "run 2s", "crash C kill", "corrupt A y", "start B", "run 2s", "split m")
+	do(t, s, "drop left >D (r1|snapshot.*r1)", "join", "run 20s", "leave D", "drop behind >C (r1|snapshot.*r1)", "start C", "until ^C r2 .*uninitialized")
+	do(t, s, "release behind", "run 30s")
+	expectNoWrongRead(t, s, "y")
+}
+
+// Every kind of write has followed, and the values take several pages.
+func TestRightReplicaThatWasReplacedWhileAwayGoesWithoutATrace(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []string{"1s", "10m"} {
+		t.Run(wait, func(t *testing.T) {
+			t.Parallel()
+			s := startWithRareChecks(t, 8)
+			do(t, s, "crash B kill", "fill f z 25000", "put a 1", "put b 1", "put c 1", "delete c", "run 2s", "crash C kill")
+			do(t, s, "start B", "run 15s", "add a 1", "delete b", "put c 2", "delete-span f g", "join", "run 30s", "run "+wait)
+			got := do(t, s, "watch pages values_answer", "start C", "until-held pages 2", "run 5s", "kept C", "get a")
+			if s.Nodes[2].Replica(1) != nil || got != "C keeps []\na=2\n" {
+				t.Errorf("%s%s", got, s.Status())
+			}
+		})
+	}
+}
+
+// A and B are independent, so C's word counts for nothing.
+func TestWrongReplicaThatWasAwayStopsNoRangeThatWasVouchedFor(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string][]string{"replaced": {"join", "run 30s"}, "split": {"split m", "fill b e 10", "run 2s"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startWithRareChecks(t, 8)
+			do(t, s, "put y 1", "run 1s", "corrupt C y", "crash C kill")
+			do(t, s, meanwhile...)
+			if got := do(t, s, "start C", "run 30s", "get y"); got != "y=1\n" {
+				t.Errorf("a read gives %s%s", got, s.Status())
+			}
+		})
+	}
+}
+
+// C's old replica is in the way of its new one, and no voter gives it any values.
+func TestReplicaThatNobodyAnswersKeepsItsKeysAndMakesWay(t *testing.T) {
+	t.Parallel()
+	s := startWithRareChecks(t, 8)
+	do(t, s, "crash B kill", "fill b e 10", "run 2s", "crash C kill", "start B", "run 5s", "join", "run 30s")
+	do(t, s, "drop lost values_answer", "start C", "leave D", "until-no ^D r1")
+	if got := do(t, s, "kept C"); !strings.Contains(got, "range-1-replica") {
+		t.Errorf("C's keys were never compared, and %s", got)
 	}
 }
