@@ -229,7 +229,7 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 	able := func() bool {
 		return r.Supersedes(r.View(), q.Generation) && r.state.HasData() && r.span.Contains(q.Start) && r.data.Closed >= q.WrittenBy
 	}
-	if r.witness.answering || !able() {
+	if r.witness.answering || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
 		return
 	}
 	r.witness.answering = true

@@ -10,7 +10,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 12
+const format = 13
 
 var identityKey = []byte("identity")
 

@@ -307,6 +307,16 @@ func TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit(t *testing.T) {
 	}
 }
 
+// The range that has C's keys now is to have a replica on C again, whose snapshot would subsume the old one.
+func TestSnapshotSubsumesNoReplicaUnheard(t *testing.T) {
+	t.Parallel()
+	s := startWithRareChecks(t, 8)
+	do(t, s, "split m", "transfer y A", "run 10s")
+	do(t, s, "crash B kill", "put y 1", "fill n q 10", "run 2s", "crash C kill", "corrupt A y", "start B", "run 5s", "join", "run 30s", "merge m")
+	do(t, s, "drop lost values_answer", "leave D", "start C", "run 8s", "release lost", "run 30s")
+	expectNoWrongRead(t, s, "y")
+}
+
 // C catches up with the left half from its log, but has heard already that the right half has another use for it.
 func TestSplitClearsNoRightHalfUnheard(t *testing.T) {
 	t.Parallel()
@@ -359,4 +369,24 @@ func TestReplicaThatNobodyAnswersKeepsItsKeysAndMakesWay(t *testing.T) {
 	if got := do(t, s, "kept C"); !strings.Contains(got, "range-1-replica") {
 		t.Errorf("C's keys were never compared, and %s", got)
 	}
+}
+
+// C follows the log to its own removal, but no digest of its arrives, and nor does its first question.
+func TestVoterWhoseDigestWasLostIsHeardOnceItIsRemoved(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t, "crash B kill", "fill b e 10", "run 2s")
+	do(t, s, "drop digests ^C>A r1 control.*digest_answer", "drop lost values_question", "start B", "run 15s", "join", "leave C", "until-held lost")
+	do(t, s, "release lost", "run 30s")
+	expectNoWrongRead(t, s, "a")
+}
+
+// With B away, the right half can log nothing without C.
+func TestLeaderThatCannotLogALateObjectionServesNoMore(t *testing.T) {
+	t.Parallel()
+	s := startWithAMissedSplit(t)
+	if got := do(t, s, "crash B kill", "start C", "run 30s", "get y"); strings.HasPrefix(got, "y=") {
+		t.Errorf("a read gives %s%s", got, s.Status())
+	}
+	do(t, s, "start B", "run 30s")
+	expectNoWrongRead(t, s, "y")
 }
