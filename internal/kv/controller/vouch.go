@@ -126,7 +126,7 @@ func (ctl *Controller) NeedsWitness(store uint64) bool {
 		})
 }
 
-// TakeObjection is told that a store's data contradicts the leader's snapshot. That is as good as two digests that differ.
+// TakeObjection is told that a store's data contradicts the leader's, which it refuses. That is as good as two digests that differ.
 func (ctl *Controller) TakeObjection(store uint64) {
 	own, other := ctl.desc().OnStore(ctl.env.Store), ctl.desc().OnStore(store)
 	if own == nil || other == nil {
@@ -144,9 +144,10 @@ func (ctl *Controller) TakeObjection(store uint64) {
 // The voters cannot outvote one that was dropped unheard: they may all be copies, which a check has since found to agree.
 func (ctl *Controller) takeLateObjection(store, generation uint64) {
 	switch s := ctl.state(); {
-	case !s.Steady() || ctl.sawDifference() || ctl.changing():
+	case s.Disputed || s.Diverged != 0 || ctl.objection() != 0:
 	case s.Range.Unheard <= generation:
 		ctl.TakeObjection(store)
+	case !s.Steady() || ctl.sawDifference() || ctl.changing():
 	case ctl.propose(s.DisputeWith(s.Range.OnStore(ctl.env.Store), store, ctl.leaving)):
 		ctl.env.Counters.Disagreements.Add(1)
 		ctl.logger().Error("replicas hold different data, as one that was replaced has shown", "store", store)
