@@ -52,18 +52,47 @@ A and B take some adds to a counter while C is away. B goes down, and A's counte
 There is another history, with no fault and with one add of a different amount, in which all three stores now hold the same as in this one. A rule that refuses either snapshot here refuses it there, and so stops a range that has a
 healthy majority, or leaves it short for good. Only a log that is never truncated could tell the two apart. That part is a limit in the README.
 
-## What is left
+## A replica that was dropped unseen
 
-A replica is compared only with a snapshot of its own keys. One that missed the check, and was replaced while it was away, is dropped unseen when it returns. So are the keys beyond a snapshot, if the range has split meanwhile.
-`TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` shows the first, and `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` the second. It takes a wrong leader, and outages of both followers that overlap, or that follow so closely that the check after the first refill did not end.
+A replica was compared only with a snapshot of its own keys. One that missed the check, and was replaced while it was away, was dropped unseen when it returned. So were the keys beyond a snapshot, if the range had split meanwhile.
+`TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` showed the first, and `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` the second. It takes a wrong leader, and outages of both followers that overlap, or that follow so closely that the check after the first refill did not end.
 
 A fix was tried: a leader that nobody has vouched for neither splits nor drops a voter while one is away. Both tests then pass, and the range is disputed when that voter returns.
 But the leader cannot tell that it is wrong, so every healthy range does the same. If one follower is refilled and the other is dead, the range never splits, and never gets a third replica, until an operator declares the store gone.
 `TestRangeThatNobodyCanVouchForStillSplitsAndIsRepaired` fails with it, and so does the script `merge_with_one_store_away`. Restarting one node as another dies is enough for that, with no bad memory, and the next lost disk would then take the majority.
 Nor does waiting stop a wrong answer while the voter is away, since two replicas serve all the same. So it was taken out. A bound on the wait would only move the hole.
 
-Comparing the replica on its return would need a new exchange of keys with each range that now holds some of them, and a dispute with a party that is no member of those ranges, or has no data in them.
-That was not built, and it has not been shown to be impossible. The comparison also leaves out holds, decisions and the records of request IDs, which only a digest covers.
+## Comparing a replica on its return
+
+So the range goes on as before, and it is the replica that waits. Before it loses keys that no snapshot is held against, it asks a voter that has them now for a hash of each value that was written in its time and can still be read.
+Each must be among its own. If the voter's history reaches back to that time, they must be all of its own. They come in pages of 8,192 hashes or 4 MiB of data, and a range that was rebuilt since is left out.
+Any voter will do: if it agrees, the replica's opinion lives on in that voter.
+
+Keys are lost in four ways, and all four wait: the replica is collected, a snapshot clears what lies beyond it, the snapshot for a new replica subsumes it, or it applies a split whose right half has already removed it.
+
+**Who compares.** A voter that was dropped with no digest, while nobody vouched for the leader. The sources of the replicas cannot show that afterwards, since three copies that agree forget theirs. So the descriptor notes the generation, in `unheard`, which splits and merges pass on.
+A replica from before it compares, and an ordinary move costs no message. A voter of a right half that it has missed compares too, unless two others name sources that are independent. They do so in their word that they keep the keys.
+
+**What follows a difference.** A voter's objection counts as two digests that differ, as for a snapshot. One that went unheard becomes a party to a dispute at once, and is not outvoted. It clears its keys only once the log has that, and it has saved them.
+
+The tests are at the end of `scenario/vouch_test.go`. The mutants are `unheard-voter-is-noted`, `unheard-until-removed`, `unheard-outlasts-a-merge`, `copies-excuse-no-witness`, `compared-beyond-a-snapshot` and the three whose names begin with `compared-before`.
+To look for false alarms, the simulator was run with every dropped voter noted as unheard, and no comparison excused. There was none in about 9,800 pages of 300 seeds.
+
+**What it cost.** Such a replica and one voter each read those keys once more, and a snapshot that would clear them waits for that. If no voter gives its values the snapshot waits 10 s, and then for a remnant, which needs room.
+A replica that went unheard, and is in nobody's way, stays until it has an answer. If it is the wrong one itself, it stops a range that was right until an operator removes its node, where it used to vanish by luck.
+`Descriptor` and `MemberChange` have the new field `unheard`, `Custody` has `sources`, and there are four new control messages. The store's format is now 13, and the protocol between nodes 16.
+
+## What is left
+
+A replica cannot wait for ever where another needs its place, since the range that has its keys may be lost, and would then take a healthy one with it. It saves a remnant and goes: after a second if it is a voter of that range and no other will even say that it has the keys, and otherwise after 10 s.
+Nothing compares that file later, and it is deleted like any other once the ranges are whole. `TestWrongLeaderIsFoundOutByAReplicaThatNobodyAnswered` shows the wrong answer that follows. Beyond the wrong leader and the two outages, it takes a third fault, in which one range reaches the node and no voter of the other does.
+
+That is not impossible to fix. The store would have to go on comparing from the file, across restarts, keep it until then, and object as a party that may by now hold a copy as well. That was not built.
+
+Nor can any rule help while the only right replica is away, or once its disk is lost. Take one history in which A's value goes wrong before it refills B, and another in which a client wrote that very value and nothing went wrong.
+A and B hold the same in both, once the log has gone. So whatever refuses a read in the first refuses it in the second, where a healthy majority must serve.
+
+The comparisons also leave out holds, decisions and the records of request IDs, which only a digest covers.
 
 ## A second reader
 

@@ -1002,3 +1002,8 @@ None of them accepts an answer that it used to refuse.
 | `compare_test.go`, `powercut_test.go`, `receipts_test.go`, `traces_test.go`, `alike_test.go`, `next_test.go`, `consistency_test.go`, `recovery_test.go` and `disown_test.go` | **As strict.** Each keeps its old cases and demands, and gains others. |
 | `site_test.go`, `room_test.go`, `log_test.go` and `sim/transact.go` | **As strict.** They follow the code, print more, or add a fault that no older test turns on. |
 | The table of mutants | **As strict.** None was dropped. Some follow their code's new spelling, and two name a new test. |
+
+## The replica that missed a split
+
+`TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` was an expected failure, and is now an ordinary test with the same faults and waits. It read on C alone, and took only the right value or `UNAVAILABLE`.
+But [the fix](bug-copied-before-a-check.md#comparing-a-replica-on-its-return) leaves C with no data of the disputed half, so C redirects the read. The test now takes that too. It also reads on every other node, and requires a dispute, a refused current read, and a copy on C.
