@@ -77,9 +77,11 @@ A replica from before it compares, and an ordinary move costs no message. A vote
 
 The tests are at the end of `scenario/vouch_test.go`. The mutants are `unheard-voter-is-noted`, `unheard-until-removed`, `unheard-outlasts-a-merge`, `copies-excuse-no-witness`, `compared-beyond-a-snapshot` and the three whose names begin with `compared-before`.
 To look for false alarms, the simulator was run with every dropped voter noted as unheard, and no comparison excused. There was none in about 9,800 pages of 300 seeds.
+Of 300 seeds of the finished code, 5212 failed: a range that had been merged away elected a leader on a restored disk, with the votes of two empty replicas. One of those stores had never heard of the range, and the other had been restored earlier.
+A script elects such a leader without this change too. There it committed nothing, and refused a read.
 
 **What it cost.** Such a replica and one voter each read those keys once more, and a snapshot that would clear them waits for that. If no voter gives its values the snapshot waits 10 s, and then for a remnant, which needs room.
-A replica that went unheard, and is in nobody's way, stays until it has an answer. If it is the wrong one itself, it stops a range that was right until an operator removes its node, where it used to vanish by luck.
+A replica that went unheard, and is in nobody's way, stays until it has an answer, as if it were still away. If it is the wrong one itself, it stops a range that was right until an operator removes its node, where it used to vanish by luck.
 `Descriptor` and `MemberChange` have the new field `unheard`, `Custody` has `sources`, and there are four new control messages. The store's format is now 13, and the protocol between nodes 16.
 
 ## What is left
