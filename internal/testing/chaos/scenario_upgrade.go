@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "1579e82e7915c519e6bfb9eb1ee5868b1d78d5dd"
+const earlierCommit = "8e4ddd280979e1cfe79fe26660991bfe7edfc059"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
