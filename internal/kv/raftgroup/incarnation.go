@@ -1,6 +1,9 @@
 package raftgroup
 
 import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -65,6 +68,17 @@ func (g *Group) memberStore(replica uint64) uint64 {
 		return c.Members[i].Store
 	}
 	return 0
+}
+
+// NeverWentBack reports whether a leader's log is sure to have all that the range has ever committed. Only an
+// old disk loses entries, and it runs in a later incarnation than its store's first. The range forgets those of
+// the members that it drops, and a rebuilt one has none of its old members.
+func (g *Group) NeverWentBack() bool {
+	desc := g.desc()
+	return desc.NextReplica == uint64(len(desc.Members))+1 && !slices.ContainsFunc(desc.Members, func(m *seampb.Member) bool {
+		incarnations := append(g.recordsOf(m.Replica), g.env.Peers.Incarnation(m.Store))
+		return slices.ContainsFunc(incarnations, func(i uint64) bool { return i != 0 && i != m.Store })
+	})
 }
 
 // reviewIncarnations has the leader compare its log with the stores that it hears.

@@ -214,7 +214,11 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 		r.env.Counters.MergeAborts.Add(1)
 		r.logger().Info("merge aborted", "right", c.Abort.Right)
 	case c.GrantIds != nil && r.raft.Serving(): // a block that is lost is never missed
-		r.host.GrantIDs(c.GrantIds.Store, &wire.IDGrant{Boot: c.GrantIds.Boot, First: old.NextRangeId, Limit: next.NextRangeId})
+		first := old.NextRangeId
+		if !r.raft.NeverWentBack() {
+			first = r.env.DrawRangeIDs(rangestate.IDBlock)
+		}
+		r.host.GrantIDs(c.GrantIds.Store, &wire.IDGrant{Boot: c.GrantIds.Boot, First: first, Limit: first + rangestate.IDBlock})
 	}
 }
 

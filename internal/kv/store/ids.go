@@ -15,11 +15,12 @@ const (
 )
 
 // idPool is the range IDs that this boot may give to splits. They come in blocks
-// from the first range's log and are never written down, so none is used twice (R6).
+// from the first range's leader and are never written down, so none is used twice (R6).
 type idPool struct {
-	mu    sync.Mutex
-	free  []uint64
-	limit uint64
+	mu   sync.Mutex
+	free []uint64
+	// taken has the first ID of each block so far. Blocks come in no order.
+	taken map[uint64]bool
 	askAt time.Duration
 }
 
@@ -27,13 +28,16 @@ func (p *idPool) add(grant *wire.IDGrant) {
 	const largestBlock = 1 << 16
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if grant.First < p.limit || grant.Limit-grant.First > largestBlock {
+	if p.taken[grant.First] || grant.Limit-grant.First > largestBlock {
 		return // a repeat
 	}
 	for id := grant.First; id < grant.Limit; id++ {
 		p.free = append(p.free, id)
 	}
-	p.limit, p.askAt = grant.Limit, 0
+	if p.taken == nil {
+		p.taken = map[uint64]bool{}
+	}
+	p.taken[grant.First], p.askAt = true, 0
 }
 
 func (w *worker) NextRangeID() (id uint64, ok bool) {

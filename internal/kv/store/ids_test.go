@@ -17,3 +17,12 @@ func TestRepeatedGrantGivesNoRangeIDTwice(t *testing.T) {
 		t.Errorf("the pool has %v, want %v", pool.free, want)
 	}
 }
+
+func TestGrantBelowAnEarlierOneIsTaken(t *testing.T) {
+	var pool idPool
+	pool.add(&wire.IDGrant{First: 8, Limit: 10})
+	pool.add(&wire.IDGrant{First: 2, Limit: 4})
+	if want := []uint64{8, 9, 2, 3}; !slices.Equal(pool.free, want) {
+		t.Errorf("the pool has %v, want %v", pool.free, want)
+	}
+}

@@ -42,7 +42,8 @@ type Env struct {
 	Counters  Counters
 	Ages      Ages
 
-	space atomic.Int32
+	space    atomic.Int32
+	drawnIDs atomic.Uint64
 }
 
 // Counters count events since the store started.
@@ -67,6 +68,13 @@ func (e *Env) Superseded(key []byte, generation uint64) *seampb.Descriptor {
 		return desc
 	}
 	return nil
+}
+
+// DrawRangeIDs returns the first of so many range IDs that rest on no disk's memory (R6). Each boot
+// counts from a random place, above the IDs of rebuilt ranges and below what JSON's readers would round.
+func (e *Env) DrawRangeIDs(count uint64) uint64 {
+	const lowest, places = 1 << 49, 14 << 49
+	return lowest + e.Boot%places + e.drawnIDs.Add(count) - count
 }
 
 // Gone reports whether a store is proved never to return.
