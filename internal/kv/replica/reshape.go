@@ -11,6 +11,8 @@ import (
 
 // Owners is a store's record of which replica owns which keys (R7).
 type Owners interface {
+	// Taken reports whether the store shows the ID of a split's right half to be another range's.
+	Taken(desc *seampb.Descriptor) (bool, error)
 	// RightHalf returns the uninitialized replica for a split's right half, made
 	// now if need be, or nil if that replica has been removed already.
 	RightHalf(desc *seampb.Descriptor) (*Replica, error)
@@ -41,6 +43,13 @@ func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
 		return nil
 	}
 	if takesEffect && e.Change.Split != nil {
+		// The right half would pass for one that has been removed, and its keys be cleared (R11).
+		if taken, err := owners.Taken(next.RightHalf().Range); err != nil {
+			return err
+		} else if taken {
+			r.raft.Halt(e.Index, fmt.Errorf("it splits off range %d, whose ID is another range's", e.Change.Split.Right))
+			return nil
+		}
 		right, err := owners.RightHalf(next.RightHalf().Range)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -24,5 +25,37 @@ func TestGrantBelowAnEarlierOneIsTaken(t *testing.T) {
 	pool.add(&wire.IDGrant{First: 2, Limit: 4})
 	if want := []uint64{8, 9, 2, 3}; !slices.Equal(pool.free, want) {
 		t.Errorf("the pool has %v, want %v", pool.free, want)
+	}
+}
+
+func TestSplitWithAnotherRangesIDClearsNothing(t *testing.T) {
+	t.Parallel()
+	for name, mergedAway := range map[string]bool{"of a replica": false, "of a tombstone": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newStepped(t)
+			c.served(split("t"))
+			c.served(c.plainPut("n", "kept"))
+			used := c.stores[0].index.holder([]byte("t")).RangeID()
+			if mergedAway {
+				c.served(merge("a", "t"))
+			}
+			c.run(time.Second)
+			for _, s := range c.stores {
+				s.ids.free = []uint64{used}
+			}
+			c.ask(split("m"))
+			c.run(time.Second)
+			halted := 0
+			for i, s := range c.stores {
+				if s.index.holder([]byte("n")) == nil || s.failure() != nil {
+					t.Errorf("store %d has dropped the key, or has failed: %v", i, s.failure())
+				}
+				halted += s.Stats().Halted
+			}
+			if halted == 0 {
+				t.Error("no replica has met the split")
+			}
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -12,6 +14,19 @@ func (w *worker) Reshape(r *replica.Replica) {
 
 // owners is the store as replica.Owners. It is used only exclusively.
 type owners struct{ *Store }
+
+// Taken goes by R6 and R7: a range's first key never changes, and what removes its replica is newer and covers that key.
+func (s owners) Taken(desc *seampb.Descriptor) (bool, error) {
+	if r := s.index.get(desc.Id); r != nil && !bytes.Equal(r.View().Start, desc.Start) {
+		return true, nil
+	}
+	tombstone, err := s.env.ReplicaTombstone(desc.Id)
+	if err != nil || tombstone.Proof == nil {
+		return false, err
+	}
+	proof := tombstone.Proof
+	return proof.Generation <= desc.Generation || !proof.Span().Contains(desc.Start), nil
+}
 
 // RightHalf keeps an uninitialized replica that has voted already, and makes
 // nothing where the range has removed this store meanwhile (R11).
