@@ -163,6 +163,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [All promises to a founder shared one deadline](bug-promises-shared-one-deadline.md) | |
 | [Reads were refused for good at revisions that only looked provisional](bug-provisional-without-cause.md) | |
 | [A queue that outlasted its callers let none of them commit](bug-queue-outlasts-its-callers.md) | |
+| [Range IDs were given out again after old disks, and later splits erased keys](bug-range-ids-given-twice.md) | |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |
 | [On slow disks, a reader's fences stopped the writers](bug-reader-stopped-writers-on-slow-disks.md) | |
 | [After a rebuild, a store went on naming its fellows' old incarnations](bug-rebuild-counted-replicas-twice.md) | |
