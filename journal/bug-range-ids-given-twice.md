@@ -9,7 +9,7 @@ found a replica or a tombstone for it, concluded that its own had been removed a
 **The fix** has two parts. Neither changes what is stored, sent or applied.
 
 - The leader grants by the counter only while the first range has every member that it ever had, and none is recorded or heard in a later incarnation than its store's first (`raftgroup.Group.NeverWentBack`).
-  Otherwise it counts from a random number of its own boot, between 2⁴⁹ and 2⁵³. A log goes back only by an old disk's vote or by a rebuild, so this needs no word, lineage or proof that a disk is old.
+  Otherwise it shifts the count by a random number of its own boot, between 2⁴⁹ and 2⁵³. A log goes back only by an old disk's vote or by a rebuild, so this needs no word, lineage or proof that a disk is old.
   It covers backups that serve before they refuse, a forced removal beside an unseen restore, and any number of returns to the same copy.
 - A replica halts before a split if its store has a replica of that ID with another first key, or a tombstone whose proof cannot be about the right half. Its keys stay.
   A store that has never had the other range sees nothing, nor does one whose tombstone has no proof, or one that fits both ranges. So this is only a second line.

@@ -216,7 +216,7 @@ func (r *Replica) applyChange(c *wire.Change, at rangestate.Position) {
 	case c.GrantIds != nil && r.raft.Serving(): // a block that is lost is never missed
 		first := old.NextRangeId
 		if !r.raft.NeverWentBack() {
-			first = r.env.DrawRangeIDs(rangestate.IDBlock)
+			first = r.env.DrawRangeIDs(first, rangestate.IDBlock)
 		}
 		r.host.GrantIDs(c.GrantIds.Store, &wire.IDGrant{Boot: c.GrantIds.Boot, First: first, Limit: first + rangestate.IDBlock})
 	}

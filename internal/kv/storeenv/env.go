@@ -42,8 +42,8 @@ type Env struct {
 	Counters  Counters
 	Ages      Ages
 
-	space    atomic.Int32
-	drawnIDs atomic.Uint64
+	space   atomic.Int32
+	drawnTo uint64
 }
 
 // Counters count events since the store started.
@@ -70,11 +70,14 @@ func (e *Env) Superseded(key []byte, generation uint64) *seampb.Descriptor {
 	return nil
 }
 
-// DrawRangeIDs returns the first of so many range IDs that rest on no disk's memory (R6). Each boot
-// counts from a random place, above the IDs of rebuilt ranges and below what JSON's readers would round.
-func (e *Env) DrawRangeIDs(count uint64) uint64 {
+// DrawRangeIDs returns the first of so many range IDs that rest on no disk's memory (R6). Each boot shifts the first
+// range's counter to a random place, above the IDs of rebuilt ranges and below what JSON's readers would round, and
+// never follows it back. Call it on the first range's worker.
+func (e *Env) DrawRangeIDs(counter, count uint64) uint64 {
 	const lowest, places = 1 << 49, 14 << 49
-	return lowest + e.Boot%places + e.drawnIDs.Add(count) - count
+	first := max(counter, e.drawnTo)
+	e.drawnTo = first + count
+	return lowest + e.Boot%places + first
 }
 
 // Gone reports whether a store is proved never to return.
