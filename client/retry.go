@@ -16,6 +16,8 @@ const (
 	maxBackoff = 50 * time.Millisecond
 	// A node that says it is overloaded is left alone this much longer.
 	overloadFactor = 10
+	// By this long after its deadline, a context has ended.
+	pastDeadline = 5 * time.Millisecond
 	// A read that any replica can answer tries this many without a pause.
 	eagerReplicas = 3
 )
@@ -24,6 +26,12 @@ const (
 func backoff(failures int) time.Duration {
 	d := min(minBackoff<<min(max(failures-1, 0), 10), maxBackoff)
 	return d/2 + rand.N(d)
+}
+
+// overloadPause ends just after the time that is left, if that is sooner, since nothing else ends a call that has
+// no blocked caller. Any earlier, and the call would be sent once more, and a write might be left in doubt.
+func overloadPause(failures int, left time.Duration) time.Duration {
+	return min(overloadFactor*backoff(failures), max(left, 0)+pastDeadline)
 }
 
 // failed takes the failure of an attempt, and ends the call or arranges another.
@@ -62,10 +70,11 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	k.failures++
 	if e.Code == seampb.Error_OVERLOADED {
 		// Under overload most calls end here, and a timer for each would overload the client too.
-		if reason := k.expired(k.c.mono()); reason != nil {
+		now := k.c.mono()
+		if reason := k.expired(now); reason != nil {
 			return false, k.giveUp(reason)
 		}
-		time.AfterFunc(overloadFactor*backoff(k.failures), func() { k.c.overloaded.attempt(k) })
+		time.AfterFunc(overloadPause(k.failures, k.deadline()-now), func() { k.c.overloaded.attempt(k) })
 		return false, nil
 	}
 	if k.c.routes.Lookup(k.req.Key()) != k.route {

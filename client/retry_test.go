@@ -11,9 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/directory"
 )
 
 var key, value = []byte("k"), []byte("v")
@@ -160,6 +162,22 @@ func TestGivingUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each refusal would be followed by a pause of 250 ms or more. The clock is the test's, and so is exact.
+func TestOverloadedCallEndsByItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 20 * time.Millisecond
+		c := &Client{epoch: time.Now(), lifetime: t.Context()}
+		c.routes = directory.New()
+		k, ended := c.newCall(briefly(t, limit)), make(chan error)
+		k.setWrite(key, &seampb.Mutation{}, WriteOption{})
+		k.failures, k.done = 10, func(_ Result, err error) { ended <- err }
+		k.failed(&seampb.Error{Code: seampb.Error_OVERLOADED, Message: "busy"})
+		if err := <-ended; !errors.Is(err, ErrOverloaded) || !errors.Is(err, context.DeadlineExceeded) || c.mono() > 2*limit {
+			t.Errorf("after %v it ended with %v", c.mono(), err)
+		}
+	})
 }
 
 func TestCancelAndCloseLeaveAWriteInDoubt(t *testing.T) {

@@ -151,6 +151,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [Status did not tell of refusals for want of memory](bug-overload-for-want-of-memory.md) | |
+| [A call that was refused for overload ended up to 0.7 s after its deadline](bug-overload-pause-outlasted-the-deadline.md) | |
 | [A follower that differed was overwritten before it had kept a copy](bug-overwritten-before-its-copy.md) | |
 | [An STM on healthy ranges hung while the first range was lost](bug-past-reads-needed-the-first-range.md) | |
 | [A `Txn` that read only the past waited for a hold](bug-past-txn-waits-for-a-hold.md) | |
