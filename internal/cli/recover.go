@@ -18,7 +18,7 @@ func newRangeRecover() *cobra.Command {
 	var yes, dryRun, allowEmpty bool
 	var cmd *cobra.Command
 	cmd = clientCommand(&cobra.Command{
-		Use:   "recover NODE...",
+		Use:   "recover [NODE...]",
 		Short: "Rebuild the ranges that lost their majority with some nodes; may lose writes",
 		Long: `Declare that the nodes' disks are lost for good, and rebuild every range that then
 has no majority from the best replica that is left. Every other node must be up.

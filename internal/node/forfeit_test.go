@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,4 +112,78 @@ func TestWordForASoleVoterThatKnowsAnotherStoreIsAForfeit(t *testing.T) {
 	if era, _ := seampb.LastForfeit(other.status().Lineage); era == 0 {
 		t.Error("no range is told of the word")
 	}
+}
+
+// All three voters are put back to before a split. A fourth node, with no replica, remembers the halves.
+func TestRangeThatSplitAfterItsBackupsIsRebuiltByTheWord(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	voters := s.found(3)
+	witness := s.add(1, voters...)[0]
+	s.setCuts(func(_, _ *machine, lane transport.Lane) bool { return lane == transport.Lane_BULK }) // so it gets no replica
+	s.start(witness)
+	all := append(voters, witness)
+	for _, m := range all {
+		eventually(t, "the fourth node to join", func() bool { return len(m.status().GetNodes()) == 4 })
+	}
+	backups := []string{voters[0].backUp(), voters[1].backUp(), voters[2].backUp()}
+	must(t, s.client(voters...).Split(t.Context(), []byte("c")))
+	half, err := s.client(voters...).Describe(t.Context(), []byte("k"))
+	must(t, err)
+	witness.hearGoOn(voters...)
+	eventually(t, "the fourth node to hear of the split", func() bool { return witness.status().GetRanges() == 2 })
+	for i, m := range voters {
+		m.replaceDisk(backups[i])
+	}
+	s.isolate()
+	for _, m := range voters {
+		s.start(m) // in turn, or the fourth would keep them out as a copy of the cluster
+		m.awaitNode("the fourth node", func(n *seampb.NodeStatus) bool {
+			return n.Store == witness.node.StoreID() && n.State == seampb.NodeStatus_LIVE
+		})
+	}
+	for _, m := range voters {
+		m.awaitNode("its wait to be reported", func(n *seampb.NodeStatus) bool { return n.Store == m.node.StoreID() && len(n.OldDisks) > 1 })
+	}
+	voters[0].accept()
+	_, err = s.operator(voters[1]).Init(t.Context(), true) // three old disks need two words, unless all that waited was rebuilt
+	t.Log(err)
+	s.awaitWhole(all...)
+	now, err := s.client(voters...).Describe(t.Context(), []byte("k"))
+	if must(t, err); now.Generation <= half.Generation {
+		t.Errorf("generation %d holds keys that %d has held", now.Generation, half.Generation)
+	}
+	s.expect("old", witness)
+	s.put("new", witness)
+	s.expect("new", voters...)
+}
+
+// A node that joined after the backups keeps them out, and would go on serving whatever it has a majority of.
+func TestWordIsRefusedWhileANodeThatTheBackupsNeverKnewIsLeftOut(t *testing.T) {
+	t.Parallel()
+	s, voters, _, backups := stoppedWithWitnesses(t, 0)
+	later := s.add(1, voters...)[0]
+	all := append(slices.Clone(voters), later)
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	later.hearGoOn(voters...)
+
+	s.isolate(later)
+	s.kill(voters...) // with no reboot, so that the backups know that they are old
+	for i, m := range voters {
+		m.dir = backups[i]
+	}
+	s.start(voters...)
+	voters[0].awaitNode("the old disks to be reported", func(n *seampb.NodeStatus) bool { return len(n.OldDisks) > 0 })
+	s.isolate()
+	eventually(t, "the backups to hear of the later node", func() bool { return len(voters[0].status().GetDeparted()) > 0 })
+	eventually(t, "the word to be refused", func() bool {
+		answer, err := s.operator(voters[0]).Init(t.Context(), true)
+		if answer.GetAccepted() {
+			t.Fatal("the word was taken")
+		}
+		return errors.Is(err, admin.ErrNodeAway)
+	})
 }

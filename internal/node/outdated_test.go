@@ -111,9 +111,7 @@ func TestBackupsStopServingOnceTheyAreShownToBeOld(t *testing.T) {
 			s.powerOff(all...)
 			s.start(voters...)
 			s.expectRefusal(voters...)
-			if known { // the word needs every node that is not gone
-				s.removeByForce(leftOut, voters...)
-			}
+			s.removeByForce(leftOut, voters...) // the word needs every node that is not gone
 			voters[0].accept()
 			s.expect("old", voters...)
 			s.awaitWhole(voters...)

@@ -42,6 +42,17 @@ func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Reco
 }
 
 func (c *Client) plan(ctx context.Context, lost []uint64, transactions bool) (*inquiry.Recovery, *seampb.StatusResponse, error) {
+	return c.planBy(ctx, planFor(lost), transactions)
+}
+
+// A planner says what a canvass shows to need rebuilding.
+type planner func(*inquiry.Canvass) (*inquiry.Recovery, error)
+
+func planFor(lost []uint64) planner {
+	return func(c *inquiry.Canvass) (*inquiry.Recovery, error) { return inquiry.PlanRecovery(lost, c) }
+}
+
+func (c *Client) planBy(ctx context.Context, planner planner, transactions bool) (*inquiry.Recovery, *seampb.StatusResponse, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -50,7 +61,7 @@ func (c *Client) plan(ctx context.Context, lost []uint64, transactions bool) (*i
 	if err != nil {
 		return nil, nil, err
 	}
-	plan, err := inquiry.PlanRecovery(lost, canvass)
+	plan, err := planner(canvass)
 	return plan, status, err
 }
 
@@ -92,7 +103,13 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Reco
 	if err := r.fence(ctx, status, lost); err != nil {
 		return err
 	}
-	return r.finish(ctx)
+	return r.finish(ctx, planFor(lost), func(_ *inquiry.Recovery, status *seampb.StatusResponse) error {
+		err := r.confirmAll(ctx)
+		if err != nil && slices.ContainsFunc(status.Nodes, waitsForOldDisks) {
+			return ErrOldDisks
+		}
+		return err
+	})
 }
 
 // A recovery is one run of Recover.
@@ -123,18 +140,16 @@ func (r *recovery) readClocks(ctx context.Context, status *seampb.StatusResponse
 // now is later than any timestamp that the lost stores gave out.
 func (r *recovery) now() int64 { return r.present + int64(max(time.Since(r.readAt), clockMargin)) }
 
-// finish plans and rebuilds, until nothing is left to rebuild.
-func (r *recovery) finish(ctx context.Context) error {
+// finish plans and rebuilds, until nothing is left to rebuild and done agrees.
+func (r *recovery) finish(ctx context.Context, planner planner, done func(*inquiry.Recovery, *seampb.StatusResponse) error) error {
 	var before *inquiry.Recovery
 	for left, movedAt := -1, time.Now(); ; sleep.For(ctx, pollEvery) {
-		plan, status, err := r.plan(ctx, r.lost, false)
+		plan, status, err := r.planBy(ctx, planner, false)
 		switch {
 		case err != nil: // stores that rebuild stop answering for a moment
 		case len(plan.Losses) == 0:
-			if err = r.confirmAll(ctx); err == nil {
-				return nil
-			} else if time.Since(movedAt) > confirmWithin && slices.ContainsFunc(status.Nodes, waitsForOldDisks) {
-				return ErrOldDisks
+			if err = done(plan, status); err == nil || errors.Is(err, ErrOldDisks) && time.Since(movedAt) > confirmWithin {
+				return err
 			}
 		case !plan.Same(before):
 			err = errors.New("the ranges keep changing")

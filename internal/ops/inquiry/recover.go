@@ -70,7 +70,9 @@ type Recovery struct {
 	Doubts []*Doubt
 	Stakes []Stake
 
-	lost     *keys.Map[*Loss]
+	lost *keys.Map[*Loss]
+	// stranded are the ranges that a forfeit rebuilds, though their members bear them out.
+	stranded map[*seampb.Descriptor]bool
 	canvass  *Canvass
 	bearsOut func(*seampb.Descriptor, *seampb.Member) bool
 	newest   *keys.Map[*seampb.Descriptor]
@@ -89,6 +91,10 @@ type survivor struct {
 // PlanRecovery needs an answer from every store that is neither lost nor gone, since any
 // might hold a newer replica.
 func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
+	return plan(lost, c, func(*Recovery, *seampb.Descriptor) bool { return false })
+}
+
+func plan(lost []uint64, c *Canvass, isStranded func(*Recovery, *seampb.Descriptor) bool) (*Recovery, error) {
 	var spare uint64
 	for _, n := range c.Nodes {
 		switch named, answer := slices.Contains(lost, n.Store), c.Answers[n.Store]; {
@@ -105,6 +111,10 @@ func PlanRecovery(lost []uint64, c *Canvass) (*Recovery, error) {
 	}
 	r := &Recovery{canvass: c, bearsOut: c.corroborators(), newest: keys.NewMap[*seampb.Descriptor]()}
 	best := r.rank()
+	r.stranded = map[*seampb.Descriptor]bool{}
+	for p := range r.newest.Overlapping(keys.Span{}) {
+		r.stranded[p.Value] = p.Value != nil && isStranded(r, p.Value)
+	}
 	for _, span := range r.lostSpans() {
 		if err := r.asked(span); err != nil {
 			return nil, err
@@ -217,7 +227,7 @@ func (r *Recovery) lostSpans() (spans []keys.Span) {
 }
 
 func (r *Recovery) lives(d *seampb.Descriptor) bool {
-	return d != nil && d.HasMajority(func(m *seampb.Member) bool { return r.bearsOut(d, m) })
+	return d != nil && !r.stranded[d] && d.HasMajority(func(m *seampb.Member) bool { return r.bearsOut(d, m) })
 }
 
 // Same reports whether two plans rebuild the same spans from the same replicas. Stores

@@ -1,0 +1,89 @@
+package inquiry
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// A forfeit lets ranges go on from old logs. That is sound only for a range that is still what
+// those logs say. If it has since split, merged or changed members, its old copies would go on
+// beside what it became, so it is stranded, and must be rebuilt first.
+
+// PlanForfeit says what must be rebuilt before old disks may go on. No store is lost.
+func PlanForfeit(c *Canvass) (*Recovery, error) {
+	old, held, waiting := map[uint64]bool{}, map[uint64]*keys.Map[*seampb.Descriptor]{}, map[uint64]*keys.Map[bool]{}
+	for _, n := range c.Nodes {
+		held[n.Store], waiting[n.Store] = keys.NewMap[*seampb.Descriptor](), keys.NewMap[bool]()
+		for _, info := range c.Answers[n.Store].GetReplicas() {
+			for _, store := range info.OldDisks {
+				old[store] = true
+			}
+			if d := info.Route.GetRange(); len(d.GetMembers()) > 0 {
+				held[n.Store], waiting[n.Store] = held[n.Store].Assign(d.Span(), d), waiting[n.Store].Assign(d.Span(), len(info.OldDisks) > 0)
+			}
+		}
+	}
+	return plan(nil, c, func(r *Recovery, d *seampb.Descriptor) bool {
+		sound := func(m *seampb.Member) bool { return c.Answers[m.Store] != nil && !old[m.Store] }
+		waits := func(m *seampb.Member) bool { return c.Answers[m.Store] != nil && anyIn(waiting[m.Store], d.Span()) }
+		outdated := func(m *seampb.Member) bool {
+			return old[m.Store] && c.Answers[m.Store] != nil && !m.Learner && held[m.Store].At(d.Start).GetGeneration() != d.Generation
+		}
+		return !d.HasMajority(sound) && slices.ContainsFunc(d.Members, waits) && (slices.ContainsFunc(d.Members, outdated) || r.overtaken(d))
+	})
+}
+
+// Again plans the same forfeit after the stores have begun a lineage. Ranges that have just
+// restarted do not yet know that they wait, so the stranded ones are those that were.
+func (r *Recovery) Again(c *Canvass) (*Recovery, error) {
+	was := keys.NewMap[bool]()
+	for p := range r.newest.Overlapping(keys.Span{}) {
+		was = was.Assign(p.Span, r.stranded[p.Value])
+	}
+	return plan(nil, c, func(_ *Recovery, d *seampb.Descriptor) bool {
+		return d.Generation < seampb.Era(len(c.Lineage)) && anyIn(was, d.Span())
+	})
+}
+
+// Replaced returns nil once no range that has been replaced or has moved still has a majority of its old
+// replicas. They are collected when their stores hear of it (R7), and a forfeit must not revive them first.
+func (r *Recovery) Replaced() error {
+	type version struct{ id, generation uint64 }
+	stores, descriptors := map[version][]uint64{}, map[version]*seampb.Descriptor{}
+	for store, answer := range r.canvass.Answers {
+		for _, info := range answer.Replicas {
+			if d := info.Route.GetRange(); len(d.GetMembers()) > 0 && r.newest.At(d.Start).OnStore(store) == nil {
+				v := version{d.Id, d.Generation}
+				stores[v], descriptors[v] = append(stores[v], store), d
+			}
+		}
+	}
+	for v, d := range descriptors {
+		if d.HasMajority(func(m *seampb.Member) bool { return slices.Contains(stores[v], m.Store) }) {
+			return fmt.Errorf("the old replicas of range %d have yet to be collected", d.Id)
+		}
+	}
+	return nil
+}
+
+// overtaken reports whether a newer range holds some of a descriptor's keys.
+func (r *Recovery) overtaken(d *seampb.Descriptor) bool {
+	for p := range r.newest.Overlapping(d.Span()) {
+		if p.Value.Generation > d.Generation {
+			return true
+		}
+	}
+	return false
+}
+
+func anyIn(m *keys.Map[bool], span keys.Span) bool {
+	for p := range m.Overlapping(span) {
+		if p.Value {
+			return true
+		}
+	}
+	return false
+}
