@@ -138,6 +138,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Reads of a large value outran the collector](bug-large-reads-outran-the-collector.md) | |
 | [A limited certificate's wide scans ran out of time under faults](bug-limited-wide-scans.md) | |
 | [A range that lost nothing committed on votes that a recovery had lost](bug-living-home-committed-lost-votes.md) | |
+| [Fast writes take the Raft logs past their setting](bug-logs-outrun-their-limit.md) | `logs-outrun-their-limit` |
 | [After a reboot, a lone node gave up the damaged end of its log](bug-lone-node-gave-up-its-tail.md) | |
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
 | [A store that has rebooted 30,000 times is shut out](bug-many-reboots.md) | `many-reboots` |

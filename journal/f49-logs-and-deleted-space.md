@@ -14,7 +14,7 @@ near the limit. After a start, the engine asks Pebble what the deletions in each
 **The cost.** At the same setting, a follower that is away needs a snapshot after half as many bytes. After a restart old versions cannot be told from deleted keys, so
 they are compacted as eagerly.
 
-**What is left.** Entries that are not yet durably applied are never dropped, and the files are trimmed once a second. So a setting of less than a few seconds' writes is still passed.
+**What is left.** Entries that are not yet durably applied are never dropped, and the files are trimmed once a second. So a setting of less than a few seconds' writes is still passed, which is [a known issue](bug-logs-outrun-their-limit.md).
 
 ## A second reader
 
