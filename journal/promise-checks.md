@@ -517,3 +517,142 @@ With only the one that the search can place, 31 writes and 79 reads did not. The
 (or, for one unanswered etcd transaction, as later reads showed it). The other three findings fit three counts that reach beyond the accounts, and in whose span the seven create a key; those counts were not recomputed.
 
 Nothing later than 06eac37d was checked, and the README's known issues were left to their own tests.
+
+## The tenth check
+
+A tenth reader ran the five lanes of `scripts/promises.sh` at 44f1a676, two or three at a time and mostly beside one or two more clusters. Other tests used the same ten cores, and the load average was 60 to 280.
+Thirty of the 32 runs passed. No lost write or wrong answer was found, though one run seemed to show some. A judge of the reader's own found P59 broken.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `every-fault` | 664682698 | 329,050 | passed |
+| `every-fault-tls` | 430478957 | 300,190 | passed |
+| `copies` | 753594984 | 184,062 | passed |
+| `tangle` | 21853637 | 38,948 | passed |
+| `mixed` | 557101901 | 35,558 + 18,202 | passed |
+| `limited` | 90366026 | 22,835 + 14,509 | passed |
+| `clocks` | 772598284 | 19,874 + 12,460 | passed |
+| `recover` | 175825962 | 17,178 + 14,403 | passed |
+| `power` | 689944488 | 18,519 + 24,718 | **failed** ten checks, by the reader's own mistake: N27 |
+| `slow-syncs` | 15031669 | 8,845 + 10,720 | passed |
+| `fsync` | 743688925 | 441 | passed |
+| `corrupt` | 330754313 | 4,038 | passed |
+| `disk-needed` | 497829256 | 278 | passed |
+| `disk-all-full` | 549249622 | 780 | passed |
+| `space` | 151496812 | 53,154 | passed |
+| `kept` | 464165440 | 29,786 | passed |
+| `unmended` | 227581797 | 135,875 | passed |
+| `alone` | 761594443 | 9,746 | passed |
+| `bank` | 689478530 | 20,155 | passed |
+| `dated-ids` | 479813064 | 8,745 | passed |
+| `dead-callers` | 576317609 | 1,734 | passed |
+| `deposed` | 773383910 | 16,033 | passed |
+| `elastic` | 805964044 | 208,816 | passed |
+| `fold-one-down` | 439433025 | 52,554 | passed |
+| `forgetful-reboot` | 140993798 | 21,470 | passed |
+| `reboot-in-turn` | 556779127 | 38,179 | passed |
+| `undecided` | 447688026 | 2,124 | passed |
+| `wide` | 170739155 | 64,736 | **failed** `sufficient`: N4 |
+| `access` | 142075575 | 37,471 | passed |
+| `intruder` | 850986473 | 189,231 | passed |
+| `forger` | 609219551 | 84,393 | passed |
+| `swamped` | 805469108 | 228 | passed |
+| `power` again, without that mistake | 689944488 | 24,565 + 19,734 | passed |
+| `wide` again, after the check's other runs had ended | 170739155 | 60,855 | **failed** `sufficient`: N4 |
+
+Forty scenarios that the script leaves out were played too, and 37 passed. The three others were played once more, after the check's other runs had ended, and failed again.
+That does not show how they fare with room, since other tests kept those cores 96% busy just afterwards. Where a scenario has its own load, such as the ledger's, that is not among the operations.
+
+| scenario | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `held-scan` | 184076195 | 78 | passed |
+| `disputed` | 454868825 | 128 | passed |
+| `unheard` | 177343314 | 71 | passed |
+| `clocks-storm` | 858691197 | 162,127 | passed |
+| `rolling` | 838678529 | 28 | passed |
+| `returns` | 309026717 | 28 | passed |
+| `restart` | 295609211 | 2,532 | passed |
+| `threads-transactions` | 629557306 | 9,764 | **failed** `sufficient`: N29 |
+| `upgrade` | 27144756 | 74,740 | passed |
+| `disk-hung` | 592147493 | 28 | passed |
+| `threads-gate` | 605247071 | 34,960 | passed |
+| `large-values` | 850017698 | 5,569 | passed |
+| `twitchy` | 798997468 | 89,193 | passed |
+| `spread` | 184168119 | 73 | passed |
+| `rebuild` | 128729192 | 46 | passed |
+| `forgetful` | 177197196 | 20,802 | passed |
+| `forgetful-wiped-reboot-ledger` | 12346172 | 768 | passed |
+| `threads-lifecycle` | 41859435 | 44,267 | passed |
+| `heat` | 593291535 | 28 | passed |
+| `threads-clearing` | 710269331 | 27,634 | passed |
+| `clocks` | 655369235 | 125,342 | passed |
+| `zone` | 511090370 | 109 | passed |
+| `clocks-all` | 348937103 | 51,871 | passed |
+| `one-way` | 380928196 | 28 | passed |
+| `hostile` | 535387790 | 10 | passed |
+| `snapshot` | 92724468 | 276,394 | passed |
+| `costly` | 96705452 | 10 | passed |
+| `cold` | 627215309 | 47,176 | passed |
+| `overload` | 913089441 | 28 | **failed** `script`: N30 |
+| `overload-etcd-quick` | 961337108 | 28 | **failed** `script`: N30 |
+| `overload-large` | 551346059 | 28 | passed |
+| `disk-one-full` | 29113962 | 10,296 | passed |
+| `disk-full-start` | 893942138 | 28 | passed |
+| `grow` | 691072738 | 28 | passed |
+| `fold` | 228614167 | 34,080 | passed |
+| `scattered-one-down` | 972974159 | 483 | passed |
+| `limp` | 500258898 | 132,758 | passed |
+| `bank-load` | 928455354 | 37 | passed |
+| `threads-replication` | 986568232 | 69,900 | passed |
+| `threads-fetch` | 436698421 | 61,655 | passed |
+| `threads-transactions` again | 629557306 | 14,420 | **failed** `sufficient`: N29 |
+| `overload` again | 913089441 | 28 | **failed** `script`: N30 |
+| `overload-etcd-quick` again | 961337108 | 28 | **failed** `script`: N30 |
+
+The reader's own judge uses nothing of the project but its Go client and its commands, and was aimed at what the list marks "nothing yet". Nodes had certificates, and ranges of 32 KiB that were also split and merged by hand.
+
+- Each of eight or twelve writers had a prefix of odd keys. It sent plain `Put` and `DeleteRange`, nested `Txn` with every compare, and requests that are wrong in themselves (P37, P61).
+- Readers sent `Range`, `RangeStream` and `Txn`, current, recent and past, with every sort, filter and limit. Each field but the headers inside a `Txn` had to be that of a model. About 1 to 5% of the answers fell beside a span delete or an unanswered write, and were not judged.
+- Go calls and commands had deadlines of up to 3 s. Each had to end once, and its error or exit code had to agree with what was read back (P26, P28, P57). No Go call was over 110 ms late.
+- No recent read was over 2.5 s old, or over 1 s once no fault had been dealt for 2 s (P17).
+- Logs and staged snapshots were measured all along (P59). Where no node restarted, the splits less the merges that the metrics counted had to match the ranges (P65).
+
+*Every fault* here is kills of one, two and all nodes, SIGTERM, pauses of one and two, cuts of a node, a link and one direction, wipes, restores, reboots, renewed certificates and a new authority (P64).
+
+| nodes | faults | seed | answers | verdict |
+| --- | --- | --- | --- | --- |
+| 3 | a pause and cuts; `log.max-bytes` of 8 MiB | 884947350 | 15,265 | passed |
+| 3 | every fault; `log.max-bytes` of 8 MiB | 739783624 | 109,516 | every answer was right. **Failed** P59: N28. Later runs allowed the logs 256 MiB. |
+| 5 | pauses, cuts and renewals | 924483280 | 54,797 | passed, with 632 splits and 614 merges |
+| 4 | every fault; values of up to 400 KB | 485223057 | 109,015 | passed |
+| 5 | kills, wipes, restores, reboots, cuts and pauses of over 62 s | 908381506 | 92,581 | passed |
+| 3 | every fault; ranges, logs and staged snapshots of 8 KiB, and times of 1 or 2 s | 309206007 | 67,422 | passed, but P59 was not judged at that size: the logs took 14 MiB, as in N28 |
+| 3 | pauses, cuts and five new authorities | 403721590 | 139,310 | passed, with 1,289 splits and 1,245 merges |
+| 3 | the control: every folder is put back, across a reboot | 628399407 | 8,663 | **failed**, as it must, by lost writes |
+
+These stories had no other load.
+
+| story | seeds | verdict |
+| --- | --- | --- |
+| P63: `seam range recover` is started six times and killed if it still runs, often with a survivor, and then run to its end | 139529395, 365920461, 141839702, 659750118, 266092755 | passed. The lost disks exited. Their files change, since their stores open first. |
+| the same, and the two lost disks must still hold their keys | 534532107, twice | **failed** by its own mistake, as it started copies of them, which wait as after a reboot. With the folders themselves it passed. |
+| P63: one of two lost disks is started at a new address | 167426728, 485482854 | passed |
+| P51: backups of all three nodes start together beside the cluster | 442655543, 41591180 | passed: all three exited |
+| P36: transactions wait for a lost range that is not their home | 310164296, 598844613 | passed: their other keys answered within 0.6 s. A read at a provisional revision was **refused**, which is the known issue `stm-beside-a-lost-range`. |
+| the Raft log of one store is damaged, and later those of two | 389620715 | The one was refilled. With two it **failed** P11, which is the known issue `two-stores-cannot-open`. |
+| P55: a folder of 59bf68e, and that program on a present folder | | passed: both were refused, and no byte changed |
+| P56: a stranger asks the HTTP port | | passed: only `/healthz` and `/readyz` were served |
+
+| | bug | cause |
+| --- | --- | --- |
+| N27 | **The reader's mistake.** In `power`, a node could not open `LOCK` after a power cut, and exited. The script stopped, and the storm read nothing back. | The reader's own judge had begun a second earlier, in a mount namespace that kept the node's file system in use. So the same shut-down one was mounted again; the kernel logged no unmount for that cut, as it had for those before. |
+| N28 | **The Raft logs outgrow `log.max-bytes`** (P59), with plain puts and no fault. With 32 MiB allowed, they took 9 MiB at 2 MiB/s, 30 at 8, 54 at 14, and 94 and 91 at 20. The README's known issues did not have it. | [Its last fix left this](f49-logs-and-deleted-space.md): the files are trimmed once a second, and nothing holds writers back. They keep about four seconds of writes, whatever the setting. |
+| N4 | `wide` had 22 and 23 current counts through the two APIs, and then 10 and 6, of the 50 that it demands. Every other check held. | As before, its 27 nodes were short of cores: the median current get took 105 and 97 ms. Nearly all the failed counts of the first run ran out of time, and they were not traced. |
+| N29 | `threads-transactions` fell short of four counts, and then of one: 3 transfers through the etcd API, of 5. Every other check held. | Probably [its own delays on too few cores](review-of-raft.md#delayed-threads), as in U12. That was not shown. |
+| N30 | In `overload` and `overload-etcd-quick` the driver could not offer three times the peak, and lagged by 1 to 5 s. The first still served over 130% of its peak. The second served **10% and 4%**, where P45's check demands 70%. No answer was wrong. | [As in L11](overload.md#the-etcd-api-with-no-busy-loops), the driver lagged. Whether the nodes alone would have kept up was not shown. |
+
+The run of N27 also had 1,037 findings of `balanced`, `floor`, `conditions`, `linearizable` and `snapshot`, and 4,933 of `durable`. As with N22, the judge takes an unanswered transaction for undone if nobody saw its receipt.
+Receipts were made up for 22 such transactions, each whole and at one timestamp, and all the 1,037 then went. The disks were gone, so the real receipts could not be read.
+`durable` prints only its first three findings, which were of keys that had not been read back. The replay beside the storm found nothing wrong.
+
+`make test-known-bugs` showed all eight known issues. Only the two above were also played on real processes. Nothing later than 44f1a676 was checked, nor were a replica that halts (P55), the rest of P52, or the counts of P65 across restarts.
