@@ -134,6 +134,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A replica that restarted after a merge was taken for diverged](bug-holds-in-another-order.md) | |
 | [A hold was spared for disks that had long been quick again](bug-holds-spared-too-long.md) | |
 | [`seam init` outran the members that were looking for its nodes](bug-init-outran-the-old-members.md) | |
+| [After a forfeit, a node deleted copies that may have been the last of some writes](bug-kept-copy-after-a-forfeit.md) | |
 | [A large value at a range's end had it split one key at a time](bug-large-last-value.md) | |
 | [Reads of a large value outran the collector](bug-large-reads-outran-the-collector.md) | |
 | [A limited certificate's wide scans ran out of time under faults](bug-limited-wide-scans.md) | |

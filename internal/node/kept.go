@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
+	"sync"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quarantine"
@@ -45,13 +48,14 @@ func (in *instance) reviewKept() {
 		return // the store will meet the same
 	}
 	var now kept
-	var tiling *inquiry.Tiling
+	tiling := sync.OnceValue(in.confirmRanges)
+	forfeit, _ := seampb.LastForfeit(in.links.Load().members.Lineage())
 	for i, k := range all {
 		if quarantine.Due(all, i, time.Now(), short) {
-			if tiling == nil {
-				tiling = in.confirmRanges()
+			if err = errForfeited; forfeit == 0 {
+				err = n.folder().Delete(k, tiling(), soundIn(in.cluster()))
 			}
-			if err = n.folder().Delete(k, tiling, soundIn(in.cluster())); err == nil {
+			if err == nil {
 				n.cfg.Logger.Info("deleted what was kept, as its ranges are fully replicated", "path", k.Path)
 				continue
 			}
@@ -66,6 +70,9 @@ func (in *instance) reviewKept() {
 	}
 	n.lastKept.Store(&now)
 }
+
+// errForfeited is why ranges speak for nothing after a forfeit, as rebuilt ones do. Their descriptors do not show it.
+var errForfeited = errors.New(`it may hold writes that "seam init --force" gave up, so only an operator may delete it`)
 
 // confirmRanges leaves gaps where it gets no answer.
 func (in *instance) confirmRanges() *inquiry.Tiling {

@@ -131,6 +131,33 @@ func TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites(t *testing.T) {
 	}
 }
 
+// The copy may be the last of keys whose range has gone back.
+func TestCopyOfAReplicaOutlastsAForfeit(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all, disk := s.found(3), halfEmptyDisk()
+	all[2].kill()
+	all[2].fs = disk
+	s.start(all[2])
+	copied := filepath.Join(all[2].dir, "store", "diverged", "range-1-replica-9.jsonl")
+	must(t, os.MkdirAll(filepath.Dir(copied), 0o700))
+	must(t, os.WriteFile(copied, nil, 0o600))
+	for i, backup := range s.leaveThirdBehind(all) {
+		all[i].replaceDisk(backup)
+	}
+	s.isolate()
+	s.start(all[:2]...)
+	all[1].accept()
+	s.awaitWhole(all...)
+
+	disk.free.Store(20 << 30)
+	time.Sleep(7 * time.Second) // room is short, so the copy is due
+	if _, err := os.Stat(copied); err != nil {
+		t.Errorf("the copy was deleted: %v", err)
+	}
+}
+
 func TestReplicaThatARecoveryPassesOverIsCopied(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
