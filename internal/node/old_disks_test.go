@@ -291,3 +291,57 @@ func savePeersOnlyOnce(t *testing.T, unsynced bool) {
 	s.awaitWhole(all...)
 	s.expect("old", all...)
 }
+
+// The third node leads all along, and hears the copies before it hears the newest disks.
+func TestRangeGoesOnOnceOldDisksGiveWayToTheNewest(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	backups := []string{all[0].backUp(), all[1].backUp()}
+	s.put("new", all...)
+	all[2].lead()
+	all[2].hearGoOn(all[:2]...)
+	newest := []string{all[0].dir, all[1].dir}
+	s.startOn(backups, all[:2]...)
+	all[2].awaitNode("the old disks to be reported", func(n *seampb.NodeStatus) bool { return len(n.OldDisks) == 2 })
+	s.startOn(newest, all[:2]...)
+	s.awaitWhole(all...)
+	s.expect("new", all...)
+}
+
+// startOn turns the machines off together, and starts each on one of the folders.
+func (s *site) startOn(dirs []string, machines ...*machine) {
+	for i, m := range machines {
+		m.replaceDisk(dirs[i])
+	}
+	s.start(machines...)
+}
+
+// The third node has been deposed unawares. Both copies acknowledge what it has logged since, and it then
+// hears that one of them has rebooted, but nothing from the new process's replica.
+func TestOldDiskCountsNoMoreForHavingBeenFollowed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	all[2].lead() // so that the backups know of no later term than the third's
+	var backups []string
+	for _, m := range all[:2] {
+		backups = append(backups, m.backUp())
+		s.awaitWhole(all...)
+	}
+	s.put("later", all...)
+	all[2].lead()
+	all[2].hearGoOn(all[:2]...)
+	s.isolate(all[2])
+	s.put("logged by the third too", all[:2]...)
+	s.put("new", all[:2]...)
+	s.powerOff(all[:2]...)
+	s.isolate()
+	s.startOn(backups, all[:2]...)
+	all[2].awaitNode("the old disks to be reported", func(n *seampb.NodeStatus) bool { return len(n.OldDisks) == 2 })
+	time.Sleep(time.Second) // for both to acknowledge
+	s.setCuts(func(a, _ *machine, lane transport.Lane) bool { return a == all[0] && !onlyGossip(lane) })
+	s.startOn(backups, all[0])
+	s.expectOnly("new", 2*electionsWait, all[2])
+}

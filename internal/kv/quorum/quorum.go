@@ -144,6 +144,7 @@ const (
 	// Forgetful is a disk that is known to lack some of what the recorded incarnation had.
 	Forgetful
 	// Rival is a process that has never heard of the recorded incarnation, which ran on a copy of its folder.
+	// So is one that does not hold its store's tenure, or no longer does: there is nothing to judge its disk by.
 	Rival
 )
 

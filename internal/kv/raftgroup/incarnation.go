@@ -93,15 +93,15 @@ func (g *Group) proposeRecord() {
 	g.leader.reviewing = false
 	record := &wire.Incarnations{}
 	state, changes := g.followed()
-	for _, m := range g.members.Members {
-		newest := state.IncarnationOf(m.Replica)
+	for _, heard := range g.recordable() {
+		newest := state.IncarnationOf(heard.Replica)
 		for _, c := range changes {
-			if logged := c.Record.Of(m.Replica); logged != 0 {
+			if logged := c.Record.Of(heard.Replica); logged != 0 {
 				newest = logged
 			}
 		}
-		if heard := g.env.Peers.Incarnation(m.Store); heard != 0 && heard != newest {
-			record.Set(m.Replica, heard)
+		if heard.Incarnation != newest {
+			record.Set(heard.Replica, heard.Incarnation)
 		}
 	}
 	if len(record.Members) == 0 {
@@ -110,6 +110,18 @@ func (g *Group) proposeRecord() {
 	if _, ok := g.ProposeChange(&wire.Change{Record: record}); ok {
 		g.HurryNotices()
 	}
+}
+
+// recordable returns the members that answer, less any suspects for which the rest cannot make up. A logged record
+// may have committed unheard of, so every later disk of that store is judged by it, and the newest would seem old.
+func (g *Group) recordable() []quorum.Word {
+	answering := g.reachable()
+	forgetful, rivals := g.suspects(answering)
+	suspects := forgetful | rivals
+	if suspects == 0 || g.members.Count(g.credible(answering), 0, g.goneMembers()) != quorum.Short {
+		return answering
+	}
+	return slices.DeleteFunc(answering, func(w quorum.Word) bool { return suspects.Has(g.members.Position(w.Replica)) })
 }
 
 // RecordApplied is called when a record of incarnations has been applied, after SetState.

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/seamkv/seam/internal/kv/quorum"
@@ -77,5 +78,38 @@ func TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks(t *testing.T) {
 		if g.Leads() != (syncs == 1) {
 			t.Errorf("two disks hold one sync of the %d that were heard of, and it leads: %v", syncs, g.Leads())
 		}
+	}
+}
+
+// lacking says which incarnations' disks are known to lack some of which others.
+type lacking map[uint64][]uint64
+
+func (lacking) Reached(_, _ uint64) uint64                   { return 0 }
+func (lacking) Witness(_, _, _ uint64)                       {}
+func (lacking) Trust(_, _, _ uint64, _ quorum.Reliance) bool { return true }
+
+func (l lacking) Descent(_, incarnation, recorded uint64) quorum.Descent {
+	if slices.Contains(l[incarnation], recorded) {
+		return quorum.Forgetful
+	}
+	return quorum.Unproven
+}
+
+// The record may have committed unheard of, and the two that it names may then have committed more by themselves (R19).
+func TestDisksAreJudgedByARecordThatIsOnlyLogged(t *testing.T) {
+	const logged, present = 2, 3
+	g, _ := ofThree(t)
+	g.env.Disks = lacking{present: {logged}}
+	words := []quorum.Word{{Replica: 1, Incarnation: 1}, {Replica: 2, Incarnation: present}, {Replica: 3, Incarnation: present}}
+	if !g.enough(words, 0) {
+		t.Fatal("disks that hold all of the applied incarnations make no quorum")
+	}
+	record, at := &wire.Incarnations{}, g.applied
+	record.Set(2, logged)
+	record.Set(3, logged)
+	entry := wire.EncodeAfter(changeTag, &wire.Change{Record: record})
+	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{entry}})
+	if g.enough(words, 0) {
+		t.Error("two disks that hold nothing of the logged incarnations make a quorum")
 	}
 }

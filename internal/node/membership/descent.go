@@ -14,7 +14,9 @@ func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
 	r := s.record(store)
 	t := r.Tenure
 	switch left := t.ended(recorded); {
-	case t.GetIncarnation() != incarnation, incarnation == recorded:
+	case t.GetIncarnation() != incarnation: // only its own tenure shows what its disk held
+		return quorum.Rival
+	case incarnation == recorded:
 		return quorum.Unproven
 	case left == nil && noteOf(recorded, r.Lost) == nil:
 		return quorum.Rival

@@ -202,3 +202,17 @@ func TestWhatOneOldDiskKnowsOfAnotherIsHeardAsItIsVetted(t *testing.T) {
 		}
 	}
 }
+
+// A leader may still hold the old disk's acknowledgement when it hears of the store's next process.
+func TestOldDiskIsNotExcusedByItsSuccessor(t *testing.T) {
+	peer, original := started(2, 2), started(1, 1)
+	call(original, peer)
+	peer.Hear(&Record{Store: 1, Facts: &Facts{Version: 1, Incarnation: 1, Usage: &Usage{Syncs: 100}}})
+	old := rebooted(original, 99)
+	if !call(old, peer) || !call(rebooted(old, 200), peer) {
+		t.Fatal("a restored disk is kept out")
+	}
+	if got := peer.Descent(1, old.self.Incarnation, 1); got != quorum.Rival {
+		t.Errorf("got %v, knowing %v", got, peer.record(1))
+	}
+}
