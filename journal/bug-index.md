@@ -147,10 +147,12 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Merges made quiet keys forget their dated request IDs early](bug-merge-spread-early-forgetting.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
+| [The newest disks seemed old, once their copies had run](bug-newest-disks-seemed-old.md) | `copy-outran-the-newest-disk` |
 | [News did not cross the one link that worked](bug-news-found-no-link.md) | |
 | [A replica with no room for its copy was stuck, and status did not say why](bug-no-room-for-a-copy.md) | |
 | [A voter with no room for a snapshot stayed behind](bug-no-room-for-a-snapshot.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
+| [An old disk counted once its store had another process](bug-old-disk-excused-by-its-successor.md) | |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [Status did not tell of refusals for want of memory](bug-overload-for-want-of-memory.md) | |
 | [A call that was refused for overload ended up to 0.7 s after its deadline](bug-overload-pause-outlasted-the-deadline.md) | |

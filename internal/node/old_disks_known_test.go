@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
@@ -41,8 +42,8 @@ func TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs(t *testing.T) {
 
 	kv := s.client(third)
 	var writers sync.WaitGroup
-	s.isolate(third)
-	for i := range byte(16) {
+	s.setCuts(func(_, _ *machine, _ transport.Lane) bool { return true })
+	for i := range byte(48) {
 		writers.Go(func() { _, _ = kv.Put(briefly(t), []byte{'w', i}, make([]byte, 512<<10)) })
 	}
 	writers.Wait()
