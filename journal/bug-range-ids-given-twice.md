@@ -35,4 +35,4 @@ with 1,000 boots that grant and a million IDs granted, two coincide in about one
 | Leases of etcd | There are none. |
 | Timestamps, revisions, request IDs and transactions | [The forfeit's gap](bug-accepted-old-disks.md) covers them. |
 | Folders and copies that a node has kept | They were deleted on the word of ranges that had gone back, which is [now fixed](bug-kept-copy-after-a-forfeit.md). |
-| A range's generation, bounds and replica IDs | They go back, while other stores may remember the later ones. That is another bug, which this fix does not touch. |
+| A range's generation, bounds and replica IDs | They go back, while other stores may remember the later ones. [Such a range is now rebuilt](bug-word-revived-a-split-range.md). |

@@ -124,7 +124,7 @@ func plan(lost []uint64, c *Canvass, isStranded func(*Recovery, *seampb.Descript
 			if s := p.Value; s != nil {
 				loss.Store, loss.Survivor, loss.Remnant = s.store, s.ReplicaInfo, s.remnant
 				for known := range r.newest.Overlapping(loss.Span) {
-					loss.Stale = loss.Stale || known.Value.Generation > s.Route.Range.Generation
+					loss.Stale = loss.Stale || known.Value.GetGeneration() > s.Route.Range.Generation
 				}
 			}
 			r.Losses = append(r.Losses, loss)

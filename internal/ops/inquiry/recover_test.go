@@ -37,6 +37,17 @@ func TestRecoveryWaitsForStoresThatItsEndpointHasNotHeardOf(t *testing.T) {
 	}
 }
 
+// The directory is not saved, so a restart of every store can leave no descriptor of the span.
+func TestSpanThatOnlyARemnantHoldsIsRebuiltFromIt(t *testing.T) {
+	c := canvass("ABCDEF", "-m 6 ABC").but('B', func(r *seampb.InspectResponse) {
+		r.Remnants = append(r.Remnants, &seampb.Remnant{Of: &seampb.ReplicaInfo{Route: route("- 5 ABC")}, File: "r1"})
+	})
+	plan, err := PlanRecovery(nil, c)
+	if err != nil || len(plan.Losses) != 1 || plan.Losses[0].Remnant != "r1" {
+		t.Errorf("%v, %v", plan, err)
+	}
+}
+
 func TestSurvivorsThatArePassedOverAreCopied(t *testing.T) {
 	diverged := func(r *seampb.InspectResponse) { r.Replicas[0].Diverged = true }
 	plan, err := PlanRecovery([]uint64{'A', 'B'}, canvass("CDEF").hold('C', "- 9 ABC").hold('D', "- 3 ABD").but('C', diverged))
