@@ -9,4 +9,15 @@ From then on, so was the first write to any new key that sorted after it, and an
 
 **The test** is `TestKeyThatIsFullOfNamesRefusesNoOtherKey`, which also tries a key of the greatest length. The tester's script passes.
 
-**What it cost.** Such a key takes up to two more ranges. With the defaults the splits come at half of the room. If `request.max-bytes` is no more than twice `range.max-bytes`, the neighbors can be refused until they are made.
+**What it cost.** Such a key takes up to two more ranges.
+
+## A second tester
+
+A tester who attacked the fix on real processes found three ways around it. All are fixed.
+
+- A range does not split while it has a learner, so during a slow move its other keys were refused as before.
+- Where `request.max-bytes` was at its floor, a range of many keys was refused just before each split.
+- A later piece of a span delete has its record at its range's first key. If that key was full, the span stayed half deleted.
+
+Now the limit binds only once a key has its range to itself. A range that is kept from splitting has twice the room, and past that all its keys are still refused until it has split.
+A later piece is taken by a full key, since its caller's ID has had room elsewhere. That changes what an entry does. The tests are `TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames` and `TestFullKeyTakesALaterPieceOfASpanDelete`.

@@ -161,6 +161,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A `Txn` that read only the past waited for a hold](bug-past-txn-waits-for-a-hold.md) | |
 | [A paused replica could not campaign after a change of members](bug-paused-behind-its-voters.md) | |
 | [A paused replica never answered a survey](bug-paused-replica-answered-no-survey.md) | |
+| [The plan of a recovery panicked at a span that only a remnant held](bug-plan-panicked-at-a-remnant.md) | |
 | [A Prepare gave up its place too early](bug-prepare-yields-too-early.md) | |
 | [Waiting Prepares kept their own caller's Commits out](bug-prepares-kept-commits-out.md) | |
 | [A limited client's flood took the processor from the others](bug-processor-shares.md) | |
@@ -206,6 +207,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
 | [A leader passed on data that its own log named as wrong](bug-snapshot-past-a-logged-verdict.md) | |
 | [A dated span delete applied twice after a recovery](bug-span-delete-after-a-recovery.md) | |
+| [A dated span delete loses its answer with a busy key's IDs](bug-span-delete-over-a-busy-key.md) | `span-delete-over-a-busy-key` |
 | [A span delete went unanswered, and the judge called right answers wrong](bug-span-delete-repeats-waited.md) | |
 | [A copied spare got a fork through its vetting](bug-spare-vouches-for-a-fork.md) | |
 | [A hung disk seemed mended whenever the processor was busy](bug-stalled-disk-seemed-mended.md) | |

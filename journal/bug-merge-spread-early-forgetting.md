@@ -10,3 +10,8 @@ The repeats of a write and of a transfer in that range got an unknown outcome, 4
 **The test** is `TestKeyThatForgetsDatedNamesEarlyCostsNoOtherKeyItsOwn`. Both of its cases fail without the fix, and one fails with only the first part. The tester's script passes.
 
 **What it cost.** Such a range stays apart for up to `request.keep` after it last dropped any. An operator's `seam range merge` still joins it, and the neighbor then drops its dated IDs up to the same time.
+
+## A second tester
+
+A tester who attacked the fix on real processes brought the bug back with a slow move, during which the range could not split. Now a range drops dated IDs early only if it can hold no other key.
+So its records grow for as long as it is kept from splitting. The test is `TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames`. The same tester found [a case that is open](bug-span-delete-over-a-busy-key.md).

@@ -1007,3 +1007,8 @@ None of them accepts an answer that it used to refuse.
 
 `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` was an expected failure, and is now an ordinary test with the same faults and waits. It read on C alone, and took only the right value or `UNAVAILABLE`.
 But [the fix](bug-copied-before-a-check.md#comparing-a-replica-on-its-return) leaves C with no data of the disputed half, so C redirects the read. The test now takes that too. It also reads on every other node, and requires a dispute, a refused current read, and a copy on C.
+
+## A repeat's age
+
+A tester who wrote neither change read `TestRepeatThroughAnotherClientKeepsItsAge` after its rivals had moved into a function of their own, and found it as strict. But its mutant had survived since 81116a0b:
+the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test now allows 8.

@@ -66,6 +66,20 @@ func CompareEnds(a, b []byte) int {
 // Next returns the first key after key.
 func Next(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 
+// Following returns the first key after another that is not too long, or an empty one if there is none.
+func Following(key []byte) []byte {
+	if len(key) < MaxKeySize {
+		return Next(key)
+	}
+	return Prefix(key[:MaxKeySize]).End
+}
+
+// Divisible reports whether a key can follow the span's start within it.
+func (s Span) Divisible() bool {
+	next := Following(s.Start)
+	return len(next) > 0 && s.Contains(next)
+}
+
 // Only returns the span that holds one key.
 func Only(key []byte) Span { return Span{key, Next(key)} }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -61,9 +62,14 @@ const (
 	gracesPerKeep, shortestGrace, longestGrace = 8, 2 * time.Second, 15 * time.Minute
 )
 
-// RequestLimit is the room for the records of each kind of request ID. A range with
-// several keys splits before it gets there.
+// RequestLimit is one key's room for the records of each kind of request ID. It binds
+// once the key has a range to itself, so that no other key is refused or forgets with it.
 func RequestLimit(s *settings.Settings) int64 { return max(s.RequestMaxBytes, 2*s.RangeMaxBytes) }
+
+// NamesFull reports whether a range refuses new IDs that have no date. One that is kept from splitting has twice the room.
+func NamesFull(s *settings.Settings, span keys.Span, namedBytes int64) bool {
+	return namedBytes >= RequestLimit(s) && (namedBytes >= 2*RequestLimit(s) || !span.Divisible())
+}
 
 // TraceLimit is how much undated IDs and their traces may take before new traces are blurred, which refuses
 // nothing until a recovery. Traces take none of the room for IDs, and alone never outgrow that for a snapshot.
@@ -72,7 +78,7 @@ func TraceLimit(s *settings.Settings) int64 { return min(RequestLimit(s), s.Snap
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	d, keep := ctl.data(), ctl.env.Settings.RequestKeep
-	if d.DatedBytes > RequestLimit(ctl.env.Settings) && d.DatedSince > d.DatedThreshold {
+	if d.DatedBytes > RequestLimit(ctl.env.Settings) && d.DatedSince > d.DatedThreshold && !ctl.desc().Span().Divisible() {
 		if to := min(d.DatedSince+(d.Closed-d.DatedSince)/2, ctl.env.Peers.Expired(minHistory)); to > d.DatedSince {
 			return &wire.Thresholds{Dated: to}
 		}

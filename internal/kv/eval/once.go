@@ -91,7 +91,7 @@ func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 		return a.refuseAsTooOld(out)
 	case a.sweeps() && a.pieceMayRepeat():
 		return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the span delete may be older than a recovery of its keys", GoodBirth: s.Closed})
-	case proposed.NamesFull && !w.Dated:
+	case proposed.NamesFull && !w.Dated && !a.continuesSweep():
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
 	}
 	return a.evaluateAndRecord(id, stamp, fingerprint, out)

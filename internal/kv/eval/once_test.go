@@ -139,6 +139,20 @@ func TestRecordIsNotMadeOldByASlowClock(t *testing.T) {
 	same(t, r.apply(w), first)
 }
 
+// Its caller's ID belongs to the key where the whole span starts.
+func TestFullKeyTakesALaterPieceOfASpanDelete(t *testing.T) {
+	r := newReplica(t)
+	r.proposal.NamesFull = true
+	piece := func(sweep *seampb.Sweep) *seampb.Response {
+		span := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("l")}
+		return r.apply(&seampb.Write{Key: []byte("k"), Mutation: span, RequestId: []byte("piece"), Born: 1, Sweep: sweep})
+	}
+	expect(t, piece(nil), `error {code: REFUSED}`)
+	if got := piece(&seampb.Sweep{Name: 7}); got.Error != nil {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestFullKeyAnswersOldNamesAndTakesDatedOnes(t *testing.T) {
 	r := newReplica(t)
 	named := func(id string, dated bool) *seampb.Response {

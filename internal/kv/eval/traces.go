@@ -153,6 +153,9 @@ func mayLeaveTrace(h holds.Hold, l *seampb.Leg, w *seampb.Write) bool {
 // sweeps reports whether the write is a piece of a span delete whose request ID has no date.
 func (a *attempt) sweeps() bool { return NamesPiece(a.w) && !a.w.Dated }
 
+// continuesSweep reports whether it is a later piece, whose caller's ID another key has had room for.
+func (a *attempt) continuesSweep() bool { return a.sweeps() && a.w.Sweep != nil && !a.w.WantPrevious }
+
 // piece returns such a write as a leg, and what is known of its whole.
 func (a *attempt) piece() (*seampb.Leg, *seampb.Sweep) {
 	w, sweep := a.w, a.w.Sweep.CloneVT()

@@ -97,12 +97,8 @@ func (j *searchJob) besideOnlyKey() (boundary []byte, leftBytes int64, err error
 	if j.span.Contains(only) && !bytes.Equal(only, j.span.Start) {
 		return only, 0, nil
 	}
-	next := keys.Next(j.span.Start)
-	if len(next) > keys.MaxKeySize {
-		next = keys.Prefix(j.span.Start[:keys.MaxKeySize]).End
-	}
-	if len(next) == 0 || !j.span.Contains(next) {
+	if !j.span.Divisible() {
 		return nil, 0, nil
 	}
-	return next, j.data.LiveBytes, nil
+	return keys.Following(j.span.Start), j.data.LiveBytes, nil
 }

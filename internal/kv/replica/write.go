@@ -98,7 +98,7 @@ func (q *requests) proposeWaitingWrites() {
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {
-			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), r.data.NamedBytes >= controller.RequestLimit(r.env.Settings)
+			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings, r.desc().Span(), r.data.NamedBytes)
 			writes.Recoveries, writes.TracesFull = r.env.Recoveries.Load(), r.data.NamedBytes+r.data.TraceBytes >= controller.TraceLimit(r.env.Settings)
 		}
 		batch := calls[:len(writes.Writes)]

@@ -56,7 +56,7 @@ func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
 	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
 	startRivals(c)
 	c.RunFor(5 * time.Second)
-	for calls := 1; calls <= 30; calls++ {
+	for calls := 1; calls <= 8; calls++ {
 		call := c.NewCoordinator(fmt.Sprint("caller", calls)).Transact(putBoth("a1"), time.Second/2, nil)
 		if !c.RunUntil(time.Minute, func() bool { return call.Response != nil }) {
 			t.Fatal("a call did not end: ", c.Err())
@@ -68,7 +68,7 @@ func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
 			return
 		}
 	}
-	t.Error("thirty calls went unanswered")
+	t.Error("eight calls went unanswered")
 }
 
 // After an outage, the callers that leave the head of a queue are very old, so those behind them give up a minute.

@@ -235,6 +235,39 @@ func TestKeyThatForgetsDatedNamesEarlyCostsNoOtherKeyItsOwn(t *testing.T) {
 	}
 }
 
+// A range does not split while it has a learner.
+func TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 8<<10, 16<<10
+	s := open(config)
+	defer finish(t, s)
+	dated := func(key string, i int, date int64) *seampb.Response {
+		add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
+		return unjudgedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, i), Dated: true, Born: date, Mutation: add})
+	}
+	date := s.Clock()
+	first := dated("z~z", 0, date)
+	do(t, s, "hold slow snapshot CHUNK", "join", "run 2s", "leave C", "run 2s")
+	for i := range 400 {
+		dated("z~m", i, s.Clock())
+		if got := namedAdd(s, "z~m", fmt.Sprint(i)); got.Error != nil {
+			t.Fatalf("before the key has a range to itself, name %d got %v", i, got)
+		}
+		s.RunFor(40 * time.Millisecond)
+	}
+	if ranges := len(s.Nodes[0].Store().Replicas()); ranges > 1 {
+		t.Fatal("the range has split during its move")
+	}
+	do(t, s, "release slow", "run 30s")
+	if again := dated("z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
+		t.Errorf("the quiet key's write got %v, and its repeat %v", first, again)
+	}
+	if got := namedAdd(s, "z~m", "another"); got.Error.GetCode() != seampb.Error_REFUSED {
+		t.Errorf("once it has a range to itself, the full key got %v", got)
+	}
+}
+
 // A node's callers take the time from it, whether or not it has a replica.
 func TestNodeWithoutReplicasHasTheClustersTime(t *testing.T) {
 	t.Parallel()
