@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/retry"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 // A call is one request, through all its attempts.
@@ -34,17 +35,20 @@ type callState struct {
 	done  func(Result, error) // nil if a caller is blocked
 	// step takes the place of done for a step of a transaction.
 	step func(*seampb.Response, error)
-	resp *seampb.Response
-	err  error
+	// heard has the incarnations that the step names, if it names any.
+	heard txn.Heard
+	resp  *seampb.Response
+	err   error
 
 	// req points into the fields after it, which saves allocating them.
-	req      seampb.Request
-	read     seampb.Read
-	write    seampb.Write
-	mutation seampb.Mutation
-	floor    int64
-	branches int
-	target   target
+	req         seampb.Request
+	read        seampb.Read
+	write       seampb.Write
+	mutation    seampb.Mutation
+	floor       int64
+	incarnation uint64
+	branches    int
+	target      target
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
 	// uncovered is set once a round has failed to bring enough of them.
 	covering, uncovered bool
@@ -188,6 +192,9 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {
 		k.c.routes.Learn(resp.GetReplica().GetRoute())
+		if incarnation := resp.GetIncarnation(); incarnation != 0 {
+			k.c.nodes.hear(txn.Heard{k.store: incarnation}) // even if another store has taken its address, as a route may never say
+		}
 		k.recycle()
 		step(resp, err)
 		return
@@ -282,6 +289,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	}
 	if w := k.req.Write; w != nil {
 		k.retry.Prepare(w, k.c.Now(), k.c.mono()-k.asked)
+		k.incarnation = k.heard[k.store]
 	}
 	k.inFlight, k.read.Witnessed = true, false
 	if n.local {

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 const (
@@ -33,6 +34,8 @@ const (
 type addressBook struct {
 	c       *Client
 	byStore atomic.Pointer[map[uint64]store] // replaced, never changed
+	// heard also takes a store's own word, for which nobody has vouched. Only transactions use it.
+	heard atomic.Pointer[txn.Heard]
 
 	mu     sync.RWMutex
 	byAddr map[string]*node
@@ -48,6 +51,7 @@ type store struct {
 func (b *addressBook) init(c *Client) {
 	b.c, b.byAddr = c, make(map[string]*node)
 	b.byStore.Store(&map[uint64]store{})
+	b.heard.Store(new(txn.Heard))
 	if local := c.config.Local; local != nil {
 		b.at(local.Addr()).local = true
 	}
@@ -80,20 +84,31 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 	for {
 		old := b.byStore.Load()
 		var next map[uint64]store
+		var news txn.Heard
 		for _, a := range addresses {
 			if a.GetAddr() == "" {
 				continue
 			}
 			if s := (store{b.at(a.Addr), a.Zone, a.Incarnation}); (*old)[a.Store] != s {
 				if next == nil {
-					next = maps.Clone(*old)
+					next, news = maps.Clone(*old), txn.Heard{}
 				}
 				next[a.Store] = s
+				news[a.Store] = a.Incarnation
 			}
 		}
-		if next == nil || b.byStore.CompareAndSwap(old, &next) {
-			return next != nil
+		if next == nil {
+			return false
 		}
+		if b.hear(news); b.byStore.CompareAndSwap(old, &next) {
+			return true
+		}
+	}
+}
+
+func (b *addressBook) hear(news txn.Heard) {
+	for old := b.heard.Load(); !b.heard.CompareAndSwap(old, new(old.With(news))); {
+		old = b.heard.Load()
 	}
 }
 

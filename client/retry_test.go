@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/directory"
 )
 
@@ -530,4 +531,30 @@ func TestBadInput(t *testing.T) {
 	if _, err := New(Config{Endpoints: []string{"localhost"}}); !errors.Is(err, ErrInvalid) {
 		t.Errorf("an endpoint with no port gave %v", err)
 	}
+}
+
+// The store that leads has rebooted unheard, so the first Commit names an old incarnation and is refused.
+func TestCommitNamesTheIncarnationThatWasHeardBeforeItsVotes(t *testing.T) {
+	f := newFake(t, 1)
+	f.locked(func() { f.split("m") })
+	c := f.warm(Config{})
+	c.nodes.hear(txn.Heard{1: 7})
+	var named []uint64
+	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+		switch kind := req.Write.Txn.Kind; {
+		case kind == seampb.TxnCommand_PREPARE && named == nil:
+			c.nodes.hear(txn.Heard{1: 8}) // too late for this vote
+		case kind == seampb.TxnCommand_COMMIT:
+			if named = append(named, req.GetIncarnation()); len(named) == 1 {
+				return &seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_REBOOTED}, Incarnation: 9}
+			}
+		}
+		return &seampb.Response{Txn: &seampb.TxnReply{Outcome: &seampb.Outcome{Timestamp: 1}}}
+	})
+	_, err := c.Commit(testContext(t), NewTxn().Transfer([]byte("a"), []byte("z"), 1))
+	f.locked(func() {
+		if err != nil || !slices.Equal(named, []uint64{7, 9}) {
+			t.Errorf("the Commits named %v, and gave %v", named, err)
+		}
+	})
 }

@@ -89,18 +89,18 @@ func (c *Client) RecoverHold(h *seampb.Hold) { go c.coordinator.RecoverHold(h) }
 // RecoverDecision is as [Client.RecoverHold].
 func (c *Client) RecoverDecision(d *seampb.Decision) { go c.coordinator.RecoverDecision(d) }
 
-// sendStep starts a call for a step of a transaction.
-func (c *Client) sendStep(ctx context.Context, began time.Duration, w *seampb.Write, then func(*seampb.Response, error)) {
+// newStep returns a call for a step of a transaction.
+func (c *Client) newStep(ctx context.Context, began time.Duration, w *seampb.Write, then func(*seampb.Response, error)) *call {
 	k := c.newCall(ctx)
 	k.req.Write, k.target, k.began, k.step = w, target{leader: true}, began, then
-	k.start()
+	return k
 }
 
 // txnCluster is the client as txn.Cluster.
 type txnCluster struct{ *Client }
 
 func (c txnCluster) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	c.sendStep(context.Background(), c.mono(), w, then)
+	c.newStep(context.Background(), c.mono(), w, then).start()
 }
 
 func (c txnCluster) Range(key []byte) *seampb.Descriptor {
@@ -111,6 +111,7 @@ func (c txnCluster) Range(key []byte) *seampb.Descriptor {
 	return route.GetRange()
 }
 
+func (c txnCluster) Heard() txn.Heard                 { return *c.nodes.heard.Load() }
 func (c txnCluster) After(d time.Duration, fn func()) { time.AfterFunc(d, fn) }
 func (c txnCluster) Mono() time.Duration              { return c.mono() }
 func (c txnCluster) Random() uint64                   { return rand.Uint64() }
@@ -124,7 +125,13 @@ type txnCaller struct {
 }
 
 func (t *txnCaller) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	t.c.sendStep(t.ctx, t.began, w, then)
+	t.c.newStep(t.ctx, t.began, w, then).start()
+}
+
+func (t *txnCaller) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
+	k := t.c.newStep(t.ctx, t.began, w, then)
+	k.heard, k.req.Incarnation = heard, &k.incarnation
+	k.start()
 }
 
 func (t *txnCaller) Expired() error {

@@ -12,7 +12,7 @@ Each leader passes the forfeit to its range in its next entry. That leaves one g
 | --- | --- |
 | `init --force` on an old disk that a range waits for, or on backups that refuse | A forfeit. |
 | `init --force` on a sole voter that knows other stores | A forfeit. |
-| `init --force` on a cluster's only store | Nothing. One disk has each request whole or not at all, so a repeat applies once. A lineage would keep a copy that was vouched for by mistake from yielding to its cluster. |
+| `init --force` on a cluster's only store | Nothing. One disk has each request whole or not at all, so a repeat applies once. A lineage would keep a copy that was vouched for by mistake from yielding to its cluster. The votes that a running client holds are [refused in another way](bug-votes-outlived-a-restore.md). |
 | `node remove --force` beside a disk that is known to be old | It is refused. If the disk is restored later, the range waits for the word. |
 | `node remove --force` beside a rebooted disk | Nothing, as [no loss can be seen](undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk). If proof comes, the cluster refuses requests until the word. A forfeit here would leave every repeat unknown after a mere reboot, against P34. Without one a repeat can pay twice, which is [a known issue](bug-removal-beside-a-restore.md). |
 

@@ -7,6 +7,6 @@ and by 682 ms at most (P28). The errors were true.
 
 **The fix.** The pause ends 5 ms after the deadline at the latest. The client's other pauses are at most 75 ms. A context that is cancelled, and so gives no warning, is still noticed only when the pause ends.
 
-**The test** is `TestOverloadedCallEndsByItsDeadline`.
+**The test** is `TestOverloadedCallEndsByItsDeadline`. In the tester's case the calls are now 5 ms late.
 
 **What it cost.** Nothing.

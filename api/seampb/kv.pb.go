@@ -759,10 +759,14 @@ func (x *Claim) GetWitnesses() []uint64 {
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the sender and echoed in the response.
-	Tag           uint64   `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Write         *Write   `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
-	Read          *Read    `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	RangeOp       *RangeOp `protobuf:"bytes,4,opt,name=range_op,json=rangeOp,proto3" json:"range_op,omitempty"`
+	Tag     uint64   `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Write   *Write   `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Read    *Read    `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	RangeOp *RangeOp `protobuf:"bytes,4,opt,name=range_op,json=rangeOp,proto3" json:"range_op,omitempty"`
+	// Comes with a step of a transaction that passes on what ranges have said: votes, or a decision. It is the receiving
+	// store's incarnation as the coordinator had heard of it before it asked them, or 0 if it had not. A store in another
+	// may have been restored since, together with those ranges. It takes a COMMIT only as a question, and refuses the rest.
+	Incarnation   *uint64 `protobuf:"fixed64,70,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +827,13 @@ func (x *Request) GetRangeOp() *RangeOp {
 		return x.RangeOp
 	}
 	return nil
+}
+
+func (x *Request) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
 }
 
 // Write changes one key, or deletes a span. It is evaluated when its range
@@ -1511,7 +1522,9 @@ type Response struct {
 	Txn   *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	Holds []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
 	// For the next piece of a span delete. It is unset in a cluster that was never recovered.
-	Sweep         *Sweep `protobuf:"bytes,72,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Sweep *Sweep `protobuf:"bytes,72,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	// That of the store which answered, if the request named another.
+	Incarnation   uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,6 +1711,13 @@ func (x *Response) GetSweep() *Sweep {
 		return x.Sweep
 	}
 	return nil
+}
+
+func (x *Response) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // Error ends one attempt. With any code but UNKNOWN_OUTCOME, that attempt
@@ -2839,12 +2859,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\x91\x01\n" +
+	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\xc8\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
-	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\"\xb1\x02\n" +
+	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12%\n" +
+	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\f_incarnation\"\xb1\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -2933,7 +2955,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
-	"\x05HOLDS\x10\x04\"\x98\x05\n" +
+	"\x05HOLDS\x10\x04\"\xba\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2959,7 +2981,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\achanged\x18\x17 \x01(\bR\achanged\x12#\n" +
 	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
 	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12$\n" +
-	"\x05sweep\x18H \x01(\v2\x0e.seam.v1.SweepR\x05sweep\"\xa7\x02\n" +
+	"\x05sweep\x18H \x01(\v2\x0e.seam.v1.SweepR\x05sweep\x12 \n" +
+	"\vincarnation\x18I \x01(\x06R\vincarnation\"\xa7\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3193,6 +3216,7 @@ func file_api_seampb_kv_proto_init() {
 	}
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
+	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}

@@ -159,6 +159,10 @@ func (m *Request) CloneVT() *Request {
 	r.Write = m.Write.CloneVT()
 	r.Read = m.Read.CloneVT()
 	r.RangeOp = m.RangeOp.CloneVT()
+	if rhs := m.Incarnation; rhs != nil {
+		tmpVal := *rhs
+		r.Incarnation = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -383,6 +387,7 @@ func (m *Response) CloneVT() *Response {
 	r.Changed = m.Changed
 	r.Txn = m.Txn.CloneVT()
 	r.Sweep = m.Sweep.CloneVT()
+	r.Incarnation = m.Incarnation
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -978,6 +983,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.RangeOp.EqualVT(that.RangeOp) {
 		return false
 	}
+	if p, q := this.Incarnation, that.Incarnation; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1348,6 +1356,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if !this.Sweep.EqualVT(that.Sweep) {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2255,6 +2266,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Incarnation))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.RangeOp != nil {
 		size, err := m.RangeOp.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2888,6 +2907,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.Sweep != nil {
 		size, err := m.Sweep.MarshalToSizedBufferVT(dAtA[:i])
@@ -4293,6 +4320,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.RangeOp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Incarnation != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4598,6 +4628,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Sweep != nil {
 		l = m.Sweep.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Incarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5939,6 +5972,17 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Incarnation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7894,6 +7938,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11525,6 +11579,17 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Incarnation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13453,6 +13518,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

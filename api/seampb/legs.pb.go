@@ -34,7 +34,8 @@ const (
 	TxnCommand_COMMIT TxnCommand_Kind = 1
 	// Drops all the attempt's holds in the range. With an outcome it applies them first.
 	TxnCommand_RESOLVE TxnCommand_Kind = 2
-	// Asks the home key for the decision. If there is none, the attempt is barred.
+	// Asks the home key for the decision. If there is none, the attempt is barred. A leader also logs it in place of
+	// a COMMIT whose votes may be lost, with that one's replay and generation.
 	TxnCommand_INQUIRE TxnCommand_Kind = 3
 	// Lets a range forget decisions whose holds have all been resolved.
 	TxnCommand_CLOSE TxnCommand_Kind = 4
@@ -170,6 +171,8 @@ const (
 	TxnReply_REBUILT TxnReply_Status = 11
 	// The callers ahead of it have been leaving before they finished, so the next attempt is to let newcomers go first.
 	TxnReply_STAND_ASIDE TxnReply_Status = 12
+	// The store is not in the incarnation that the request named. To a RESOLVE or an AWAIT it means only that nothing was done.
+	TxnReply_REBOOTED TxnReply_Status = 13
 	// The last two are of an attempt that has committed, and mean DONE too.
 	// To an AWAIT: a recovery may have undone some of the legs.
 	TxnReply_LOST TxnReply_Status = 9
@@ -191,6 +194,7 @@ var (
 		8:  "TIGHT",
 		11: "REBUILT",
 		12: "STAND_ASIDE",
+		13: "REBOOTED",
 		9:  "LOST",
 		10: "UNSURE",
 	}
@@ -206,6 +210,7 @@ var (
 		"TIGHT":       8,
 		"REBUILT":     11,
 		"STAND_ASIDE": 12,
+		"REBOOTED":    13,
 		"LOST":        9,
 		"UNSURE":      10,
 	}
@@ -1641,7 +1646,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xe1\x02\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xef\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
@@ -1649,7 +1654,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xae\x01\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xbc\x01\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1665,7 +1670,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"NAMES_FULL\x10\a\x12\t\n" +
 	"\x05TIGHT\x10\b\x12\v\n" +
 	"\aREBUILT\x10\v\x12\x0f\n" +
-	"\vSTAND_ASIDE\x10\f\x12\b\n" +
+	"\vSTAND_ASIDE\x10\f\x12\f\n" +
+	"\bREBOOTED\x10\r\x12\b\n" +
 	"\x04LOST\x10\t\x12\n" +
 	"\n" +
 	"\x06UNSURE\x10\n" +

@@ -130,11 +130,13 @@ func TestOnlyANodeMayInquire(t *testing.T) {
 // A planner is a coordinator's cluster and caller. It only keeps the step that is sent first.
 type planner struct {
 	txn.Cluster
+	txn.Caller
 	step *seampb.TxnCommand
 }
 
 func (p *planner) Send(w *seampb.Write, _ func(*seampb.Response, error)) { p.step = w.Txn }
 func (*planner) Range([]byte) *seampb.Descriptor                         { return &seampb.Descriptor{Id: 1} }
+func (*planner) Heard() txn.Heard                                        { return nil }
 func (*planner) Now() int64                                              { return 1 }
 func (*planner) Mono() time.Duration                                     { return 1 }
 func (*planner) Random() uint64                                          { return 1 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,11 @@ import (
 // A hold that is gone was either resolved by someone else, or undone by a recovery of its range or of its home's.
 // Those ranges can tell which, but only if they are asked afterwards.
 
-var errLost = errors.New("a recovery may have undone some of it")
+var (
+	errLost       = errors.New("a recovery may have undone some of it")
+	errNoDecision = errors.New("a store has rebooted, and the home no longer has the decision")
+	errRebooted   = errors.New("a store has rebooted")
+)
 
 // committed takes the attempt's own decision.
 func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
@@ -27,7 +32,7 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 	outcome = a.forLegs(outcome)
 	closeIf := func(resolved bool) {
 		if resolved {
-			co.close(a.id, a.home, a.homeRange, commit.Replay)
+			co.close(a.id, a.home, a.homeRange, commit.Replay || a.askedAgain)
 		}
 	}
 	if !slices.ContainsFunc(a.held, (*seampb.Leg).LeavesMark) {
@@ -35,26 +40,54 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 		a.done(result, nil)
 		return
 	}
-	r := &round{co: co, id: a.id, kind: seampb.TxnCommand_RESOLVE, outcome: outcome, caller: a.caller}
-	r.start(held, func(err error) {
+	a.resolve(commit, outcome, a.heard, func(unsure bool, err error) {
 		closeIf(err == nil) // or else the leaders will finish it
-		if err == nil && r.unsure.Load() {
-			a.await(outcome, a.legs, a.answerWith(result))
+		if err == nil && unsure {
+			a.await(outcome, a.legs, a.caller, a.answerWith(result))
 		} else {
 			a.answerWith(result)(err)
 		}
 	})
 }
 
+// resolve has the held legs apply a decision that the home gave after some stores were heard of. If one of those
+// has rebooted, the decision may be of a history that a restore has ended, so the home must give it again.
+func (a *attempt) resolve(commit *seampb.Write, outcome *seampb.Outcome, heard Heard, then func(unsure bool, err error)) {
+	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_RESOLVE, outcome: outcome, caller: passing{a.caller, heard}}
+	r.start(commit.Txn.Held, func(err error) {
+		if err != nil || !r.rebooted.Load() {
+			then(r.unsure.Load(), err)
+			return
+		}
+		heard := a.co.cluster.Heard()
+		a.askedAgain = true
+		// A Commit that names no incarnation is only a question.
+		a.caller.Pass(commit.CloneVT(), nil, func(resp *seampb.Response, err error) {
+			if err == nil && resp.Txn.GetOutcome().GetTimestamp() == outcome.Timestamp {
+				a.resolve(commit, outcome, heard, then)
+			} else {
+				then(false, cmp.Or(err, errNoDecision))
+			}
+		})
+	})
+}
+
 // replayed takes the decision of an earlier call, whose legs may not all be resolved yet. Any of them may have been its home.
 func (a *attempt) replayed(outcome *seampb.Outcome) {
-	result := a.resultOf(outcome, true)
+	result, via := a.resultOf(outcome, true), passing{a.caller, a.heard}
 	written := slices.DeleteFunc(slices.Clone(a.legs), func(l *seampb.Leg) bool { return len(l.Writes) == 0 })
+	answer := func(err error) {
+		if err == errRebooted { // a restore may have taken the record, and the next attempt will see
+			a.again()
+		} else {
+			a.answerWith(result)(err)
+		}
+	}
 	confirm := func(err error) {
 		if err != nil {
-			a.answerWith(result)(err)
+			answer(err)
 		} else {
-			a.await(outcome, a.legs, a.answerWith(result))
+			a.await(outcome, a.legs, via, answer)
 		}
 	}
 	switch {
@@ -63,21 +96,23 @@ func (a *attempt) replayed(outcome *seampb.Outcome) {
 	case outcome.Declined() != nil: // which a recovery may have put in the place of a commit
 		confirm(nil)
 	default:
-		a.await(outcome, written, confirm)
+		a.await(outcome, written, via, confirm)
 	}
 }
 
 // await gives then nil once a decision holds none of some legs, unless a recovery may have undone any.
-func (a *attempt) await(decided *seampb.Outcome, legs []*seampb.Leg, then func(error)) {
+func (a *attempt) await(decided *seampb.Outcome, legs []*seampb.Leg, via Sender, then func(error)) {
 	places := make([]*seampb.Leg, len(legs))
 	for i, l := range legs {
 		places[i] = &seampb.Leg{Key: l.Key, End: l.End, Index: l.Index}
 	}
 	which := &seampb.Outcome{Timestamp: decided.Timestamp, Generation: decided.Generation, Nonce: decided.Nonce}
-	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_AWAIT, outcome: which, caller: a.caller}
+	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_AWAIT, outcome: which, caller: via}
 	r.start(places, func(err error) {
 		if r.lost.Load() {
 			err = errLost
+		} else if err == nil && r.rebooted.Load() {
+			err = errRebooted
 		}
 		then(err)
 	})

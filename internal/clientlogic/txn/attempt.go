@@ -45,8 +45,9 @@ type attempt struct {
 	*transaction
 	id
 	began time.Duration
-	// generation is the coordinator's from before the first Prepare.
+	// These are the coordinator's from before the first Prepare.
 	generation uint64
+	heard      Heard
 	// These are as the transaction had them when the attempt began.
 	since      int64
 	stoodAside bool
@@ -56,6 +57,8 @@ type attempt struct {
 	homeRange  uint64
 	// own are the legs in the home's range, and held the rest.
 	own, held []*seampb.Leg
+	// askedAgain is set once its Commit has been sent again, after the decision.
+	askedAgain bool
 
 	mu sync.Mutex
 	// awaited counts the Prepares that have not been answered, and voted has those that have.
@@ -78,7 +81,7 @@ func (t *transaction) attempt() {
 		return
 	}
 	a.id = id{nonce: max(cluster.Random(), 1), born: max(cluster.Now(), t.goodBirth)}
-	a.generation = t.co.generation.Load()
+	a.generation, a.heard = t.co.generation.Load(), cluster.Heard()
 	if t.since == 0 {
 		t.since = a.born
 	}
@@ -215,7 +218,12 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	w.Txn.Generation, w.Txn.Date, w.Txn.StoodAside = a.generation, a.txn.Date, a.stoodAside
 	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
 	a.explainName(w.Txn)
-	a.caller.Send(w, func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) })
+	decided := func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) }
+	if len(a.held) == 0 {
+		a.caller.Send(w, decided)
+	} else {
+		a.caller.Pass(w, a.heard, decided)
+	}
 }
 
 func (a *attempt) takeDecision(commit *seampb.Write, resp *seampb.Response, err error) {

@@ -35,6 +35,7 @@ type Cluster interface {
 	Sender
 	// Range returns the cached descriptor of a key's range. If there is none, it looks for one.
 	Range(key []byte) *seampb.Descriptor
+	Heard() Heard
 	After(time.Duration, func())
 	// Now is the cluster's clock, and Mono a monotonic one. No answer depends on either.
 	Now() int64
@@ -45,6 +46,8 @@ type Cluster interface {
 // Caller is whoever waits for one transaction. What it sends ends with its patience.
 type Caller interface {
 	Sender
+	// Pass is Send, but each request names the incarnation that heard has for the store that it goes to.
+	Pass(w *seampb.Write, heard Heard, then func(*seampb.Response, error))
 	// Expired returns why there must be no further attempt, or nil.
 	Expired() error
 	// Done is called once.

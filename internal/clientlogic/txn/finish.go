@@ -51,11 +51,11 @@ type round struct {
 	// outcome is nil if the attempt has aborted.
 	outcome *seampb.Outcome
 	// caller is nil if nobody waits for the round.
-	caller  Caller
+	caller  Sender
 	awaited atomic.Int32
 	failure atomic.Pointer[error]
 	// These are set once some range has answered so.
-	lost, unsure atomic.Bool
+	lost, unsure, rebooted atomic.Bool
 	// then is given nil if every range has answered.
 	then func(error)
 }
@@ -95,6 +95,8 @@ func (r *round) send(legs []*seampb.Leg) {
 				r.lost.Store(true)
 			case seampb.TxnReply_UNSURE:
 				r.unsure.Store(true)
+			case seampb.TxnReply_REBOOTED:
+				r.rebooted.Store(true)
 			}
 			r.send(beyond(part, resp.GetResume()))
 		}

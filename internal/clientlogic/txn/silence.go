@@ -20,15 +20,24 @@ type watched struct {
 }
 
 func (c *watched) Send(w *seampb.Write, then func(*seampb.Response, error)) {
+	c.Caller.Send(w, c.watch(w, then))
+}
+
+func (c *watched) Pass(w *seampb.Write, heard Heard, then func(*seampb.Response, error)) {
+	c.Caller.Pass(w, heard, c.watch(w, then))
+}
+
+// watch counts a step as pending until the function that it returns is called.
+func (c *watched) watch(w *seampb.Write, then func(*seampb.Response, error)) func(*seampb.Response, error) {
 	c.mu.Lock()
 	c.pending = append(c.pending, w)
 	c.mu.Unlock()
-	c.Caller.Send(w, func(resp *seampb.Response, err error) {
+	return func(resp *seampb.Response, err error) {
 		c.mu.Lock()
 		c.pending = slices.DeleteFunc(c.pending, func(p *seampb.Write) bool { return p == w })
 		c.mu.Unlock()
 		then(resp, err)
-	})
+	}
 }
 
 // awaited returns the keys to which those steps were sent.

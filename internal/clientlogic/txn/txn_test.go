@@ -45,6 +45,12 @@ func (w *world) Send(step *seampb.Write, then func(*seampb.Response, error)) {
 	then(&seampb.Response{Txn: &seampb.TxnReply{Outcome: outcome}}, nil)
 }
 
+func (w *world) Pass(step *seampb.Write, _ Heard, then func(*seampb.Response, error)) {
+	w.Send(step, then)
+}
+
+func (w *world) Heard() Heard { return nil }
+
 func (w *world) Range(key []byte) *seampb.Descriptor {
 	return &seampb.Descriptor{Id: uint64(key[0]), Start: key[:1], End: []byte{key[0] + 1}}
 }
@@ -204,6 +210,10 @@ func (s *stalled) Send(step *seampb.Write, then func(*seampb.Response, error)) {
 	s.steps, s.waiting = append(s.steps, step), append(s.waiting, then)
 }
 
+func (s *stalled) Pass(step *seampb.Write, _ Heard, then func(*seampb.Response, error)) {
+	s.Send(step, then)
+}
+
 func TestTheWindowQueuesTransactionsBeforeTheyHoldAnything(t *testing.T) {
 	s := new(stalled)
 	co, started := New(s), func(want int) {
@@ -256,6 +266,10 @@ func (o *outage) Send(step *seampb.Write, then func(*seampb.Response, error)) {
 	} else {
 		o.world.Send(step, then)
 	}
+}
+
+func (o *outage) Pass(step *seampb.Write, _ Heard, then func(*seampb.Response, error)) {
+	o.Send(step, then)
 }
 
 // pass lets some periods go by, with the timers that they find set.

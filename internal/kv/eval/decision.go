@@ -108,13 +108,19 @@ func (a *attempt) holdsBeside() []holds.Hold {
 	return nil
 }
 
-// inquire gives the decision, or makes sure that there will be none.
-func (a *attempt) inquire(reply *seampb.TxnReply) error {
-	if known, err := a.recall(reply); known || err != nil {
+// inquire gives the decision, or makes sure that there will be none. If it stands for the replay
+// of a Commit, it must also be sure that there has been none.
+func (a *attempt) inquire(reply *seampb.TxnReply, out *seampb.Response) error {
+	known, err := a.recall(reply)
+	if err != nil || reply.Outcome != nil {
 		return err
 	}
-	if reply.Status = seampb.TxnReply_BARRED; a.w.Born >= a.s.GCThreshold {
+	forgotten := !known && a.w.Born < a.s.GCThreshold
+	if reply.Status = seampb.TxnReply_BARRED; !known && !forgotten {
 		a.remember(a.w.Key, holds.IDOf(a.w), nil)
+	}
+	if a.w.Replay && (forgotten || a.s.Lost.mayHide(a.w.Key, a.w.Txn.Generation)) {
+		return a.refuseAsTooOld(out)
 	}
 	return nil
 }

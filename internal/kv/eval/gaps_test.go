@@ -191,6 +191,14 @@ func TestBarOfARebuiltHomeLeavesACopyOfTheCommitInDoubt(t *testing.T) {
 	}
 }
 
+func TestInquireInPlaceOfAReplayIsInDoubtAtARebuiltHome(t *testing.T) {
+	r := newReplica(t)
+	r.rebuild(0)
+	if response := (steps{r, 1}).command(&seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}, true); response.Error == nil {
+		t.Errorf("it is answered {%v}", response)
+	}
+}
+
 // Its record may have been lost, while its other legs remain in ranges that live. The record's own
 // range may be one of those, if it dropped the hold on the word of a rebuilt home.
 func TestRebuiltRangeTakesNoDatedIDFromBeforeTheRecovery(t *testing.T) {

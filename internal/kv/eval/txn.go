@@ -31,7 +31,7 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 	case seampb.TxnCommand_RESOLVE:
 		err = a.resolve(a.w.Txn.Outcome, &reply)
 	case seampb.TxnCommand_INQUIRE:
-		err = a.inquire(&reply)
+		err = a.inquire(&reply, out)
 	case seampb.TxnCommand_AWAIT:
 		blocked = Blocked(a.s.Holds.Holds(), a.w, false)
 		err = a.admitLoss(a.w.Txn.Outcome, &reply)

@@ -163,7 +163,7 @@ func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes,
 			out.blocked(answered[len(answered)-1])
 			answered = answered[:len(answered)-1]
 		default:
-			out.applied(w.Txn, response)
+			out.applied(calls[i].Request, response)
 		}
 	}
 	if calls != nil {

@@ -111,8 +111,10 @@ func (q *requests) admitStep(c Call) bool {
 	if waited {
 		delay = r.leading.contention.queues.delayOf(step, r.env.Peers.Now())
 	}
-	// Only a Prepare or a Commit may be told to be born again. Any answer to the others is taken to mean that they are done.
+	// Only a Prepare or a Commit may be told to be born again. Any answer to the others but REBOOTED is taken to mean that they are done.
 	switch early := w.Born > limit && step.Kind <= seampb.TxnCommand_COMMIT; {
+	case step.Kind != seampb.TxnCommand_COMMIT && r.predatesStore(c.Request):
+		c.Respond(r.tellOfReboot(&seampb.Response{Txn: &seampb.TxnReply{}}))
 	case early && w.Replay: // which leaves the Commit in doubt
 		q.refuse(c, seampb.Error_BAD_BIRTH, "the transaction was born ahead of the clock")
 	case early:
@@ -247,9 +249,11 @@ func holdLast(calls []Call) {
 }
 
 // applied completes the response to a step.
-func (q *requests) applied(step *seampb.TxnCommand, response *seampb.Response) {
-	r := q.replica
-	if step.Kind == seampb.TxnCommand_COMMIT && response.Txn.Status == seampb.TxnReply_DONE {
+func (q *requests) applied(request *seampb.Request, response *seampb.Response) {
+	r, step := q.replica, request.Write.Txn
+	if r.predatesStore(request) {
+		r.tellOfReboot(response)
+	} else if step.Kind == seampb.TxnCommand_COMMIT && response.Txn.Status == seampb.TxnReply_DONE {
 		r.env.Counters.Transactions.Add(1)
 	}
 	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.

@@ -88,7 +88,7 @@ func (q *requests) proposeWaitingWrites() {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		named := false
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
-			w := calls[len(writes.Writes)].Request.Write
+			w := r.toLog(calls[len(writes.Writes)].Request)
 			writes.Writes = append(writes.Writes, w)
 			// Other ranges get their turn between entries, and not within one. And replicas whose
 			// values differ may reach maxHandled at different writes, though never before the first.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/retry"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
 )
@@ -14,6 +15,7 @@ import (
 // clients is the state that all simulated callers share.
 type clients struct {
 	routes *directory.Table
+	heard  txn.Heard
 	nonces uint32
 	// active counts the calls that are not done.
 	active int
@@ -36,8 +38,10 @@ type Call struct {
 
 	// wanted, if it is set, says whether the caller is still there to retry.
 	wanted func() bool
-	c      *Cluster
-	then   func(*seampb.Response)
+	// heard has the incarnations that the request names, if it names any.
+	heard txn.Heard
+	c     *Cluster
+	then  func(*seampb.Response)
 	// only is the one node to ask, if the call is not routed.
 	only            *Node
 	attempts        int
@@ -164,6 +168,9 @@ func (call *Call) attempt() {
 		call.retry.Prepare(w, c.Clock(), c.now-call.began)
 	}
 	request := call.Request.CloneVT()
+	if request.Incarnation != nil && to.identity != nil {
+		*request.Incarnation = call.heard[to.ID()]
+	}
 	over := false
 	end := func(response *seampb.Response) {
 		if !over {

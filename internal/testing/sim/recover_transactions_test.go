@@ -12,6 +12,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -233,7 +234,11 @@ type payer struct {
 }
 
 func (c *payer) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	c.co.send(w, c.deadline-c.d.now, then)
+	c.co.send(&seampb.Request{Write: w}, nil, c.deadline-c.d.now, then)
+}
+
+func (c *payer) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
+	c.co.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, c.deadline-c.d.now, then)
 }
 
 func (c *payer) Expired() error {

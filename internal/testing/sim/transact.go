@@ -72,7 +72,7 @@ func (co *Coordinator) run(fn func()) {
 
 // Send and the next few make it a txn.Cluster.
 func (co *Coordinator) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	co.send(w, 5*time.Second, then)
+	co.send(&seampb.Request{Write: w}, nil, 5*time.Second, then)
 }
 
 // Range asks some node if the callers' routes have a gap.
@@ -84,6 +84,17 @@ func (co *Coordinator) Range(key []byte) *seampb.Descriptor {
 		}
 	}
 	return routes.Lookup(key).GetRange()
+}
+
+// Heard is as if every store that runs had just been heard of.
+func (co *Coordinator) Heard() txn.Heard {
+	heard := &co.c.clients.heard
+	for _, n := range co.c.Nodes {
+		if s := n.Store(); s != nil && (*heard)[s.ID()] != s.Incarnation() {
+			*heard = heard.With(txn.Heard{s.ID(): s.Incarnation()})
+		}
+	}
+	return *heard
 }
 
 func (co *Coordinator) After(d time.Duration, fn func()) { co.c.After(d, func() { co.run(fn) }) }
@@ -100,15 +111,16 @@ func (co *Coordinator) RecoverDecision(d *seampb.Decision) {
 	co.After(0, func() { co.logic.RecoverDecision(d) })
 }
 
-func (co *Coordinator) send(w *seampb.Write, limit time.Duration, then func(*seampb.Response, error)) {
-	c := co.c
+func (co *Coordinator) send(request *seampb.Request, heard txn.Heard, limit time.Duration, then func(*seampb.Response, error)) {
+	c, w := co.c, request.Write
 	text := fmt.Sprintf("%s %s %s", co.name, strings.ToLower(w.Txn.Kind.String()), cmp.Or(string(w.Key), "-"))
 	if w.Txn.Kind == seampb.TxnCommand_RESOLVE {
 		w.Txn.Lazy = co.busy && w.Txn.Outcome != nil
 		c.observeResolve(w)
 	}
 	start := func() {
-		call := c.newCall(&seampb.Request{Write: w}, nil)
+		call := c.newCall(request, nil)
+		call.heard = heard
 		call.then = func(response *seampb.Response) {
 			c.clients.routes.Learn(response.Replica.GetRoute())
 			response, err := call.answerOfStep(response)
@@ -176,12 +188,21 @@ func (co *Coordinator) newTxnCall(t *seampb.Txn, limit time.Duration, then func(
 }
 
 func (t *txnCall) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	if w.Txn.Kind == seampb.TxnCommand_COMMIT && t.co.alive() {
+	t.send(&seampb.Request{Write: w}, nil, then)
+}
+
+func (t *txnCall) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
+	t.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, then)
+}
+
+func (t *txnCall) send(request *seampb.Request, heard txn.Heard, then func(*seampb.Response, error)) {
+	w := request.Write
+	if w.Txn.Kind == seampb.TxnCommand_COMMIT && t.co.alive() && t.c.txns.attempts[w.Nonce] == nil {
 		t.giveUpAttempts()
 		t.attempts = append(t.attempts, t.oracle.Committing())
 		t.c.txns.attempts[w.Nonce] = t.attempts[len(t.attempts)-1]
 	}
-	t.co.send(w, t.deadline-t.c.now, func(response *seampb.Response, err error) {
+	t.co.send(request, heard, t.deadline-t.c.now, func(response *seampb.Response, err error) {
 		if reply := response.GetTxn(); reply.GetStatus() == seampb.TxnReply_REPLAY {
 			if err := t.oracle.Recorded(reply.Outcome); err != nil {
 				t.c.Failf("%w", err)
@@ -242,7 +263,7 @@ func (c *Cluster) observeStep(w *seampb.Write, reply *seampb.TxnReply, node stri
 		return nil
 	case reply.Status == seampb.TxnReply_DONE:
 		return a.Decided(reply.Outcome, node)
-	case a.Committed() && kind == seampb.TxnCommand_INQUIRE: // it was closed
+	case a.Committed() && (kind == seampb.TxnCommand_INQUIRE || reply.Status == seampb.TxnReply_REBOOTED): // it was closed
 		return nil
 	case reply.Status == seampb.TxnReply_BAD_BIRTH: // that speaks only of this copy, which may be an abandoned one
 		return nil
