@@ -167,11 +167,12 @@ func TestGivingUp(t *testing.T) {
 
 // Each refusal would be followed by a pause of 250 ms or more. The clock is the test's, and so is exact.
 func TestOverloadedCallEndsByItsDeadline(t *testing.T) {
+	k := callPool.Get().(*call) // it goes back there, so its channel must not belong to the test's clock
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 20 * time.Millisecond
-		c := &Client{epoch: time.Now(), lifetime: t.Context()}
-		c.routes = directory.New()
-		k, ended := c.newCall(briefly(t, limit)), make(chan error)
+		c := &Client{epoch: time.Now(), lifetime: t.Context(), routes: directory.New()}
+		ended := make(chan error)
+		k.c, k.ctx = c, briefly(t, limit)
 		k.setWrite(key, &seampb.Mutation{}, WriteOption{})
 		k.failures, k.done = 10, func(_ Result, err error) { ended <- err }
 		k.failed(&seampb.Error{Code: seampb.Error_OVERLOADED, Message: "busy"})
