@@ -122,6 +122,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A limited client's flood of large writes delays the others](bug-flood-of-large-writes.md) | `flood-of-large-writes` |
 | [A forced removal beside a disk that was known to be old](bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bug-forged-resolve.md) | |
+| [A range that had been merged away came back on a restored disk](bug-forgotten-range-revived.md) | |
 | [An earlier `CLUSTER` file founded the cluster again](bug-founded-again.md) | |
 | [Power cuts during `seam init` left a cluster that never served](bug-founding-interrupted-twice.md) | |
 | [A key that was full of request IDs had its neighbors refused](bug-full-key-refused-its-neighbors.md) | |

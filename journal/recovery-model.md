@@ -197,11 +197,12 @@ is that promise. The store therefore waits for the acknowledgement.
 - **Any restore while a clone's original can still speak.** A and the clone commit a write, A is restored, and A, the original and
   C are a wide quorum. Only the stores' refusal of a superseded incarnation ends this, and the model leaves that out.
 - Two of three voters cannot serve if one of them reboots while the third is away, until the third returns or is gone.
-- A survey waits for every store that is not gone, members or not. So does a sole voter that reboots.
+- A survey waits for every store that is not gone, members or not. So does a sole voter that reboots, and a range that needs a wide quorum while only one replica has its data.
 
 ## What the model omits
 
 - It is a model of the rule, and shares no code with the store. The simulator tests the code.
+- Two restores in turn are searched only with one range. With two, [a range that was merged away came back](bug-forgotten-range-revived.md).
 - There are two keys and two ranges, so a range is never split again after a merge, and a snapshot subsumes one replica at most.
 - It has no timers, sleeping ranges, hand-overs of leadership, timestamps or follower reads. Liveness means that a run exists,
   not that the store's timers find it.

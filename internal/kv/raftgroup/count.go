@@ -33,7 +33,7 @@ func (g *Group) unrecorded(w quorum.Word) bool { return !g.members.Full(w.Replic
 // trust notes the unrecorded disks in a quorum, unless it would stand without them. Proof against them may yet come.
 // It reports whether those notes are safe.
 func (g *Group) trust(words []quorum.Word, index uint64) bool {
-	if g.env.Disks == nil || g.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough {
+	if g.env.Disks == nil || g.enoughInFull(words, index) {
 		return true
 	}
 	forgetful, _ := g.suspects(words)
@@ -138,7 +138,22 @@ func (g *Group) carried(b ballot) bool {
 			g.env.Disks.Witness(r.Store, r.Incarnation, r.Syncs)
 		}
 	}
-	return len(b.words) > 0 && g.enough(b.words, 0)
+	return len(b.words) > 0 && (!g.hollow(b) || g.surveyed(b.words)) && g.enough(b.words, 0)
+}
+
+// hollow reports whether a ballot would be won only as a wide quorum, in which no replica but the candidate
+// has any data. A store that forgot a range after it had left or been merged away is never recorded in it, and
+// gets no tombstone. So it stays forgetful for good, and the candidate may be a second such store (R19).
+func (g *Group) hollow(b ballot) bool {
+	return !b.seconded && g.members.Count(b.words, 0, 0) == quorum.Enough && !g.enoughInFull(b.words, 0)
+}
+
+// wonHollow reports whether a campaign lacks nothing but a survey.
+func (g *Group) wonHollow() bool { return g.hollow(g.ballots.preVotes) || g.hollow(g.ballots.votes) }
+
+// enoughInFull reports whether words would be a quorum without those that are unrecorded.
+func (g *Group) enoughInFull(words []quorum.Word, index uint64) bool {
+	return g.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough
 }
 
 func (g *Group) goneMembers() quorum.Set {
@@ -184,6 +199,8 @@ func (g *Group) quorumReachable() bool {
 		if g.doubtful() && g.votes() {
 			awaited = append(awaited, g.env.Store)
 		}
+	case verdict == quorum.Enough && g.survey != nil && g.wonHollow(): // it asks on, since a voter may yet apply the split
+		awaited = g.unsurveyed()
 	}
 	if !slices.Equal(awaited, g.WaitingFor()) || !slices.Equal(old, g.OldDisks()) {
 		g.awaited.Store(&wait{awaited, old})

@@ -71,7 +71,7 @@ func TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks(t *testing.T) {
 		g.seekVotes()
 		host.sync(math.MaxInt)
 		vote := func(from Sender, reach ...*wire.Reach) {
-			g.Step(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from.Store, Term: 6, ToIncarnation: 2, Reach: reach})
+			g.Step(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from.Store, Term: 6, Commit: 1, ToIncarnation: 2, Reach: reach})
 		}
 		vote(Sender{Store: 2, Incarnation: 2})
 		vote(Sender{Store: 3, Incarnation: 1}, &wire.Reach{Store: 1, Incarnation: 1, Syncs: syncs}, &wire.Reach{Store: 2, Incarnation: 11, Syncs: syncs})

@@ -14,7 +14,7 @@ import (
 // If a store then restarts unrecorded, the voters that are left may all be out of
 // date: the range may have moved on to other stores, with the help of a disk that has
 // since forgotten it. So every store that is not gone is asked, and none may know of
-// a newer descriptor (R19).
+// a newer descriptor (R19). The same goes for a wide quorum that is hollow.
 
 const (
 	surveyResend = 200 * time.Millisecond
@@ -59,9 +59,12 @@ func (g *Group) surveyed(words []quorum.Word) bool {
 	return s.passed
 }
 
-// unsurveyed returns the stores that have yet to answer.
+// unsurveyed returns the stores that have yet to answer. The voters are among them even before gossip
+// has named them, so a store that knows too few others finds that out from their rosters.
 func (g *Group) unsurveyed() []uint64 {
-	return slices.DeleteFunc(g.env.Cluster().IDs(), func(store uint64) bool {
+	stores := append(g.env.Cluster().IDs(), g.members.Stores(g.members.Voters())...)
+	slices.Sort(stores)
+	return slices.DeleteFunc(slices.Compact(stores), func(store uint64) bool {
 		return store == g.env.Store || g.survey.clear[store] || g.env.Gone(store)
 	})
 }
@@ -72,7 +75,8 @@ func (g *Group) tickSurvey() {
 	if s == nil || s.passed || !g.clock.Due(s.askAt) {
 		return
 	}
-	if s.generation != g.desc().Generation || g.members.Count(g.credible(g.reachable()), 0, g.goneMembers()) != quorum.IfSurveyed {
+	needed := g.wonHollow() || g.members.Count(g.credible(g.reachable()), 0, g.goneMembers()) == quorum.IfSurveyed
+	if s.generation != g.desc().Generation || !needed {
 		g.survey = nil
 		return
 	}

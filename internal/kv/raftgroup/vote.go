@@ -17,6 +17,8 @@ type ballot struct {
 	words []quorum.Word
 	// reach is what the voters have told of each other's disks.
 	reach []*wire.Reach
+	// seconded is set once a voter that has the range's data has granted one, other than the candidate.
+	seconded bool
 }
 
 // grantedBy returns the ballot that a kind of answer is for.
@@ -106,6 +108,9 @@ func (g *Group) respond(to Sender, answer *wire.Message) {
 
 func (g *Group) stepVoteResponse(from Sender, m *wire.Message) {
 	if !m.Reject && (m.Kind == wire.Message_PRE_VOTE_RESPONSE || m.ToIncarnation == g.env.Incarnation) {
+		if b := g.ballots.grantedBy(m.Kind); b.term == m.Term && m.Commit > 0 { // an empty replica has committed nothing
+			b.seconded = true
+		}
 		g.takeGrant(m.Kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation}, m.Reach...)
 	}
 }
