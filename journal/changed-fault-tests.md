@@ -1012,3 +1012,8 @@ But [the fix](bug-copied-before-a-check.md#comparing-a-replica-on-its-return) le
 
 A tester who wrote neither change read `TestRepeatThroughAnotherClientKeepsItsAge` after its rivals had moved into a function of their own, and found it as strict. But its mutant had survived since 81116a0b:
 the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test now allows 8.
+
+## Votes that named no commit index
+
+`TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks` makes its votes by hand, and left out the commit index that every real one carries. Such a vote now [reads as an empty replica's](bug-forgotten-range-revived.md).
+They now name index 1. The test's two demands are as they were.
