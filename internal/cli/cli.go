@@ -49,6 +49,10 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	context.AfterFunc(ctx, stop)
 
 	root := newRoot()
+	if err := checkEarlyFlags(root, args); err != nil {
+		fmt.Fprintln(stderr, "seam:", err)
+		return exitInvalid
+	}
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	root.SetArgs(shieldNegatives(root, args))
@@ -142,6 +146,26 @@ func usageArgs(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("missing %s", strings.TrimSuffix(strings.Join(names[len(args):required], " and "), "..."))
 	case len(args) > len(names) && !strings.Contains(cmd.Use, "..."):
 		return fmt.Errorf("unexpected argument %q", args[len(names)])
+	}
+	return nil
+}
+
+// checkEarlyFlags refuses a flag that may have hidden a command's name. In looking for the command, cobra skips the word
+// after any flag that it does not know yet, which is right only if that flag turns out to take a value.
+func checkEarlyFlags(root *cobra.Command, args []string) error {
+	found, _, _ := root.Find(args)
+	for at, i := root, 0; at != found && i < len(args); i++ {
+		arg := args[i]
+		name := strings.TrimPrefix(arg, "--")
+		switch known, own := at.Flag(name), found.Flag(name); {
+		case !strings.HasPrefix(arg, "-"):
+			at, _, _ = at.Find([]string{arg})
+		case strings.Contains(arg, "="), known != nil && known.NoOptDefVal != "":
+		case known != nil, own != nil && own.NoOptDefVal == "":
+			i++
+		default:
+			return fmt.Errorf("%s must come after the command's name", arg)
+		}
 	}
 	return nil
 }

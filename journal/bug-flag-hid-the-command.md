@@ -1,0 +1,12 @@
+# A flag before the command ran another command
+
+**How it showed.** A tester of the client gave the lead, from reading. On a real process, `seam --escaped get del` deleted the key `get`, and printed `OK`.
+`seam node --force drain remove` and `seam range --yes list recover` also ran their last word.
+
+**The cause.** In looking for the command, cobra takes any flag that it does not know yet to have the next word as its value. The command that it found then read the flag as a switch, and the skipped name as an argument.
+
+**The fix.** A flag before a command's name is refused, unless it is known at that place, has its value after `=`, or takes a value in the command that was found.
+
+**The test** is `TestFlagBeforeACommandNeverRunsAnother` in `cmd/seam`, and the mutant is `early-flags`.
+
+**The cost.** None: `seam --escaped get k` was refused before too.
