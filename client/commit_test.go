@@ -255,3 +255,24 @@ func TestLostReadsDoNotPassForAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+// On the wire, a missing condition reads as "the value is empty".
+func TestMissingConditionIsInvalid(t *testing.T) {
+	c, key := books(t)
+	ctx, k, value := t.Context(), key("a"), []byte("new")
+	chain := &seampb.Mutation{
+		Conditions: []*seampb.Condition{client.VersionIs(0)},
+		Otherwise:  &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: value, Conditions: []*seampb.Condition{nil}},
+	}
+	for name, op := range map[string]client.Op{
+		"a put":    client.OpPut(k, value, client.If(nil)),
+		"a delete": client.OpDelete(k, client.If(nil)),
+		"a chain":  client.OpMutate(k, chain),
+	} {
+		must(c.Put(ctx, k, nil))
+		_, err := c.Do(ctx, op)
+		if r := must(c.Get(ctx, k)); !errors.Is(err, client.ErrInvalid) || !r.Found || len(r.Value) > 0 {
+			t.Errorf("%s: the error is %v, and it left %+v", name, err, r)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -186,8 +187,20 @@ func (op *Op) validate() error {
 		return invalid("a chain carries its own conditions")
 	case op.chain.GetKind() == seampb.Mutation_DELETE_SPAN:
 		return invalid("a span is deleted by DeleteSpan")
+	case op.lacksCondition():
+		return invalid("a condition is nil")
 	}
 	return nil
+}
+
+// lacksCondition reports whether a condition is nil. A node would receive it as "the value is empty".
+func (op *Op) lacksCondition() bool {
+	for m := op.chain; m != nil; m = m.Otherwise {
+		if slices.Contains(m.Conditions, nil) {
+			return true
+		}
+	}
+	return slices.Contains(op.write.conditions, nil)
 }
 
 // fill makes the operation k's request.
