@@ -148,8 +148,8 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 	case seampb.RangeOp_SPLIT:
 		return validateKey(op.Key)
 	case seampb.RangeOp_MERGE:
-		if len(op.Boundary) > keys.MaxKeySize {
-			return validateKey(op.Boundary)
+		if err := validateSpan(op.Boundary, nil); err != nil { // a range may have split at the bound of a span delete
+			return err
 		}
 	case seampb.RangeOp_HOLDS:
 		return validateSpan(op.Key, op.Boundary)

@@ -27,8 +27,10 @@ var requests = [][2]string{
 	{`read {key: "k"}`, ""},
 	{`read {shape: SCAN key: "k" end: "k"}`, ""},
 	{`range_op {kind: MERGE}`, ""},
+	{`range_op {kind: MERGE boundary: ` + quoted(maxBound) + `}`, ""},
 
 	{``, "exactly one"},
+	{`range_op {kind: MERGE boundary: ` + quoted(maxBound+1) + `}`, "4098 bytes"},
 	{`read {key: "k"} range_op {}`, "exactly one"},
 	{writeText(`key: "k"`), "no mutation"},
 	{writeText(`mutation {}`), "key is empty"},

@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 )
 
 // etcd's recipes take the revision of one current read for "the state now", and read other keys at it.
@@ -164,5 +166,21 @@ func TestSTMSeesAcknowledgedWritesAfterAConflict(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestTxnThatCouldWriteReadsASpanFromJustAfterTheLongestKey(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	split(t, cluster, "z")
+	c := dial(t, cluster.Endpoints()...)
+	_, err := c.Put(t.Context(), "b", "found")
+	check(t, err)
+	written := putAhead(t, c, "z")
+	read := clientv3.OpGet(strings.Repeat("a", client.MaxKeySize)+"\x00", clientv3.WithRange("c"))
+	resp, err := c.Txn(t.Context()).Then(read).Else(clientv3.OpPut("d", "")).Commit()
+	check(t, err)
+	if kvs := resp.Responses[0].GetResponseRange().Kvs; len(kvs) != 1 || resp.Header.Revision < written {
+		t.Errorf("it read %v at %d, after a write at %d", kvs, resp.Header.Revision, written)
 	}
 }

@@ -71,13 +71,17 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		if err != nil || !t.writes {
 			return resp, err
 		}
-		key, wrote := readKey(r, resp)
-		if wrote || key == nil {
+		read, wrote := currentRead(r, resp)
+		if wrote || read == nil {
 			return resp, nil
+		}
+		span := spanOf(read.Key, nil)
+		if len(read.Key) > client.MaxKeySize { // the start of a span need not be a key
+			span = spanOf(read.Key, read.RangeEnd)
 		}
 		// It only read after all, and etcd's STM goes on to read other keys at its revision. Nothing
 		// has changed, so it can run again, once one of its ranges is past every acknowledged write.
-		if at, err := s.c.CoveringInstant(ctx, spanOf(key, nil)); err != nil {
+		if at, err := s.c.CoveringInstant(ctx, span); err != nil {
 			return nil, statusOf(ctx, err)
 		} else if !client.Provisional(at) {
 			return s.runTxn(ctx, t, r)
@@ -89,8 +93,8 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	}
 }
 
-// readKey returns a key that a Txn has read as of its own revision, if any, and whether it came to a write.
-func readKey(r *pb.TxnRequest, resp *pb.TxnResponse) (key []byte, wrote bool) {
+// currentRead returns a Range that a Txn has read as of its own revision, if any, and whether it came to a write.
+func currentRead(r *pb.TxnRequest, resp *pb.TxnResponse) (read *pb.RangeRequest, wrote bool) {
 	branch := r.GetFailure()
 	if resp.Succeeded {
 		branch = r.GetSuccess()
@@ -99,19 +103,19 @@ func readKey(r *pb.TxnRequest, resp *pb.TxnResponse) (key []byte, wrote bool) {
 		switch op := op.Request.(type) {
 		case *pb.RequestOp_RequestRange:
 			if _, empty := stepEnd(op.RequestRange.Key, op.RequestRange.RangeEnd); !empty && op.RequestRange.Revision <= 0 {
-				key = op.RequestRange.Key
+				read = op.RequestRange
 			}
 		case *pb.RequestOp_RequestTxn:
-			if inner, wrote := readKey(op.RequestTxn, resp.Responses[i].GetResponseTxn()); wrote {
+			if inner, wrote := currentRead(op.RequestTxn, resp.Responses[i].GetResponseTxn()); wrote {
 				return nil, true
 			} else if inner != nil {
-				key = inner
+				read = inner
 			}
 		default:
 			return nil, true
 		}
 	}
-	return key, false
+	return read, false
 }
 
 // runTxn runs a Txn that names one key, or that may write.
