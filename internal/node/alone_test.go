@@ -247,3 +247,23 @@ func TestClusterOnWipedSeedsAndTheOldOneBothTellOfEachOtherAndKeepTheirData(t *t
 	s.expect("old", old...)
 	s.expect("new", seed)
 }
+
+// Running it again would not help.
+func TestRecoveryNamesTheWordThatARebootedSurvivorWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	survivor, lost := all[0], storesOf(all[1:]...)
+	s.kill(all[1:]...)
+	must(t, s.operator(survivor).Recover(t.Context(), lost, nil))
+	s.powerOff(survivor)
+	s.start(survivor)
+	survivor.awaitDoubt("has answered at")
+	err := s.operator(survivor).Recover(t.Context(), lost, nil)
+	if err == nil || !strings.Contains(err.Error(), "seam init --force --endpoints "+survivor.addr) {
+		t.Fatalf("the recovery said: %v", err)
+	}
+	_, err = s.operator(survivor).Init(t.Context(), true)
+	must(t, err)
+	s.put("new", survivor)
+}

@@ -31,6 +31,9 @@ var ErrNoSurvivor = errors.New("no replica is left")
 // ErrOldDisks ends a recovery that has done all that it can.
 var ErrOldDisks = errors.New(`the nodes are declared gone, and nothing is left to rebuild, but some ranges wait for old disks: do as "seam status" says`)
 
+// errSoleVoter does too.
+var errSoleVoter = errors.New("the nodes are declared gone, and nothing is left to rebuild, but the only voter of some ranges waits")
+
 // PlanRecovery says what would have to be rebuilt if some stores were lost, and which writes could
 // go with them. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, lost []uint64) (*inquiry.Recovery, *seampb.StatusResponse, error) {
@@ -108,6 +111,10 @@ func (c *Client) Recover(ctx context.Context, lost []uint64, shown *inquiry.Reco
 		if err != nil && slices.ContainsFunc(status.Nodes, waitsForOldDisks) {
 			return ErrOldDisks
 		}
+		if i := slices.IndexFunc(status.Nodes, waitsAlone); err != nil && i >= 0 {
+			return fmt.Errorf(`%w: %s. Start the nodes that it waits for. If there are none, run "seam init --force --endpoints %s", `+
+				`but first see "The only voter waits" in docs/operations.md`, errSoleVoter, status.Nodes[i].Doubt, status.Nodes[i].Addr)
+		}
 		return err
 	})
 }
@@ -148,7 +155,8 @@ func (r *recovery) finish(ctx context.Context, planner planner, done func(*inqui
 		switch {
 		case err != nil: // stores that rebuild stop answering for a moment
 		case len(plan.Losses) == 0:
-			if err = done(plan, status); err == nil || errors.Is(err, ErrOldDisks) && time.Since(movedAt) > confirmWithin {
+			err = done(plan, status)
+			if waits := errors.Is(err, ErrOldDisks) || errors.Is(err, errSoleVoter); err == nil || waits && time.Since(movedAt) > confirmWithin {
 				return err
 			}
 		case !plan.Same(before):
@@ -169,6 +177,10 @@ func (r *recovery) finish(ctx context.Context, planner planner, done func(*inqui
 
 func waitsForOldDisks(n *seampb.NodeStatus) bool {
 	return n.State == seampb.NodeStatus_LIVE && len(n.OldDisks) > 0
+}
+
+func waitsAlone(n *seampb.NodeStatus) bool {
+	return n.State == seampb.NodeStatus_LIVE && n.Doubt != ""
 }
 
 func (c *Client) confirmAll(ctx context.Context) error {
