@@ -18,7 +18,8 @@ func newCerts() *cobra.Command {
 		Short: "Make a certificate authority, and node, admin and client certificates",
 		Long: `Make a certificate authority, and a certificate for each role. HOST is each name
 or IP address at which clients reach nodes. If the folder has an authority it is
-kept, so running this again renews the certificates or changes the hosts.`,
+kept, so running this again renews the certificates or changes the hosts. Those that
+it replaces stay valid. They are kept as ROLE.oldN.crt, so that you can revoke them.`,
 		Example: "  seam certs --dir certs a.example.com b.example.com 10.0.0.3",
 		Args:    usageArgs,
 		RunE: func(cmd *cobra.Command, hosts []string) error {

@@ -303,3 +303,20 @@ func TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight(t *testing.T) {
 		t.Errorf("with its clock put right: %v", err)
 	}
 }
+
+func TestRenewalKeepsWhatItReplacesSoThatThatCanBeRevoked(t *testing.T) {
+	dir, want := t.TempDir(), map[string][]byte{}
+	for _, old := range []string{".old1", ".old2", ""} {
+		if err := Generate(dir, nil); err != nil {
+			t.Fatal(err)
+		}
+		for _, role := range []string{"node", "admin", "client"} {
+			want[role+old], _ = os.ReadFile(certPath(dir, role))
+		}
+	}
+	for name, cert := range want {
+		if got, err := os.ReadFile(certPath(dir, name)); err != nil || string(got) != string(cert) {
+			t.Errorf("%s is not the certificate that was issued: %v", name, err)
+		}
+	}
+}

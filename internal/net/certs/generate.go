@@ -47,6 +47,7 @@ const (
 // Generate writes a certificate for each role into dir, replacing any there. The
 // node's is valid for hosts and for loopback. It keeps the folder's authority if
 // there is one, so running it again renews certificates or adds hosts.
+// A certificate that it replaces is kept, as ROLE.oldN.crt.
 func Generate(dir string, hosts []string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -63,11 +64,29 @@ func Generate(dir string, hosts []string) error {
 				addHost(template, host)
 			}
 		}
+		if err := keepOld(dir, string(role)); err != nil {
+			return err
+		}
 		if err := issue(dir, string(role), template, ca); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// keepOld copies a certificate, if it is there, to the first free name. It stays valid once it is replaced, and cannot be revoked without its file.
+func keepOld(dir, name string) error {
+	cert, err := os.ReadFile(certPath(dir, name))
+	for n := 1; err == nil; n++ {
+		path := certPath(dir, fmt.Sprintf("%s.old%d", name, n))
+		if _, err = os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+			return replaceFile(path, cert, 0o644)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Issue makes one more certificate with the authority in dir. It fills the folder out with all that its holder needs.
