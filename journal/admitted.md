@@ -39,6 +39,11 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | [Reproduced on starved cores, and explained](bug-repeat-needs-longer.md): no call had the time for all its commits while the faults lasted. That showed [one bug that is fixed](bug-repeat-stayed-aside.md), and the known issue `repeat-needs-longer`. A starved run can still **fail** so. |
 | U14 | `rolling` waited 116 s for its leaders to be balanced, in one crowded run. | The host took half of the processor time, and a node logged that it was avoided for 97 s because its work waited for a processor. |
 
+## Leads that were not borne out
+
+A tester of the client thought that current reads of different ranges might go back in revision, which `clientv3/ordering` would report. That was not reproduced in 1,200 reads of four ranges, half of them beside writes, with no faults.
+It did report 447 of 600 `serializable` reads, each of which has its own range's revision. [The guide](../docs/etcd.md#revisions) now says so.
+
 ## Loosened tests
 
 [The changes](changed-fault-tests.md#loosened-tests-made-strict-again) have the details. The new scenarios are not played by CI.

@@ -84,6 +84,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A repeat could be answered before its writes were resolved](bug-await-born-early.md) | |
 | [Backups go on serving once they are shown to be old](bug-backups-keep-serving.md) | |
 | [Ballast was kept where its room was needed, and counted where it held none](bug-ballast-was-not-given-up.md) | |
+| [A bound just after the longest key was taken for a key](bug-bounds-longer-than-a-key.md) | |
 | [A slow scan could fail on every attempt](bug-brief-fences-in-turn.md) | |
 | [A call that broke off passed for a store's absence](bug-broken-call-passed-for-absence.md) | |
 | [One burst of Prepares stopped a store](bug-burst-of-prepares.md) | |
@@ -115,6 +116,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A removal that began before a dispute settled it, once its node had died](bug-earlier-removal-outlasted-its-node.md) | |
 | [With three equally slow disks, leadership kept moving](bug-equally-slow-disks.md) | |
 | [A long fetch passed for a hung disk, and one follower's fetches kept out another's](bug-fetches-on-a-slow-disk.md) | |
+| [A flag before the command ran another command](bug-flag-hid-the-command.md) | |
 | [`TestExcessIsRefusedEarly` failed now and then](bug-flaky-excess-is-refused-early.md) | |
 | [`TestFollowerReadsChooseTheirReplica` failed now and then](bug-flaky-follower-reads-choose.md) | |
 | [Four tests of identity failed on a crowded machine](bug-flaky-identity-tests.md) | |
@@ -150,6 +152,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
 | [The newest disks seemed old, once their copies had run](bug-newest-disks-seemed-old.md) | `copy-outran-the-newest-disk` |
 | [News did not cross the one link that worked](bug-news-found-no-link.md) | |
+| [A nil condition meant that the value is empty](bug-nil-condition.md) | |
 | [A replica with no room for its copy was stuck, and status did not say why](bug-no-room-for-a-copy.md) | |
 | [A voter with no room for a snapshot stayed behind](bug-no-room-for-a-snapshot.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
@@ -175,6 +178,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [On slow disks, a reader's fences stopped the writers](bug-reader-stopped-writers-on-slow-disks.md) | |
 | [After a rebuild, a store went on naming its fellows' old incarnations](bug-rebuild-counted-replicas-twice.md) | |
 | [Tables of receipts passed for a backlog, for ever](bug-receipts-passed-for-a-backlog.md) | |
+| [A recovery said for ever that it could be run again](bug-recovery-beside-a-waiting-voter.md) | |
 | [One read ended every node that it was sent to](bug-refused-current-read.md) | |
 | [A recovery applied a write that had been refused, beside its retry](bug-refused-write-in-a-tail.md) | |
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
@@ -182,6 +186,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A remnant lacked records and holds, and was skipped on too little evidence](bug-remnant-was-not-enough.md) | |
 | [A forced removal beside an unseen restore lets a repeat pay twice](bug-removal-beside-a-restore.md) | `removal-beside-a-restore` |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
+| [Renewing certificates left no way to revoke the old ones](bug-renewal-lost-the-old-certificates.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | |
 | [Repeats go unanswered while the cluster stays slow](bug-repeat-needs-longer.md) | `repeat-needs-longer` |
 | [A repeat stayed behind every newcomer for up to a minute](bug-repeat-stayed-aside.md) | |
@@ -216,9 +221,11 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [An STM on healthy ranges is refused while another range is lost](bug-stm-beside-a-lost-range.md) | `stm-beside-a-lost-range` |
 | [A peer that was slow to answer was dialed twenty times over](bug-storm-of-hellos.md) | |
 | [A stranger spoke for a copy, and a client followed its recovery](bug-stranger-spoke-for-a-copy.md) | |
+| [A lone survivor that restarts refuses reads at the last write](bug-survivor-behind.md) | `survivor-behind` |
 | [One forced removal missed another](bug-suspended-forced-removal.md) | |
 | [Tests that failed on a crowded machine](bug-tests-on-a-crowded-machine.md) | |
 | [A power cut and a restart could cost a sound store](bug-torn-log-was-needed-twice.md) | |
+| [A transaction is declined for the totals of the branch that it does not take](bug-totals-of-the-other-branch.md) | `totals-of-the-other-branch` |
 | [A trace confirmed a limited caller's guess](bug-trace-confirmed-a-guess.md) | |
 | [Traces took the room of request IDs](bug-traces-took-the-room-of-request-ids.md) | |
 | [Transactions of one age barred each other](bug-transactions-of-one-age.md) | |
