@@ -7,6 +7,6 @@
 
 **The fix.** A flag before a command's name is refused, unless it is known at that place, has its value after `=`, or takes a value in the command that was found.
 
-**The test** is `TestFlagBeforeACommandNeverRunsAnother` in `cmd/seam`, and the mutant is `early-flags`.
+**The test** is `TestFlagBeforeACommandNeverRunsAnother` in `cli`, and the mutant is `early-flags`.
 
 **The cost.** None: `seam --escaped get k` was refused before too.

@@ -71,24 +71,3 @@ func TestHelp(t *testing.T) {
 		}
 	}
 }
-
-// Before a command's name, a flag that is not known there was taken to have the next word as its value.
-func TestFlagBeforeACommandNeverRunsAnother(t *testing.T) {
-	t.Parallel()
-	s := newShell(t, "SEAM_INSECURE=1", "SEAM_ENDPOINTS=127.0.0.1:1")
-	for line, flag := range map[string]string{
-		"--escaped get del":                "--escaped",
-		"--json --escaped get del":         "--escaped",
-		"--timeout 1s --escaped get del":   "--escaped",
-		"--escaped --escaped=true get del": "--escaped",
-		"range --yes list recover":         "--yes",
-		"node --force drain remove":        "--force",
-		"--force range node remove":        "--force",
-		"-5 get put":                       "-5",
-	} {
-		s.fails(2, flag+" must come after the command's name", strings.Fields(line)...)
-	}
-	for _, line := range []string{"--json get del", "--at -2s get k", "--escaped=true get del", "get --escaped del", "--timeout 9s range --json list"} {
-		s.fails(1, "127.0.0.1:1", strings.Fields(line)...)
-	}
-}
