@@ -11,4 +11,4 @@
 
 **What it cost.** A store that was wiped, or that joined after the backups, must be declared gone before the word. An operator who declares a running one gone still gets two sides, since the backups cannot reach it to check.
 
-**A changed test.** The case "by a stranger" of `TestBackupsStopServingOnceTheyAreShownToBeOld` now declares the stranger gone before the word, as its other case already did. Its assertions are the same.
+**A changed test.** The case "by a stranger" of `TestBackupsStopServingOnceTheyAreShownToBeOld` now declares the stranger gone before the word, as its other case already did. Its assertions are the same. A tester who did not write the change found it as strict.

@@ -18,3 +18,12 @@ A span with no replica is never started empty by the word. `seam range recover` 
 **The tests** are `TestRangeThatSplitAfterItsBackupsIsRebuiltByTheWord`, which failed three runs of three without the fix, and those of `inquiry/forfeit_test.go`. The mutant is `word-rebuilds-stranded-ranges`. The tester's script passes.
 
 **What it cost.** Such a word restarts every store twice, and uses two of a cluster's 256 recoveries. The rebuilt ranges have one replica until they regain the others. If nothing waits after the rebuilding, the command takes ten seconds more to find that out.
+
+## A second tester
+
+A tester who attacked the fix on real processes brought the stale reads back, three times of three, by cutting a restored node off for two seconds as each word began. A replica names old disks only once it has met their stores,
+so that node passed for sound. The command took silence for proof.
+
+Now every range that is spared must be shown to be intact: most of its voters have its newest descriptor, and no newer range has any of its keys. One that is neither intact nor stranded in two canvasses running keeps the command waiting,
+and after ten seconds the word is refused. The test is `TestForfeitWaitsWhileARangeIsNeitherIntactNorKnownToBeStranded`, and the tester's script passed three times of three.
+The same tester found [a panic](bug-plan-panicked-at-a-remnant.md). Three runs under load, with 22 restores beside merges, moves and interrupted commands, lost nothing that was written afterwards.

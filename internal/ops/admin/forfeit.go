@@ -66,7 +66,7 @@ func (c *Client) gather(ctx context.Context, addr string) (*recovery, *seampb.St
 		return nil, nil, err
 	}
 	r := &recovery{Client: &Client{c.pool, &side{status.Cluster, status.Lineage}}}
-	canvass, err := r.canvass(ctx, status, &seampb.InspectRequest{Remnants: true})
+	canvass, err := r.canvass(ctx, status, &seampb.InspectRequest{Brief: true})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,16 +79,33 @@ func (c *Client) gather(ctx context.Context, addr string) (*recovery, *seampb.St
 			return nil, nil, fmt.Errorf("store %d (%s) does not answer, and %w", n.Store, n.Addr, ErrNodeAway)
 		}
 	}
-	if r.shown, err = inquiry.PlanForfeit(canvass); err != nil {
+	if err := r.awaitAgreement(ctx, status, nil); err != nil {
+		return nil, nil, err
+	}
+	if r.shown, err = r.planForfeit(ctx); err != nil {
 		return nil, nil, err
 	}
 	if span, empty := r.shown.Empty(); empty {
 		return nil, nil, fmt.Errorf(`%w of %v: run "seam range recover" first, with no node named`, ErrNoSurvivor, span)
 	}
-	if err := r.awaitAgreement(ctx, status, nil); err != nil {
-		return nil, nil, err
-	}
 	return r, status, r.readClocks(ctx, status)
+}
+
+// planForfeit gives ranges a while to catch up, or to find that they wait.
+func (c *Client) planForfeit(ctx context.Context) (*inquiry.Recovery, error) {
+	var before *inquiry.Recovery
+	for began := time.Now(); ; {
+		plan, _, err := c.planBy(ctx, inquiry.PlanForfeit, false)
+		if err != nil {
+			return nil, err
+		}
+		if err = plan.Settled(before); err == nil {
+			return plan, nil
+		} else if before != nil && time.Since(began) > missedWithin || !sleep.For(ctx, pollEvery) {
+			return nil, fmt.Errorf("%w: make sure that all nodes reach each other, and try again", err)
+		}
+		before = plan
+	}
 }
 
 // rebuildStranded is a recovery of its own, in which no store is lost. It ends before the forfeit

@@ -1,6 +1,7 @@
 package inquiry
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,49 @@ func PlanForfeit(c *Canvass) (*Recovery, error) {
 	})
 }
 
+// Settled returns nil if the plan bears out the one before, and leaves nothing in doubt. A replica names old disks only
+// once it has met their stores, so that it names none proves nothing. Every range that is spared must be shown to be intact.
+func (r *Recovery) Settled(before *Recovery) error {
+	if !r.Same(before) {
+		return errors.New("the ranges keep changing")
+	}
+	was := before.unproven()
+	for v := range r.unproven() {
+		if was[v] { // stores answer at different moments, so any range can seem so once
+			return fmt.Errorf("range %d %w, or has yet to find that it waits", v.id, ErrUnsettled)
+		}
+	}
+	if len(r.Losses) > 0 {
+		return nil
+	}
+	return r.Replaced()
+}
+
+type version struct{ id, generation uint64 }
+
+// unproven returns the ranges that are not to be rebuilt, though most of their voters lack their newest descriptor, or it is overtaken.
+func (r *Recovery) unproven() map[version]bool {
+	holders, unproven := map[version][]uint64{}, map[version]bool{}
+	for store, answer := range r.canvass.Answers {
+		for _, info := range answer.Replicas {
+			v := version{info.Route.GetRange().GetId(), info.Route.GetRange().GetGeneration()}
+			holders[v] = append(holders[v], store)
+		}
+	}
+	for p := range r.newest.Overlapping(keys.Span{}) {
+		if d := p.Value; r.lives(d) {
+			if v := (version{d.Id, d.Generation}); r.overtaken(d) || !d.HasMajority(on(holders[v])) {
+				unproven[v] = true
+			}
+		}
+	}
+	return unproven
+}
+
+func on(stores []uint64) func(*seampb.Member) bool {
+	return func(m *seampb.Member) bool { return slices.Contains(stores, m.Store) }
+}
+
 // Again plans the same forfeit after the stores have begun a lineage. Ranges that have just
 // restarted do not yet know that they wait, so the stranded ones are those that were.
 func (r *Recovery) Again(c *Canvass) (*Recovery, error) {
@@ -51,7 +95,6 @@ func (r *Recovery) Again(c *Canvass) (*Recovery, error) {
 // Replaced returns nil once no range that has been replaced or has moved still has a majority of its old
 // replicas. They are collected when their stores hear of it (R7), and a forfeit must not revive them first.
 func (r *Recovery) Replaced() error {
-	type version struct{ id, generation uint64 }
 	stores, descriptors := map[version][]uint64{}, map[version]*seampb.Descriptor{}
 	for store, answer := range r.canvass.Answers {
 		for _, info := range answer.Replicas {
@@ -62,7 +105,7 @@ func (r *Recovery) Replaced() error {
 		}
 	}
 	for v, d := range descriptors {
-		if d.HasMajority(func(m *seampb.Member) bool { return slices.Contains(stores[v], m.Store) }) {
+		if d.HasMajority(on(stores[v])) {
 			return fmt.Errorf("the old replicas of range %d have yet to be collected", d.Id)
 		}
 	}

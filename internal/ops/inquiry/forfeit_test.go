@@ -77,3 +77,27 @@ func TestStrandedRangeIsRebuiltThoughItHasYetToWaitAgain(t *testing.T) {
 		t.Errorf("with one old replica left, it rebuilds %v and says %v", plan.Losses, plan.Replaced())
 	}
 }
+
+// A store that is cut off from its peers still answers the command, and nobody names its disk as old.
+func TestForfeitWaitsWhileARangeIsNeitherIntactNorKnownToBeStranded(t *testing.T) {
+	const all = "ABCDEF"
+	moved := func() *Canvass { return canvass(all).hold('A', "- 5 ABC").hold('B', "- 5 ABC").hold('D', "- 7 ABD") }
+	split := func() *Canvass { return canvass(all, "- 5 ABC").hold('D', "m- 9 DEF").hold('E', "m- 9 DEF") }
+	for name, test := range map[string]struct {
+		before, now *Canvass
+		settled     bool
+	}{
+		"it has split, and nobody waits":    {split(), split(), false},
+		"it has moved, and one disk is old": {moved().waiting("A", "A"), moved().waiting("A", "A"), false},
+		"both are known to be old":          {moved().waiting("A", "AB"), moved().waiting("A", "AB"), true},
+		"its old replicas are a majority":   {canvass(all, "- 9 DEF", "- 5 ABC"), canvass(all, "- 9 DEF", "- 5 ABC"), false},
+		"one voter lags":                    {moved().hold('B', "- 7 ABD"), moved().hold('B', "- 7 ABD"), true},
+		"it is moving":                      {canvass(all, "- 5 ABC"), moved(), true},
+	} {
+		before, _ := PlanForfeit(test.before)
+		now, _ := PlanForfeit(test.now)
+		if err := now.Settled(before); (err == nil) != test.settled {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
