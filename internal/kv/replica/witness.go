@@ -38,10 +38,12 @@ const (
 
 // witness is the replica's part in that, on either side.
 type witness struct {
-	// answering is set while it reads a page for another.
-	answering bool
+	// answering has those for which it is to read a page. A range that has merged may be asked by thousands at once.
+	answering map[asker]bool
 	*testimony
 }
+
+type asker struct{ store, rangeID uint64 }
 
 // testimony is how far the comparison has got. It holds for one applied index.
 type testimony struct {
@@ -59,8 +61,8 @@ type testimony struct {
 	contradicted bool
 	// objected are the keys from the first that has had one.
 	objected *keys.Span
-	// custodians are the answers in which voters have named their data's sources.
-	custodians []*wire.Custody
+	// custodians are the answers in which voters have named their data's sources, by their first key.
+	custodians map[string][]*wire.Custody
 }
 
 // generation is the last in which the replica was a member.
@@ -95,7 +97,7 @@ func (r *Replica) HasTestified(from []byte, inTheWay bool) bool {
 	}
 	t := r.testimony()
 	if t == nil || bytes.Compare(span.Start, t.first) < 0 {
-		t = &testimony{applied: r.raft.Applied().Index, first: span.Start, rest: span}
+		t = &testimony{applied: r.raft.Applied().Index, first: span.Start, rest: span, custodians: map[string][]*wire.Custody{}}
 		r.witness.testimony = t
 	}
 	t.inTheWay = t.inTheWay || inTheWay
@@ -146,7 +148,7 @@ func (r *Replica) nextToCompare(t *testimony) *seampb.Route {
 			return nil
 		case t.contradicted, r.DroppedUnheard(desc):
 			return owner
-		case slices.Contains(desc.Voters(), r.env.Store) && !t.hasTwoOpinions(t.rest.Intersect(desc.Span())):
+		case slices.Contains(desc.Voters(), r.env.Store) && !t.hasTwoOpinions(desc.Span()):
 			return owner
 		}
 		t.passTo(desc.End)
@@ -159,11 +161,12 @@ func (t *testimony) passTo(end []byte) {
 	t.rest.Start, t.question, t.asked, t.contradicted = end, nil, 0, false
 }
 
-// hasTwoOpinions reports whether two other voters have a span's keys, and neither is a copy of the other.
-func (t *testimony) hasTwoOpinions(span keys.Span) bool {
+// hasTwoOpinions reports whether two other voters have the rest of a range's keys, and neither is a copy of the other.
+// They were asked about all of its keys, some of which may have been compared since.
+func (t *testimony) hasTwoOpinions(owned keys.Span) bool {
 	var seen []*wire.Digest
-	for _, a := range t.custodians {
-		if (keys.Span{Start: a.Start, End: a.End}).Covers(span) {
+	for _, a := range t.custodians[max(string(owned.Start), string(t.first))] {
+		if (keys.Span{Start: a.Start, End: a.End}).Covers(t.rest.Intersect(owned)) {
 			seen = append(seen, &wire.Digest{Sources: a.Sources})
 		}
 	}
@@ -185,8 +188,9 @@ func (r *Replica) takeSources(answer *wire.Custody) {
 	if answer = answer.CloneVT(); t == nil || len(answer.Sources) == 0 {
 		return
 	}
-	if answer.AskedAt = 0; !slices.ContainsFunc(t.custodians, answer.EqualVT) {
-		t.custodians = append(t.custodians, answer)
+	start := string(answer.Start)
+	if answer.AskedAt = 0; !slices.ContainsFunc(t.custodians[start], answer.EqualVT) {
+		t.custodians[start] = append(t.custodians[start], answer)
 		r.collectIfObsolete()
 	}
 }
@@ -229,13 +233,18 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 	able := func() bool {
 		return r.Supersedes(r.View(), q.Generation) && r.state.HasData() && r.span.Contains(q.Start) && r.data.Closed >= q.WrittenBy
 	}
-	if r.witness.answering || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
+	from := asker{store, q.Range}
+	if r.witness.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
 		return
 	}
-	r.witness.answering = true
+	if r.witness.answering == nil {
+		r.witness.answering = map[asker]bool{}
+	}
+	r.witness.answering[from] = true
 	answer := q.CloneVT()
 	r.host.Background(Vouching, func() Job {
-		if r.witness.answering = able(); !r.witness.answering {
+		if !able() {
+			delete(r.witness.answering, from)
 			return nil
 		}
 		span := r.span.Intersect(keys.Span{Start: answer.Start, End: answer.End})
@@ -251,7 +260,7 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 			}
 			return true
 		}, func(whole bool) {
-			if r.witness.answering = false; whole {
+			if delete(r.witness.answering, from); whole {
 				r.tell(store, answer.Range, &wire.Control{ValuesAnswer: answer})
 			}
 		})

@@ -70,8 +70,13 @@ func (s *Store) clear(r *replica.Replica) {
 }
 
 func (w *worker) Collect(r *replica.Replica) {
+	if w.collecting[r] { // an attempt looks at every range that has its keys, and each of their answers asks for one
+		return
+	}
+	w.collecting[r] = true
 	r.BeforeClearing(func() {
 		w.exclusively(func() error {
+			delete(w.collecting, r)
 			if proof := r.Obsolete(); proof != nil {
 				return w.remove(r, proof)
 			}

@@ -67,6 +67,8 @@ type worker struct {
 	afterLog  []func()
 	resubmits []replica.Call
 	exclusive []func() error
+	// collecting has the replicas whose removal is about to be tried.
+	collecting map[*replica.Replica]bool
 }
 
 type inbox struct {
@@ -111,7 +113,7 @@ func (in *inbox) empty() bool {
 func newWorker(s *Store, loop int, seed uint64) *worker {
 	return &worker{
 		store: s, loop: loop, now: s.runtime.Mono(), random: rand.New(rand.NewPCG(seed, 0)),
-		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(),
+		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(), collecting: map[*replica.Replica]bool{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -389,4 +390,22 @@ func TestLeaderThatCannotLogALateObjectionServesNoMore(t *testing.T) {
 	}
 	do(t, s, "start B", "run 30s")
 	expectNoWrongRead(t, s, "y")
+}
+
+// All of C's replicas ask the one range that has their keys now.
+func TestReplicasThatMissedMergesAreAnsweredTogether(t *testing.T) {
+	t.Parallel()
+	s := startWithRareChecks(t, 8)
+	const splits = 40
+	for i := range splits {
+		do(t, s, fmt.Sprintf("split k%02d", i))
+	}
+	do(t, s, "run 5s", "transfer a A", "crash B kill", "fill b e 10", "run 2s", "crash C kill", "start B", "run 5s", "join", "run 60s")
+	for i := range splits {
+		do(t, s, fmt.Sprintf("merge k%02d", i))
+	}
+	do(t, s, "run 5s", "hold questions values_question", "start C", fmt.Sprint("until-held questions ", splits), "run 5s")
+	if do(t, s, "release questions", "drop repeats values_question", "run 5s"); len(s.Nodes[2].Store().Replicas()) > 0 {
+		t.Errorf("C is left with replicas:\n%s", s.Status())
+	}
 }
