@@ -83,6 +83,7 @@ A script elects such a leader without this change too. There it committed nothin
 **What it cost.** Such a replica and one voter each read those keys once more, and a snapshot that would clear them waits for that. If no voter gives its values the snapshot waits 10 s, and then for a remnant, which needs room.
 A replica that went unheard, and is in nobody's way, stays until it has an answer, as if it were still away. If it is the wrong one itself, it stops a range that was right until an operator removes its node, where it used to vanish by luck.
 `Descriptor` and `MemberChange` have the new field `unheard`, `Custody` has `sources`, and there are four new control messages. The store's format is now 13, and the protocol between nodes 16.
+A tester then found that [a return after many splits was slow](bug-slow-return-after-many-splits.md), and that [`seam check` passed such a dispute](bug-check-passed-a-disputed-range.md).
 
 ## What is left
 

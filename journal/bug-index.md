@@ -89,6 +89,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A call that broke off passed for a store's absence](bug-broken-call-passed-for-absence.md) | |
 | [One burst of Prepares stopped a store](bug-burst-of-prepares.md) | |
 | [One caller could have status call a sound range unavailable](bug-callers-falsify-status.md) | |
+| [`seam check` passed a disputed range](bug-check-passed-a-disputed-range.md) | |
 | [A large store checked its ranges less often than promised](bug-checks-of-a-large-store.md) | |
 | [A waiter behind an overdue span claimed the whole span](bug-claim-beyond-own-keys.md) | |
 | [The simulator judged a claim that no witness had borne out](bug-claim-judged-without-its-witness.md) | |
@@ -209,6 +210,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A short storm could miss its own hard case](bug-short-storm-missed-its-hard-case.md) | |
 | [A silent reader took every file descriptor at the main port](bug-silent-reader-at-the-main-port.md) | |
 | [Comparing a snapshot took far longer than installing it](bug-slow-comparison.md) | |
+| [A node that had missed many splits took minutes to return](bug-slow-return-after-many-splits.md) | |
 | [Slow seeds let a node run another cluster's folder](bug-slow-seeds-pass-a-wrong-folder.md) | |
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
 | [A leader passed on data that its own log named as wrong](bug-snapshot-past-a-logged-verdict.md) | |

@@ -90,6 +90,11 @@ func Run(ctx context.Context, c Cluster, opts Options) (*Report, error) {
 	for _, f := range pending {
 		a.problem(fmt.Sprintf("%v could not be verified: %v", f.Span, f.why))
 	}
+	for _, r := range s.Ranges {
+		if r.Info.GetDisputed() { // its members may all agree, and the replica that differs be one no longer
+			a.problem(fmt.Sprintf("range %d %v is disputed, and its leader's log names the stores that differ", r.Id, r.Span()))
+		}
+	}
 	a.disks(ctx, s)
 	slices.Sort(a.report.Problems)
 	a.report.Problems = slices.Compact(a.report.Problems)

@@ -226,3 +226,12 @@ func TestAReadThatWasKeptWaitingIsRepeated(t *testing.T) {
 		t.Errorf("it was tried %d times, and gave %v", tries, err)
 	}
 }
+
+// The replica that differs has been replaced, and the members are copies of each other.
+func TestDisputedRangeIsAProblemThoughItsMembersAgree(t *testing.T) {
+	m := new(model).tile(1, "m")
+	m.report = func(_ string, r *seampb.InspectResponse) { r.Replicas[1].Disputed = true }
+	if r := run(t, m); r.OK || len(r.Problems) != 1 || !strings.Contains(r.Problems[0], "range 10001") {
+		t.Errorf("%+v", r)
+	}
+}
