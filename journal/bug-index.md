@@ -243,6 +243,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Wedged engines kept their memory, and could pile up](bug-wedged-engines-piled-up.md) | `wedged-engine-memory` |
 | [The defence against hostile fences starved honest scans](bug-wide-counts.md) | |
 | [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
+| [The newest disks keep out a rebooted node that last heard their copies](bug-witness-of-copies-kept-out.md) | `witness-of-copies-kept-out` |
 | [The word for old disks went ahead without nodes that were serving](bug-word-left-nodes-out.md) | |
 | [The word for old disks revived a range beside what it had become](bug-word-revived-a-split-range.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |
