@@ -10,3 +10,5 @@ The old ones stayed valid, and revoking one needs its file. The guide's own step
 **The test** is `TestRenewalKeepsWhatItReplacesSoThatThatCanBeRevoked` in `certs`.
 
 **The cost.** Three small files for each renewal.
+
+A tester who attacked the fix found that the number of a deleted file was used again, so the highest was not the latest. The next number is now above all that are kept, as `TestLatestReplacedCertificateHasTheHighestNumber` shows.

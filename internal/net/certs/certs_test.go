@@ -304,6 +304,21 @@ func TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight(t *testing.T) {
 	}
 }
 
+func TestLatestReplacedCertificateHasTheHighestNumber(t *testing.T) {
+	dir := t.TempDir()
+	for i := range 4 {
+		if i == 3 {
+			os.Remove(certPath(dir, "node.old1"))
+		}
+		if err := Generate(dir, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := os.Stat(certPath(dir, "node.old3")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRenewalKeepsWhatItReplacesSoThatThatCanBeRevoked(t *testing.T) {
 	dir, want := t.TempDir(), map[string][]byte{}
 	for _, old := range []string{".old1", ".old2", ""} {

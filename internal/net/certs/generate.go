@@ -74,19 +74,26 @@ func Generate(dir string, hosts []string) error {
 	return nil
 }
 
-// keepOld copies a certificate, if it is there, to the first free name. It stays valid once it is replaced, and cannot be revoked without its file.
+// keepOld copies a certificate, if it is there, to a number above those that are kept. It stays valid once it is replaced, and cannot be revoked without its file.
 func keepOld(dir, name string) error {
 	cert, err := os.ReadFile(certPath(dir, name))
-	for n := 1; err == nil; n++ {
-		path := certPath(dir, fmt.Sprintf("%s.old%d", name, n))
-		if _, err = os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-			return replaceFile(path, cert, 0o644)
-		}
-	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	var highest int
+	for _, file := range files {
+		var n int
+		if _, err := fmt.Sscanf(file.Name(), name+".old%d", &n); err == nil {
+			highest = max(highest, n)
+		}
+	}
+	return replaceFile(certPath(dir, fmt.Sprintf("%s.old%d", name, highest+1)), cert, 0o644)
 }
 
 // Issue makes one more certificate with the authority in dir. It fills the folder out with all that its holder needs.
