@@ -21,3 +21,6 @@ A tester who attacked the fix on real processes found three ways around it. All 
 
 Now the limit binds only once a key has its range to itself. A range that is kept from splitting has twice the room, and past that all its keys are still refused until it has split.
 A later piece is taken by a full key, since its caller's ID has had room elsewhere. That changes what an entry does. The tests are `TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames` and `TestFullKeyTakesALaterPieceOfASpanDelete`.
+
+A third tester confirmed both on real processes, and showed that builds from either side of that change can differ in one cluster. No build with the present formats came out before it, and the test of upgrades starts after it.
+By reading, any caller can mark its span delete as a later piece, and so add a small record to a full key. Only the limit on span deletes that await collection bounds that.

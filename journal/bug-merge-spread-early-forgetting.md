@@ -15,3 +15,6 @@ The repeats of a write and of a transfer in that range got an unknown outcome, 4
 
 A tester who attacked the fix on real processes brought the bug back with a slow move, during which the range could not split. Now a range drops dated IDs early only if it can hold no other key.
 So its records grow for as long as it is kept from splitting. The test is `TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames`. The same tester found [a case that is open](bug-span-delete-over-a-busy-key.md).
+
+A third tester found that a quiet key which the later split left alone then dropped its dated IDs, as its half was guessed to have half of the records. Nothing is now dropped by a guessed size.
+The test is `TestQuietKeyThatASplitLeavesAloneKeepsItsDatedNames`.

@@ -78,7 +78,8 @@ func TraceLimit(s *settings.Settings) int64 { return min(RequestLimit(s), s.Snap
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	d, keep := ctl.data(), ctl.env.Settings.RequestKeep
-	if d.DatedBytes > RequestLimit(ctl.env.Settings) && d.DatedSince > d.DatedThreshold && !ctl.desc().Span().Divisible() {
+	alone := !ctl.desc().Span().Divisible() && !d.Divided // or its size is a guess
+	if alone && d.DatedBytes > RequestLimit(ctl.env.Settings) && d.DatedSince > d.DatedThreshold {
 		if to := min(d.DatedSince+(d.Closed-d.DatedSince)/2, ctl.env.Peers.Expired(minHistory)); to > d.DatedSince {
 			return &wire.Thresholds{Dated: to}
 		}

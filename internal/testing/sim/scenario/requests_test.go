@@ -185,6 +185,11 @@ func TestBusyKeysRecordsAreBounded(t *testing.T) {
 	}
 }
 
+func datedAdd(s *Script, key string, name int, date int64) *seampb.Response {
+	add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
+	return unjudgedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, name), Dated: true, Born: date, Mutation: add})
+}
+
 // A refused write stores nothing, so a key that shared the full one's range would never be split from it.
 func TestKeyThatIsFullOfNamesRefusesNoOtherKey(t *testing.T) {
 	t.Parallel()
@@ -216,19 +221,15 @@ func TestKeyThatForgetsDatedNamesEarlyCostsNoOtherKeyItsOwn(t *testing.T) {
 		config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 8<<10, limit
 		config.Settings.HistoryKeep, config.Settings.RangeMergeAfter = time.Second, time.Second
 		s := open(config)
-		dated := func(key string, i int, date int64) *seampb.Response {
-			add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
-			return unjudgedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, i), Dated: true, Born: date, Mutation: add})
-		}
 		date := s.Clock()
-		first := dated("z~z", 0, date)
-		for i := 0; dated("z~m", 0, date).Error == nil; i++ {
-			dated("z~m", i+1, s.Clock())
+		first := datedAdd(s, "z~z", 0, date)
+		for i := 0; datedAdd(s, "z~m", 0, date).Error == nil; i++ {
+			datedAdd(s, "z~m", i+1, s.Clock())
 			s.RunFor(200 * time.Millisecond)
 		}
-		dated("z~n", 0, s.Clock())
+		datedAdd(s, "z~n", 0, s.Clock())
 		do(t, s, "run 60s")
-		if again := dated("z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
+		if again := datedAdd(s, "z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
 			t.Errorf("with room for %d bytes, the quiet key's write got %v, and its repeat %v", limit, first, again)
 		}
 		finish(t, s)
@@ -242,15 +243,11 @@ func TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames(t *testing.T) 
 	config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 8<<10, 16<<10
 	s := open(config)
 	defer finish(t, s)
-	dated := func(key string, i int, date int64) *seampb.Response {
-		add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
-		return unjudgedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, i), Dated: true, Born: date, Mutation: add})
-	}
 	date := s.Clock()
-	first := dated("z~z", 0, date)
+	first := datedAdd(s, "z~z", 0, date)
 	do(t, s, "hold slow snapshot CHUNK", "join", "run 2s", "leave C", "run 2s")
 	for i := range 400 {
-		dated("z~m", i, s.Clock())
+		datedAdd(s, "z~m", i, s.Clock())
 		if got := namedAdd(s, "z~m", fmt.Sprint(i)); got.Error != nil {
 			t.Fatalf("before the key has a range to itself, name %d got %v", i, got)
 		}
@@ -260,11 +257,32 @@ func TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames(t *testing.T) 
 		t.Fatal("the range has split during its move")
 	}
 	do(t, s, "release slow", "run 30s")
-	if again := dated("z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
+	if again := datedAdd(s, "z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
 		t.Errorf("the quiet key's write got %v, and its repeat %v", first, again)
 	}
 	if got := namedAdd(s, "z~m", "another"); got.Error.GetCode() != seampb.Error_REFUSED {
 		t.Errorf("once it has a range to itself, the full key got %v", got)
+	}
+}
+
+// Until it is counted, each half of a split is taken to have half of the records.
+func TestQuietKeyThatASplitLeavesAloneKeepsItsDatedNames(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 8<<10, 16<<10
+	s := open(config)
+	defer finish(t, s)
+	do(t, s, "split z~m")
+	date := s.Clock()
+	first := datedAdd(s, "z~m", 0, date)
+	do(t, s, "hold slow snapshot CHUNK", "join", "run 2s", "leave C", "run 2s")
+	for i := range 800 {
+		datedAdd(s, "z~m\x00", i, s.Clock())
+		s.RunFor(20 * time.Millisecond)
+	}
+	do(t, s, "stall uncounted A gc", "stall uncountedB B gc", "release slow", "run 10s", "release uncounted uncountedB", "run 10s")
+	if again := datedAdd(s, "z~m", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
+		t.Errorf("the quiet key's write got %v, and its repeat %v", first, again)
 	}
 }
 
