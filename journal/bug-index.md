@@ -245,5 +245,6 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
 | [The newest disks keep out a rebooted node that last heard their copies](bug-witness-of-copies-kept-out.md) | `witness-of-copies-kept-out` |
 | [The word for old disks went ahead without nodes that were serving](bug-word-left-nodes-out.md) | |
+| [The word for old disks left newer disks serving beside it](bug-newer-disks-beside-a-restore.md) | `originals-beside-a-restore` |
 | [The word for old disks revived a range beside what it had become](bug-word-revived-a-split-range.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |

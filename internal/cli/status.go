@@ -164,7 +164,7 @@ func (c statusJSON) write(w io.Writer) error {
 	waiting := len(c.Missing) > 0
 	for _, store := range c.Missing {
 		fmt.Fprintf(t, "Store %s was wiped or never arrived, or it runs and keeps these nodes out. It holds no replica that they know of, but a recovery would wait for it.\n"+
-			"Before you remove it, stop any node that logs \"keeping out a node\".\n", store)
+			"Before you remove it, stop any node that logs \"keeping out a node\". If these nodes are to go on, empty its folder too.\n", store)
 	}
 	for _, n := range c.Nodes {
 		if n.Avoided != "" {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -189,4 +190,42 @@ func (s *site) runningReader(endpoints ...*machine) (get func(within time.Durati
 	_, err := get(time.Minute)
 	must(s.t, err)
 	return get
+}
+
+// The later nodes take the backups for a stray copy, so they are not fenced.
+func TestNodesThatTheWordLeftOutRefuseOnceTheyMeetIt(t *testing.T) {
+	t.Parallel()
+	s, voters, _, backups := stoppedWithWitnesses(t, 0)
+	later := s.add(2, voters...)
+	all := slices.Concat(voters, later)
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.put("before", all...)
+	for _, m := range later {
+		m.hearGoOn(voters...)
+	}
+
+	s.isolate(later...)
+	s.kill(voters...) // with no reboot, so that the backups wait for the word
+	for i, m := range voters {
+		m.dir = backups[i]
+	}
+	s.start(voters...)
+	eventually(t, "the backups to go on", func() bool {
+		for _, m := range voters {
+			_, _ = s.operator(m).Init(t.Context(), true) // which is refused unless a range waits for this disk
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := s.client(voters...).Put(ctx, []byte("k"), []byte("new"))
+		return err == nil
+	})
+	s.isolate()
+	for _, m := range later {
+		eventually(t, "a later node to refuse", func() bool {
+			_, err := s.operator(m).Read(t.Context(), m.addr, &seampb.Read{Key: []byte("k")})
+			return err != nil && strings.Contains(err.Error(), "empty its folder")
+		})
+	}
+	s.expect("new", voters...)
 }

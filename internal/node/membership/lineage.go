@@ -89,21 +89,24 @@ func (m *Membership) Follow(recovery uint64) error {
 }
 
 // checkLineage acts on a peer of a later lineage. A store that was invited follows it, which finishes
-// what an interrupted command began. Any other stops, unless the peer is shown to come from a copy.
+// what an interrupted command began. Any other stops, unless the peer is shown to come from a copy (superseded.go).
 // But a new one may have joined too late to be invited, and follows a process that it has worked with.
 func (m *Membership) checkLineage(p Peer) {
 	m.mu.Lock()
 	later := m.protocol.beyond(p)
 	invited := len(later) == 1 && slices.Contains(m.protocol.identity.Invitations, later[0])
 	known := len(later) == 1 && m.protocol.Knows(p)
-	ignored := len(later) == 0 || m.protocol.fenced != nil || m.protocol.record(p.Store).gone() || p.Store == m.self.store
+	ignored := !m.protocol.recoveredApart(p) || m.protocol.fenced != nil || m.protocol.record(p.Store).gone() || p.Store == m.self.store
 	m.mu.Unlock()
 	if invited {
 		m.Follow(later[0]) // or at the next greeting
 		return
+	} else if ignored {
+		return
 	}
 	// The lineage itself says that this store has ended, even before any mark does.
-	if ignored || m.examine(p, &Record{Store: m.self.store, Mark: &Mark{Kind: Mark_GONE}}) != nil {
+	if len(later) == 0 || m.examine(p, &Record{Store: m.self.store, Mark: &Mark{Kind: Mark_GONE}}) != nil {
+		m.noteOtherSide(p)
 		return
 	}
 	if known && m.cfg.Saved.Store() != m.self.store && len(m.cfg.Store.Replicas()) == 0 {

@@ -21,6 +21,9 @@ func TestLineagesDoNotMix(t *testing.T) {
 		if err := s.Admit(peer.Peer()); (err == nil) != test.admitted || !slices.Equal(s.beyond(peer.Peer()), test.beyond) {
 			t.Errorf("%v is %v beyond, with %v", test.theirs, s.beyond(peer.Peer()), err)
 		}
+		if apart := len(test.theirs) > 0 && !test.admitted; s.recoveredApart(peer.Peer()) != apart {
+			t.Errorf("%v was recovered apart: want %v", test.theirs, apart)
+		}
 		s.HearOfSelf(peer.Peer(), &Record{Store: 1, Mark: &Mark{Kind: Mark_GONE}})
 		if (s.Fenced() != nil) != test.admitted {
 			t.Errorf("the word of %v left it with %v", test.theirs, s.Fenced())

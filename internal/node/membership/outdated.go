@@ -97,7 +97,10 @@ func (s *Protocol) Forgive() {
 
 // Refusal says why the node answers no client, and what ends that, or returns "".
 func (v *View) Refusal() string {
-	if v.Outdated == nil {
+	if v.SupersededBy != "" {
+		return fmt.Sprintf("%s has been through a recovery without this node, which misses too many stores to take that for a stray copy; "+
+			"if the recovery was meant, stop this node and empty its folder; if not, bring the missing nodes back, or stop the copy and restart this node", v.SupersededBy)
+	} else if v.Outdated == nil {
 		return ""
 	}
 	var names []string

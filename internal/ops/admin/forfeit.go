@@ -74,7 +74,7 @@ func (c *Client) gather(ctx context.Context, addr string) (*recovery, *seampb.St
 		switch {
 		case n.State == seampb.NodeStatus_GONE || canvass.Answers[n.Store] != nil:
 		case n.Addr == "":
-			return nil, nil, fmt.Errorf(`store %d is known only by its ID. If any node logs "keeping out a node", stop that first: %w`, n.Store, ErrNodeAway)
+			return nil, nil, fmt.Errorf(`store %d is known only by its ID. If any node logs "keeping out a node", stop that first, and empty its folder: %w`, n.Store, ErrNodeAway)
 		default:
 			return nil, nil, fmt.Errorf("store %d (%s) does not answer, and %w", n.Store, n.Addr, ErrNodeAway)
 		}
