@@ -27,3 +27,8 @@ so that node passed for sound. The command took silence for proof.
 Now every range that is spared must be shown to be intact: most of its voters have its newest descriptor, and no newer range has any of its keys. One that is neither intact nor stranded in two canvasses running keeps the command waiting,
 and after ten seconds the word is refused. The test is `TestForfeitWaitsWhileARangeIsNeitherIntactNorKnownToBeStranded`, and the tester's script passed three times of three.
 The same tester found [a panic](bug-plan-panicked-at-a-remnant.md). Three runs under load, with 22 restores beside merges, moves and interrupted commands, lost nothing that was written afterwards.
+
+## A third tester
+
+A tester who attacked that change found that it refused the word for ever, if one voter was gone and the sound one had missed a split that the old disk had. The range was not intact, and counted as stranded only if an old disk was behind.
+Now any waiting range without a sound majority is stranded unless it is intact. The case is in `TestForfeitRebuildsOnlyRangesThatHaveChangedSinceTheOldDisks`, and the tester's script passes.

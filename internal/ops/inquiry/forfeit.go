@@ -30,10 +30,14 @@ func PlanForfeit(c *Canvass) (*Recovery, error) {
 	return plan(nil, c, func(r *Recovery, d *seampb.Descriptor) bool {
 		sound := func(m *seampb.Member) bool { return c.Answers[m.Store] != nil && !old[m.Store] }
 		waits := func(m *seampb.Member) bool { return c.Answers[m.Store] != nil && anyIn(waiting[m.Store], d.Span()) }
-		outdated := func(m *seampb.Member) bool {
-			return old[m.Store] && c.Answers[m.Store] != nil && !m.Learner && held[m.Store].At(d.Start).GetGeneration() != d.Generation
+		current := func(m *seampb.Member) bool {
+			return c.Answers[m.Store] != nil && held[m.Store].At(d.Start).GetGeneration() == d.Generation
 		}
-		return !d.HasMajority(sound) && slices.ContainsFunc(d.Members, waits) && (slices.ContainsFunc(d.Members, outdated) || r.overtaken(d))
+		outdated := func(m *seampb.Member) bool {
+			return old[m.Store] && c.Answers[m.Store] != nil && !m.Learner && !current(m)
+		}
+		intact := d.HasMajority(current) && !r.overtaken(d) && !slices.ContainsFunc(d.Members, outdated)
+		return !intact && !d.HasMajority(sound) && slices.ContainsFunc(d.Members, waits)
 	})
 }
 

@@ -19,6 +19,12 @@ func (c *Canvass) waiting(stores, old string) *Canvass {
 	return c
 }
 
+func (c *Canvass) without(gone uint64) *Canvass {
+	delete(c.Answers, gone)
+	c.Nodes[gone-'A'].State = seampb.NodeStatus_GONE
+	return c
+}
+
 func spansOf(t *testing.T, plan *Recovery, err error) (spans string) {
 	t.Helper()
 	if err != nil {
@@ -38,14 +44,15 @@ func TestForfeitRebuildsOnlyRangesThatHaveChangedSinceTheOldDisks(t *testing.T) 
 		canvass *Canvass
 		want    string
 	}{
-		"nothing has changed":           {threeOld(), ""},
-		"the sound voter lags":          {twoOld().hold('C', "- 4 ABC"), ""},
-		"the sound voter has split":     {twoOld().hold('C', "-m 6 ABC").hold('C', "m- 6 ABC"), "-m from C;m- from C;"},
-		"only a hint is left":           {threeOld().hinted("-m 6 ABC").hinted("m- 6 ABC"), "- from A;"},
-		"the right half has moved away": {threeOld().hold('D', "m- 9 DEF").hold('E', "m- 9 DEF"), "-m from A;"},
-		"all of it has moved away":      {threeOld().hold('D', "- 9 ADE").hold('E', "- 9 ADE"), ""},
-		"one replica has moved away":    {twoOld().hold('D', "- 7 ABD"), "- from D;"},
-		"the backups differ":            {twoOld().hold('C', "- 8 ABC").waiting("C", "ABC"), "- from C;"},
+		"nothing has changed":            {threeOld(), ""},
+		"the sound voter lags":           {twoOld().hold('C', "- 4 ABC"), ""},
+		"only an old disk is up to date": {canvass(all).hold('A', "- 7 ABC").hold('C', "- 5 ABC").waiting("A", "A").without('B'), "- from A;"},
+		"the sound voter has split":      {twoOld().hold('C', "-m 6 ABC").hold('C', "m- 6 ABC"), "-m from C;m- from C;"},
+		"only a hint is left":            {threeOld().hinted("-m 6 ABC").hinted("m- 6 ABC"), "- from A;"},
+		"the right half has moved away":  {threeOld().hold('D', "m- 9 DEF").hold('E', "m- 9 DEF"), "-m from A;"},
+		"all of it has moved away":       {threeOld().hold('D', "- 9 ADE").hold('E', "- 9 ADE"), ""},
+		"one replica has moved away":     {twoOld().hold('D', "- 7 ABD"), "- from D;"},
+		"the backups differ":             {twoOld().hold('C', "- 8 ABC").waiting("C", "ABC"), "- from C;"},
 		"this range does not wait": {
 			canvass(all, "-m 5 ABC").waiting("ABC", "AB").hold('A', "m- 6 ABC").hold('B', "m- 7 ABCd").hold('C', "m- 7 ABCd"), "",
 		},
