@@ -145,6 +145,61 @@ func TestTwoDisksThatTheirSyncCountersShowToBeOldGiveNoAnswer(t *testing.T) {
 	s.expectOnly("new", 2*electionsWait, all...)
 }
 
+// No peer has heard them get further, and the earlier copies have run since.
+func TestOldDisksGiveNoAnswerThoughOlderOnesRanBeforeThem(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	all := s.found(3)
+	early := []string{all[0].backUp(), all[1].backUp()}
+	s.awaitWhole(all...)
+	for range 20 {
+		s.put("between", all...)
+	}
+	later := s.backUpAndOutrunThird(all, func(transport.Lane) bool { return false })
+	s.kill(all...)
+	for i, m := range all[:2] {
+		m.dir = early[i]
+		s.start(m)
+		m.kill()
+		m.dir = later[i]
+	}
+	s.isolate()
+	s.start(all...)
+	s.expectOnly("new", 2*electionsWait, all...)
+}
+
+// The disks that the copies displaced have made more syncs, and lack what the copies then acknowledged.
+func TestDisksThatAnOperatorGaveUpGiveNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.kill(all...)
+	var other []string
+	for _, m := range all {
+		other = append(other, t.TempDir())
+		must(t, os.CopyFS(other[len(other)-1], os.DirFS(m.dir)))
+	}
+	swap := func() {
+		s.kill(all...)
+		for i, m := range all {
+			m.dir, other[i] = other[i], m.dir
+		}
+		s.start(all...)
+	}
+	s.start(all...)
+	s.awaitWhole(all...)
+	for range 200 {
+		s.put("given up", all...)
+	}
+	swap()
+	all[0].accept()
+	all[1].accept()
+	s.put("new", all...)
+	swap()
+	s.expectOnly("new", 2*electionsWait, all...)
+}
+
 // The third node has heard the first get past its backup, so the operator is told.
 func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 	t.Parallel()

@@ -20,6 +20,8 @@ import (
 // that the store last raised.
 const syncCounterNote = "seam witness 1\n"
 
+var _ store.PeakCounter = (*synccounter.File)(nil)
+
 // openSyncCounter returns nil if the store must do without one.
 //
 // A counter that stays behind while the disk goes on would pass a copy from

@@ -121,6 +121,14 @@ type SyncCounter interface {
 	Store(incarnation, sequence uint64)
 }
 
+// PeakCounter is a SyncCounter with room for the highest count that an old copy
+// has displaced. Without that, starting one copy erases the proof against the next.
+type PeakCounter interface {
+	SyncCounter
+	Peak() uint64
+	SetPeak(sequence uint64)
+}
+
 // Responder receives the response to a request exactly once, on any goroutine,
 // perhaps before Submit returns. It must not block.
 type Responder = replica.Responder

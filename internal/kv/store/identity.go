@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -49,7 +50,17 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 		incarnation, sequence = s.syncCounter.Load()
 	}
 	held := s.env.Log.Sequence()
-	if s.rewound = incarnation != 0 && held < sequence; s.rewound {
+	peak := sequence
+	if counter, ok := s.syncCounter.(PeakCounter); ok {
+		if peak = max(peak, counter.Peak()); held < sequence {
+			counter.SetPeak(peak) // before testify lowers the count
+		}
+	}
+	// A disk that holds all of the last run goes on from it, and has its note if that was a copy's.
+	// Any other is judged by the peak, since the last run may have been that of a copy older still.
+	follows := incarnation == identity.Incarnation && held >= sequence ||
+		slices.ContainsFunc(identity.Past, func(r *wire.Reach) bool { return r.Incarnation == incarnation && r.Syncs >= sequence })
+	if s.rewound = !follows && held < peak; s.rewound {
 		identity.RewoundAt = max(held, 1)
 	}
 	if !isNew && (incarnation != identity.Incarnation || sequence > held) {
@@ -71,6 +82,14 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 func (s *Store) testify(sequence uint64) {
 	if s.syncCounter != nil {
 		s.syncCounter.Store(s.env.Incarnation, sequence)
+	}
+}
+
+// Prevail must come before an operator's word lets an old copy go on. The copy may then acknowledge
+// writes that no sound voter has, so a disk that it displaced is old, though it has made more syncs.
+func (s *Store) Prevail() {
+	if counter, ok := s.syncCounter.(PeakCounter); ok && counter.Peak() != 0 {
+		counter.SetPeak(math.MaxUint64)
 	}
 }
 

@@ -42,6 +42,8 @@ type Store interface {
 	Slow() bool
 	Hung() bool
 	Stalled() bool
+	// Prevail notes that an operator prefers this disk to any that it displaced.
+	Prevail()
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
 	Unrecorded() int
 	// UnrecordedAsFarAsKnown does not count the ranges that the directory lacks.

@@ -5,6 +5,9 @@
 // depends on it. A restarted store whose disk has reached the counter has
 // therefore forgotten nothing, and need not ask its peers (R19). The counter
 // must never be too low, so whenever it is in doubt it is blank.
+//
+// An old copy that is started takes the counter over, and counts on from its own
+// syncs. The count that it displaces is kept as the peak.
 package synccounter
 
 import (
@@ -28,6 +31,8 @@ type page struct {
 	boot [40]byte
 	// file is the file's own identity, so that a copy of it proves nothing of a copy of the disk.
 	file fileID
+	// peak comes last, since a file from before it was kept ends here.
+	peak atomic.Uint64
 }
 
 type fileID struct{ device, inode uint64 }
@@ -35,6 +40,7 @@ type fileID struct{ device, inode uint64 }
 const (
 	format     = 0x5345414d_00000002 // "SEAM", version 2
 	pageBytes  = int(unsafe.Sizeof(page{}))
+	peakOffset = int64(unsafe.Offsetof(page{}.peak))
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 )
 
@@ -72,6 +78,7 @@ func open(path string, bootID []byte) (*File, error) {
 	if p.format.Load() != format || p.boot != boot || p.file != id {
 		p.incarnation.Store(0)
 		p.seq.Store(0)
+		p.peak.Store(0)
 		p.boot, p.file = boot, id
 		p.format.Store(format)
 	}
@@ -94,7 +101,11 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 	// Writing takes the memory now. Touching a hole in a full file system
 	// would kill the process.
 	if stat.Size != int64(pageBytes) {
-		if _, err := file.WriteAt(make([]byte, pageBytes), 0); err != nil {
+		var kept int64
+		if stat.Size == peakOffset {
+			kept = peakOffset
+		}
+		if _, err := file.WriteAt(make([]byte, int64(pageBytes)-kept), kept); err != nil {
 			return nil, id, err
 		}
 		if err := file.Truncate(int64(pageBytes)); err != nil {
@@ -119,6 +130,12 @@ func (f *File) Store(incarnation, seq uint64) {
 	f.page.seq.Store(seq)
 	f.page.incarnation.Store(incarnation)
 }
+
+// Peak returns what SetPeak last set, or 0.
+func (f *File) Peak() uint64 { return f.page.peak.Load() }
+
+// SetPeak sets a count that Store leaves alone.
+func (f *File) SetPeak(seq uint64) { f.page.peak.Store(seq) }
 
 // Close unmaps the counter, which stays for the next Open.
 func (f *File) Close() error {

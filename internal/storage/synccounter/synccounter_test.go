@@ -42,6 +42,33 @@ func TestCounterLastsUntilRemoved(t *testing.T) {
 	must(t, Remove(dir, 1))
 }
 
+func TestPeakLastsUntilAReboot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "counter")
+	for _, run := range []struct {
+		boot string
+		want uint64
+	}{{"first", 0}, {"first", 99}, {"second", 0}} {
+		f, err := open(path, []byte(run.boot))
+		must(t, err)
+		if got := f.Peak(); got != run.want {
+			t.Errorf("%s boot: the peak is %d, want %d", run.boot, got, run.want)
+		}
+		f.SetPeak(99)
+		swap(t, f, nil)
+	}
+}
+
+func TestCounterFromBeforePeaksKeepsItsCount(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "counter")
+	f, err := open(path, nil)
+	swap(t, f, err)
+	must(t, os.Truncate(path, 80))
+	f, err = open(path, nil)
+	if got := swap(t, f, err); got != stored {
+		t.Errorf("got %v, want %v", got, stored)
+	}
+}
+
 func TestCounterInDoubtIsBlank(t *testing.T) {
 	for name, spoil := range map[string]func(path string) (bootID string, err error){
 		"reboot":    func(string) (string, error) { return "second", nil },

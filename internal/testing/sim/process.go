@@ -276,6 +276,21 @@ func (w syncCounterOf) Load() (incarnation, seq uint64) {
 
 func (w syncCounterOf) Store(incarnation, seq uint64) {
 	if w.p.alive() {
-		w.p.node.syncCounter = syncCounter{w.store, incarnation, seq}
+		w.p.node.syncCounter = syncCounter{w.store, incarnation, seq, w.Peak()}
 	}
 }
+
+func (w syncCounterOf) Peak() uint64 {
+	if c := w.p.node.syncCounter; c.store == w.store {
+		return c.peak
+	}
+	return 0
+}
+
+func (w syncCounterOf) SetPeak(peak uint64) {
+	if c := &w.p.node.syncCounter; w.p.alive() && c.store == w.store {
+		c.peak = peak
+	}
+}
+
+var _ store.PeakCounter = syncCounterOf{}
