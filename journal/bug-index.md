@@ -158,6 +158,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A voter with no room for a snapshot stayed behind](bug-no-room-for-a-snapshot.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
 | [An old disk counted once its store had another process](bug-old-disk-excused-by-its-successor.md) | |
+| [One old copy erased the proof against the next](bug-old-copy-lowered-the-counter.md) | |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [Status did not tell of refusals for want of memory](bug-overload-for-want-of-memory.md) | |
 | [A call that was refused for overload ended up to 0.7 s after its deadline](bug-overload-pause-outlasted-the-deadline.md) | |

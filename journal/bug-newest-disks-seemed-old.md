@@ -33,4 +33,4 @@ The mutants are `no-record-of-a-hopeless-disk` and `judged-by-a-logged-record`. 
 - **`copy-outran-the-newest-disk` is open.** A copy takes over its machine's sync counter. If it makes more syncs than it was behind by, the newest disk is behind the counter, and is marked as old for good.
   On real processes a waiting copy made a few syncs and no more, so this took a copy that lacked one write. A copy that some range has taken in goes on syncing, and gets there whatever its age.
   The counter cannot just be ignored for another incarnation: when every folder is put back, it is the only proof that a later incarnation acknowledged writes. It would have to keep the first incarnation's count, and also whether
-  the copy's word has ever counted, which the copy does not know. That was not tried. A reboot before the newest disk is started avoided it three times of three. `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs` is the expected failure.
+  the copy's word has ever counted, which the copy does not know. The counter [now keeps the first](bug-old-copy-lowered-the-counter.md), but not the second. A reboot before the newest disk is started avoids the wait, but it erases the proof against other copies, so it is no longer advised. `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs` is the expected failure.

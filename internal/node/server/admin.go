@@ -47,7 +47,7 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	// the loss. The disk of a cluster's only store has each request whole or not at all, however old it is.
 	forfeited := len(req.Lineage) > 0 && slices.Equal(req.Lineage, members.Lineage())
 	alone := count(members.View().Members, func(m membership.Member) bool { return m.Status != placement.Gone }) == 1
-	if req.Force && (forfeited || alone) && members.AwaitsWord() {
+	if req.Force && (forfeited || alone) {
 		s.withStore(Store.Prevail)
 	}
 	switch {
