@@ -96,11 +96,21 @@ func (c *Client) newStep(ctx context.Context, began time.Duration, w *seampb.Wri
 	return k
 }
 
+// naming has each of a step's requests name the incarnation that heard has for its store.
+func (k *call) naming(heard txn.Heard) *call {
+	k.heard, k.req.Incarnation = heard, &k.incarnation
+	return k
+}
+
 // txnCluster is the client as txn.Cluster.
 type txnCluster struct{ *Client }
 
 func (c txnCluster) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 	c.newStep(context.Background(), c.mono(), w, then).start()
+}
+
+func (c txnCluster) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
+	c.newStep(context.Background(), c.mono(), w, then).naming(heard).start()
 }
 
 func (c txnCluster) Range(key []byte) *seampb.Descriptor {
@@ -129,9 +139,7 @@ func (t *txnCaller) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 }
 
 func (t *txnCaller) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	k := t.c.newStep(t.ctx, t.began, w, then)
-	k.heard, k.req.Incarnation = heard, &k.incarnation
-	k.start()
+	t.c.newStep(t.ctx, t.began, w, then).naming(heard).start()
 }
 
 func (t *txnCaller) Expired() error {

@@ -32,7 +32,7 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 	outcome = a.forLegs(outcome)
 	closeIf := func(resolved bool) {
 		if resolved {
-			co.close(a.id, a.home, a.homeRange, commit.Replay || a.askedAgain)
+			co.close(a.id, a.home, a.homeRange, a.heard, commit.Replay || a.askedAgain)
 		}
 	}
 	if !slices.ContainsFunc(a.held, (*seampb.Leg).LeavesMark) {
@@ -61,8 +61,10 @@ func (a *attempt) resolve(commit *seampb.Write, outcome *seampb.Outcome, heard H
 		}
 		heard := a.co.cluster.Heard()
 		a.askedAgain = true
-		// A Commit that names no incarnation is only a question.
-		a.caller.Pass(commit.CloneVT(), nil, func(resp *seampb.Response, err error) {
+		// A Commit that names no incarnation is only a question. It has no legs, which the home might refuse or keep waiting.
+		question := a.step(seampb.TxnCommand_COMMIT, a.home)
+		question.Txn.Held, question.Txn.Generation = commit.Txn.Held, a.generation
+		a.caller.Pass(question, nil, func(resp *seampb.Response, err error) {
 			if err == nil && resp.Txn.GetOutcome().GetTimestamp() == outcome.Timestamp {
 				a.resolve(commit, outcome, heard, then)
 			} else {

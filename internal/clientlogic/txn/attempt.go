@@ -216,12 +216,13 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
 	w.Txn.Generation, w.Txn.Date, w.Txn.StoodAside = a.generation, a.txn.Date, a.stoodAside
-	w.Txn.Closed, w.Txn.Unrepeated = a.co.closer.take(a.homeRange), true
+	w.Txn.Unrepeated = true
 	a.explainName(w.Txn)
 	decided := func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) }
 	if len(a.held) == 0 {
 		a.caller.Send(w, decided)
 	} else {
+		w.Txn.Closed = a.co.closer.take(a.homeRange, a.heard)
 		a.caller.Pass(w, a.heard, decided)
 	}
 }

@@ -14,6 +14,9 @@ const closeEvery = 400 * time.Millisecond
 
 // closer saves up the decisions whose holds have all been resolved, by their home ranges.
 // A Close that goes astray costs the home's leader some work, and nothing else.
+//
+// A Close passes on the ranges' word that the holds are resolved, which a restore can undo. So it
+// names the incarnations that were heard of before its Resolves, however it travels (R30).
 type closer struct {
 	mu      sync.Mutex
 	byRange map[uint64]closings
@@ -23,15 +26,16 @@ type closer struct {
 type closings struct {
 	home     []byte
 	attempts []*seampb.Attempt
+	heard    Heard
 	// stale is set once they have seen a flush.
 	stale bool
 }
 
 // close lets a home forget a decision (R30). repeated is set if a copy of its Commit may be on its way.
-func (co *Coordinator) close(attempt id, home []byte, homeRange uint64, repeated bool) {
+func (co *Coordinator) close(attempt id, home []byte, homeRange uint64, heard Heard, repeated bool) {
 	closed := &seampb.Attempt{Nonce: attempt.nonce, Born: attempt.born}
 	if repeated {
-		co.sendClose(closings{home: home, attempts: []*seampb.Attempt{closed}}, false)
+		co.sendClose(closings{home: home, attempts: []*seampb.Attempt{closed}, heard: heard}, false)
 		return
 	}
 	c := &co.closer
@@ -40,8 +44,15 @@ func (co *Coordinator) close(attempt id, home []byte, homeRange uint64, repeated
 		c.byRange = map[uint64]closings{}
 	}
 	saved, tick := c.byRange[homeRange], !c.ticking
-	c.byRange[homeRange], c.ticking = closings{home, append(saved.attempts, closed), saved.stale}, true
+	var displaced closings
+	if !maps.Equal(saved.heard, heard) {
+		displaced, saved = saved, closings{}
+	}
+	c.byRange[homeRange], c.ticking = closings{home, append(saved.attempts, closed), heard, saved.stale}, true
 	c.mu.Unlock()
+	if len(displaced.attempts) > 0 {
+		co.sendClose(displaced, true)
+	}
 	if tick {
 		co.cluster.After(closeEvery, func() { co.flushCloses(false) })
 	}
@@ -50,14 +61,18 @@ func (co *Coordinator) close(attempt id, home []byte, homeRange uint64, repeated
 func (co *Coordinator) sendClose(c closings, unrepeated bool) {
 	w := id{c.attempts[0].Nonce, c.attempts[0].Born}.step(seampb.TxnCommand_CLOSE, c.home)
 	w.Txn.Closed, w.Txn.Unrepeated = c.attempts, unrepeated
-	co.finish(w, func(*seampb.Response, error) {})
+	co.finishing.Add(1)
+	co.cluster.Pass(w, c.heard, func(*seampb.Response, error) { co.finishing.Add(-1) })
 }
 
-// take returns what a Commit to a range should carry.
-func (c *closer) take(homeRange uint64) []*seampb.Attempt {
+// take returns what a Commit to a range should carry, if it names the incarnations in heard.
+func (c *closer) take(homeRange uint64, heard Heard) []*seampb.Attempt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	saved := c.byRange[homeRange]
+	if !maps.Equal(saved.heard, heard) {
+		return nil
+	}
 	delete(c.byRange, homeRange)
 	return saved.attempts
 }

@@ -30,9 +30,16 @@ type Sender interface {
 	Send(w *seampb.Write, then func(*seampb.Response, error))
 }
 
+// Passer is a Sender that can also pass on what ranges have said.
+type Passer interface {
+	Sender
+	// Pass is Send, but each request names the incarnation that heard has for the store that it goes to.
+	Pass(w *seampb.Write, heard Heard, then func(*seampb.Response, error))
+}
+
 // Cluster is a coordinator's world. What it sends has no caller waiting for it.
 type Cluster interface {
-	Sender
+	Passer
 	// Range returns the cached descriptor of a key's range. If there is none, it looks for one.
 	Range(key []byte) *seampb.Descriptor
 	Heard() Heard
@@ -45,9 +52,7 @@ type Cluster interface {
 
 // Caller is whoever waits for one transaction. What it sends ends with its patience.
 type Caller interface {
-	Sender
-	// Pass is Send, but each request names the incarnation that heard has for the store that it goes to.
-	Pass(w *seampb.Write, heard Heard, then func(*seampb.Response, error))
+	Passer
 	// Expired returns why there must be no further attempt, or nil.
 	Expired() error
 	// Done is called once.

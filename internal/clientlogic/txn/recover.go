@@ -57,7 +57,8 @@ func (co *Coordinator) RecoverHold(h *seampb.Hold) {
 	})
 }
 
-// RecoverDecision resolves all of a decision's legs, and then closes it (R30).
+// RecoverDecision resolves all of a decision's legs, and then closes it (R30). It runs in the
+// process of the home's store, which no restore leaves running, so it names no incarnation.
 func (co *Coordinator) RecoverDecision(d *seampb.Decision) {
 	k := recovery{id: id{d.Nonce, d.Born}, decision: true}
 	if !co.recovering.begin(k) {
@@ -65,7 +66,9 @@ func (co *Coordinator) RecoverDecision(d *seampb.Decision) {
 	}
 	co.resolve(k.id, d.Held, d.Outcome, func(resolved bool) {
 		if co.recovering.end(k); resolved {
-			co.close(k.id, d.Home, 0, true)
+			w := k.step(seampb.TxnCommand_CLOSE, d.Home)
+			w.Txn.Closed = []*seampb.Attempt{{Nonce: d.Nonce, Born: d.Born}}
+			co.finish(w, func(*seampb.Response, error) {})
 		}
 	})
 }

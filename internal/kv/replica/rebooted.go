@@ -12,13 +12,13 @@ func (r *Replica) predatesStore(request *seampb.Request) bool {
 }
 
 // toLog returns what a request puts in the log. A Commit that predates the store must not commit, but a copy may have,
-// so it becomes an Inquire.
+// so it becomes an Inquire. The Closes that it carries predate the store too, and are dropped.
 func (r *Replica) toLog(request *seampb.Request) *seampb.Write {
 	w := request.Write
 	if w.Txn.GetKind() != seampb.TxnCommand_COMMIT || !r.predatesStore(request) {
 		return w
 	}
-	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE, Generation: w.Txn.Generation, Closed: w.Txn.Closed, Unrepeated: w.Txn.Unrepeated}
+	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE, Generation: w.Txn.Generation}
 	return &seampb.Write{Key: w.Key, Mutation: w.Mutation, Nonce: w.Nonce, Born: w.Born, Replay: w.Replay, Txn: step}
 }
 

@@ -47,10 +47,14 @@ func newSurvivor(t *testing.T) *survivor {
 		disks = append(disks, disk)
 	}
 	s.reboot(disks)
-	for _, store := range s.stores {
-		s.heard[store.ID()] = store.Incarnation()
-	}
+	s.hearOfAll()
 	return s
+}
+
+func (s *survivor) hearOfAll() {
+	for _, store := range s.stores {
+		s.heard = s.heard.With(txn.Heard{store.ID(): store.Incarnation()})
+	}
 }
 
 func (s *survivor) backUp() (disks []vfs.FS) {
@@ -234,4 +238,57 @@ func TestForgottenCommitIsNotBegunAgainAfterAPowerCut(t *testing.T) {
 	}
 	s.transfer("")
 	s.expect(txn.ErrUnknownOutcome, "-1", "1")
+}
+
+// The backup has the decision and the hold. The Close, which says that the hold is resolved, arrives after the restore.
+func TestCloseThatOutlivesARestoreForgetsNoDecision(t *testing.T) {
+	t.Parallel()
+	other := func(s *survivor, keys ...string) {
+		var steps []*seampb.Step
+		for _, key := range keys {
+			steps = append(steps, &seampb.Step{Kind: seampb.Step_ADD, Key: []byte(key), Delta: 1})
+		}
+		s.co.Run(&seampb.Txn{Then: steps}, s)
+	}
+	for name, deliver := range map[string]func(*survivor){
+		"alone":                        func(*survivor) {},
+		"with a Commit of one range":   func(s *survivor) { other(s, "b") },
+		"with a Commit that predates":  func(s *survivor) { other(s, "b", "y") },
+		"with a Commit that has heard": func(s *survivor) { s.hearOfAll(); other(s, "b", "y") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSurvivor(t)
+			var backup []vfs.FS
+			s.before[seampb.TxnCommand_RESOLVE] = func() { backup = s.backUp() }
+			other(s, "a", "z")
+			s.reboot(backup)
+			s.due = nil // no leader has had its turn yet
+			deliver(s)
+			s.co.Flush()
+			s.run(time.Second)
+			s.settle()
+			s.settle()
+			s.expect(nil, "1", "1")
+		})
+	}
+}
+
+// Another attempt takes a key of the home once the transfer has committed, and keeps it.
+func TestQuestionAfterAPowerCutIsNotAdmittedAsACommit(t *testing.T) {
+	t.Parallel()
+	s := newSurvivor(t)
+	s.before[seampb.TxnCommand_RESOLVE] = func() {
+		s.powerCut()
+		s.Send(&seampb.Write{Key: []byte("a"), Mutation: &seampb.Mutation{}, Nonce: 1 << 40, Born: s.Now(), Txn: &seampb.TxnCommand{
+			Kind: seampb.TxnCommand_PREPARE, Home: []byte("y"), Since: s.Now(),
+			Legs: []*seampb.Leg{{Key: []byte("a"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_DELETE}}}},
+		}}, func(resp *seampb.Response, err error) {
+			if err != nil || resp.Txn.Status != seampb.TxnReply_DONE {
+				t.Fatal(resp, err)
+			}
+		})
+	}
+	s.transfer("")
+	s.expect(nil, "-1", "1")
 }

@@ -75,6 +75,10 @@ func (co *Coordinator) Send(w *seampb.Write, then func(*seampb.Response, error))
 	co.send(&seampb.Request{Write: w}, nil, 5*time.Second, then)
 }
 
+func (co *Coordinator) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
+	co.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, 5*time.Second, then)
+}
+
 // Range asks some node if the callers' routes have a gap.
 func (co *Coordinator) Range(key []byte) *seampb.Descriptor {
 	routes := co.c.clients.routes
