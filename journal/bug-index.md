@@ -96,6 +96,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A limited client's waiting transactions held up those on other keys](bug-claims-on-others-keys.md) | |
 | [Keys were cleared on old news of their other voters](bug-clearing-on-old-news.md) | |
 | [A clock that was earlier than the certificates shut its node out](bug-clock-before-the-certificates.md) | |
+| [A Close that outlived a restore left half transfers](bug-close-outlived-a-restore.md) | |
 | [Commands and the console stayed with a revoked node](bug-commands-stayed-with-a-revoked-node.md) | |
 | [A wrong leader was copied over both followers before any check](bug-copied-before-a-check.md) | `copied-before-a-check` |
 | [An install could rest on a table that was never sealed](bug-copied-table-was-not-sealed.md) | |
@@ -174,6 +175,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A promise to a founder was forgotten](bug-promise-to-a-founder-was-forgotten.md) | |
 | [All promises to a founder shared one deadline](bug-promises-shared-one-deadline.md) | |
 | [Reads were refused for good at revisions that only looked provisional](bug-provisional-without-cause.md) | |
+| [A committed transaction ended unknown because its home refused a question](bug-question-admitted-as-a-commit.md) | |
 | [A queue that outlasted its callers let none of them commit](bug-queue-outlasts-its-callers.md) | |
 | [Range IDs were given out again after old disks, and later splits erased keys](bug-range-ids-given-twice.md) | |
 | [The drill of one full disk could not read its data back](bug-read-back-too-large.md) | |

@@ -28,8 +28,10 @@ The tester's two scripts then passed three runs of three each, and their three c
 **What it cost.**
 
 - After a reboot, an attempt that is under way at that store begins again, or asks its home once more. So does a client's first, if it has not heard of the reboot. Without a sync counter every restart counts.
-- If a store reboots between the Commit and the Resolve, the answer needs the home's majority again. It is unknown if the leaders finished the transaction more than `history.keep` before, or if the home's disk is full.
+- If a Resolve meets a reboot that the client had not heard of when the attempt began, the answer needs the home's majority again. It is unknown if the leaders finished the transaction more than `history.keep` before.
 - `Request` and `Response` have a new field each, which older builds ignore, and there is a status `REBOOTED`. Nothing that is stored or applied has changed. An older client, or an older leader, is not protected.
+
+A tester then found that [a Close outlived a restore too](bug-close-outlived-a-restore.md), and that [the home could refuse the question](bug-question-admitted-as-a-commit.md).
 
 **What it does not cover.** The proof is that the store which takes the step was not restored. If only other stores were, and those were a range's majority, that range loses a vote as it loses any acknowledged write.
 The home is then just as it would be after their power cut, which is [X1](undecidable-disks.md#x1-two-restored-disks). An answer that is complete before the outage is of a write that the backup lacks, like any other.
