@@ -40,37 +40,48 @@ func (a *attempt) committed(commit *seampb.Write, outcome *seampb.Outcome) {
 		a.done(result, nil)
 		return
 	}
-	a.resolve(commit, outcome, a.heard, func(unsure bool, err error) {
-		closeIf(err == nil) // or else the leaders will finish it
-		if err == nil && unsure {
-			a.await(outcome, a.legs, a.caller, a.answerWith(result))
-		} else {
-			a.answerWith(result)(err)
+	a.resolve(commit, outcome, a.heard, func(resolved bool, err error) {
+		closeIf(resolved) // or else the leaders will finish it
+		a.answerWith(result)(err)
+	})
+}
+
+// resolve has the held legs apply and confirm a decision that the home gave after some stores were heard of. If one of
+// those has rebooted, the decision may be of a history that a restore has ended, so the home must give it again.
+func (a *attempt) resolve(commit *seampb.Write, outcome *seampb.Outcome, heard Heard, then func(resolved bool, err error)) {
+	via := passing{a.caller, heard}
+	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_RESOLVE, outcome: outcome, caller: via}
+	r.start(commit.Txn.Held, func(err error) {
+		switch unsure := r.unsure.Load(); {
+		case err == nil && r.rebooted.Load():
+			a.askAgain(commit, outcome, then)
+		case err == nil && unsure:
+			a.await(outcome, a.legs, via, func(err error) {
+				if err == errRebooted {
+					a.askAgain(commit, outcome, then)
+				} else {
+					then(true, err)
+				}
+			})
+		default:
+			then(err == nil, err)
 		}
 	})
 }
 
-// resolve has the held legs apply a decision that the home gave after some stores were heard of. If one of those
-// has rebooted, the decision may be of a history that a restore has ended, so the home must give it again.
-func (a *attempt) resolve(commit *seampb.Write, outcome *seampb.Outcome, heard Heard, then func(unsure bool, err error)) {
-	r := &round{co: a.co, id: a.id, kind: seampb.TxnCommand_RESOLVE, outcome: outcome, caller: passing{a.caller, heard}}
-	r.start(commit.Txn.Held, func(err error) {
-		if err != nil || !r.rebooted.Load() {
-			then(r.unsure.Load(), err)
-			return
+// askAgain resolves once more, if the home still has the decision.
+func (a *attempt) askAgain(commit *seampb.Write, outcome *seampb.Outcome, then func(resolved bool, err error)) {
+	heard := a.co.cluster.Heard()
+	a.askedAgain = true
+	// A Commit that names no incarnation is only a question. It has no legs, which the home might refuse or keep waiting.
+	question := a.step(seampb.TxnCommand_COMMIT, a.home)
+	question.Txn.Held, question.Txn.Generation = commit.Txn.Held, a.generation
+	a.caller.Pass(question, nil, func(resp *seampb.Response, err error) {
+		if err == nil && resp.Txn.GetOutcome().GetTimestamp() == outcome.Timestamp {
+			a.resolve(commit, outcome, heard, then)
+		} else {
+			then(false, cmp.Or(err, errNoDecision))
 		}
-		heard := a.co.cluster.Heard()
-		a.askedAgain = true
-		// A Commit that names no incarnation is only a question. It has no legs, which the home might refuse or keep waiting.
-		question := a.step(seampb.TxnCommand_COMMIT, a.home)
-		question.Txn.Held, question.Txn.Generation = commit.Txn.Held, a.generation
-		a.caller.Pass(question, nil, func(resp *seampb.Response, err error) {
-			if err == nil && resp.Txn.GetOutcome().GetTimestamp() == outcome.Timestamp {
-				a.resolve(commit, outcome, heard, then)
-			} else {
-				then(false, cmp.Or(err, errNoDecision))
-			}
-		})
 	})
 }
 

@@ -292,3 +292,24 @@ func TestQuestionAfterAPowerCutIsNotAdmittedAsACommit(t *testing.T) {
 	s.transfer("")
 	s.expect(nil, "-1", "1")
 }
+
+// The leaders resolve the hold first, so the coordinator asks the ranges whether a recovery has undone it.
+func TestAwaitAfterAResolveConfirmsNothingThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	for name, restored := range map[string]bool{"restore": true, "power cut": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSurvivor(t)
+			backup := s.backUp()
+			s.before[seampb.TxnCommand_RESOLVE], s.before[seampb.TxnCommand_AWAIT] = s.settle, s.powerCut
+			if restored {
+				s.before[seampb.TxnCommand_AWAIT] = func() { s.reboot(backup) }
+			}
+			if s.transfer(""); restored {
+				s.expect(txn.ErrUnknownOutcome, "", "")
+			} else {
+				s.expect(nil, "-1", "1")
+			}
+		})
+	}
+}
