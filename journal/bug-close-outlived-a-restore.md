@@ -13,7 +13,7 @@ It rides only on a Commit that names the same ones, and the Inquire that stands 
 
 **One more of the kind.** With that fix, one run of the tester's script in seven confirmed a transfer of which the restore had left nothing. A coordinator that finds a hold gone sends Awaits, and those named no incarnation either.
 A test of that path gave the same wrong answer. They now name one, a refusal has the coordinator ask the home again, and the Close waits for them.
-The test is `TestAwaitAfterAResolveConfirmsNothingThatARestoreLost`, and the mutant is `await-outlives-a-restore`.
+The test is `TestAwaitAfterAResolveConfirmsNothingThatARestoreLost`, and the mutant is `await-outlives-a-restore`. The tester's two scripts then passed all of eleven runs.
 
 **What it cost.** A Commit within one range names no incarnation, so it no longer carries Closes. They wait up to 0.8 s for another Commit, and then go alone.
 After a reboot the home's leader closes the decisions whose Closes it refused, 3 s later. Nothing that is stored or applied has changed, and no message has a new field. An older client, or an older leader, is not protected.
