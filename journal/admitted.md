@@ -43,6 +43,7 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 
 A tester of the client thought that current reads of different ranges might go back in revision, which `clientv3/ordering` would report. That was not reproduced in 1,200 reads of four ranges, half of them beside writes, with no faults.
 It did report 447 of 600 `serializable` reads, each of which has its own range's revision. [The guide](../docs/etcd.md#revisions) now says so.
+| U15 | In one crowded run of `unheard` at 7976f9a9, a node was ended by a SIGKILL that the scenario had not sent, so its ranges could not move. | The sender is not known. A node never sends that signal, and the kernel killed nothing for memory. Other fault tests were killing processes by number on that machine, whose numbers came round every two minutes. |
 
 ## Loosened tests
 
@@ -76,3 +77,12 @@ It did report 447 of 600 `serializable` reads, each of which has its own range's
 | C8 | `damage` mends a table unnoticed, and the check on status counts overload as service. | The scenarios `unmended` and `swamped` cover these. The storms are as they were. |
 | C9 | The faults at 300 and 1,014 nodes predate much of the code. | Open. They have not been run again. |
 | C10 | The last fixes were never attacked, and no storm plants an entry that halts. | Each bug's file says whether a second reader judged it. No storm plants such an entry. [One review's storms](review-of-raft.md#storms-with-faults-that-the-simulator-lacks) made replicas differ and paused them, but are not kept. |
+
+## Leads that nobody followed
+
+The testers who attacked the last fixes read these in the code, or saw them once. None was reproduced.
+
+- After a forfeit, a replica from the lost future might contradict an idle range that is right, and so dispute it. A rebuilt range also forgets which replicas have yet to be compared.
+- Terms and replica IDs go back with an old log. A range that has changed its members is rebuilt, but a learner that holds the lost entries at the same term and index was not tried.
+- One run under load ended with `seam init --force` refused, because one node kept the others out. That was not traced.
+- After a restore with reboots, a running Go client often says only that no replica can be reached, and not that it must be restarted.
