@@ -38,12 +38,12 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U12 | `threads-transactions` served too little on four cores. | [Explained](review-of-raft.md#delayed-threads). With two workers its own delays fill the run, and with eight it passes. |
 | U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | [Reproduced on starved cores, and explained](bug-repeat-needs-longer.md): no call had the time for all its commits while the faults lasted. That showed [one bug that is fixed](bug-repeat-stayed-aside.md), and the known issue `repeat-needs-longer`. A starved run can still **fail** so. |
 | U14 | `rolling` waited 116 s for its leaders to be balanced, in one crowded run. | The host took half of the processor time, and a node logged that it was avoided for 97 s because its work waited for a processor. |
+| U15 | In one crowded run of `unheard` at 7976f9a9, a node was ended by a SIGKILL that the scenario had not sent, so its ranges could not move. | The sender is not known. A node never sends that signal, and the kernel killed nothing for memory. Other fault tests were killing processes by number on that machine, whose numbers came round every two minutes. |
 
 ## Leads that were not borne out
 
 A tester of the client thought that current reads of different ranges might go back in revision, which `clientv3/ordering` would report. That was not reproduced in 1,200 reads of four ranges, half of them beside writes, with no faults.
 It did report 447 of 600 `serializable` reads, each of which has its own range's revision. [The guide](../docs/etcd.md#revisions) now says so.
-| U15 | In one crowded run of `unheard` at 7976f9a9, a node was ended by a SIGKILL that the scenario had not sent, so its ranges could not move. | The sender is not known. A node never sends that signal, and the kernel killed nothing for memory. Other fault tests were killing processes by number on that machine, whose numbers came round every two minutes. |
 
 ## Loosened tests
 
