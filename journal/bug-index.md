@@ -144,6 +144,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Reads of a large value outran the collector](bug-large-reads-outran-the-collector.md) | |
 | [A limited certificate's wide scans ran out of time under faults](bug-limited-wide-scans.md) | |
 | [A range that lost nothing committed on votes that a recovery had lost](bug-living-home-committed-lost-votes.md) | |
+| [A start that found the sync counter locked deleted it](bug-locked-counter-was-deleted.md) | |
 | [Fast writes take the Raft logs past their setting](bug-logs-outrun-their-limit.md) | `logs-outrun-their-limit` |
 | [After a reboot, a lone node gave up the damaged end of its log](bug-lone-node-gave-up-its-tail.md) | |
 | [Three more ways for a lost range to shut a healthy one](bug-lost-range-still-shut-others.md) | |
@@ -152,14 +153,15 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Merges made quiet keys forget their dated request IDs early](bug-merge-spread-early-forgetting.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
+| [The word for old disks left newer disks serving beside it](bug-newer-disks-beside-a-restore.md) | `originals-beside-a-restore` |
 | [The newest disks seemed old, once their copies had run](bug-newest-disks-seemed-old.md) | `copy-outran-the-newest-disk` |
 | [News did not cross the one link that worked](bug-news-found-no-link.md) | |
 | [A nil condition meant that the value is empty](bug-nil-condition.md) | |
 | [A replica with no room for its copy was stuck, and status did not say why](bug-no-room-for-a-copy.md) | |
 | [A voter with no room for a snapshot stayed behind](bug-no-room-for-a-snapshot.md) | |
 | [A disk that is far past full can be left with no room to compact](bug-no-room-to-compact.md) | `no-room-to-compact` |
-| [An old disk counted once its store had another process](bug-old-disk-excused-by-its-successor.md) | |
 | [One old copy erased the proof against the next](bug-old-copy-lowered-the-counter.md) | |
+| [An old disk counted once its store had another process](bug-old-disk-excused-by-its-successor.md) | |
 | [One gap cannot say which transactions a recovery has divided](bug-one-gap-for-every-transaction.md) | |
 | [Status did not tell of refusals for want of memory](bug-overload-for-want-of-memory.md) | |
 | [A call that was refused for overload ended up to 0.7 s after its deadline](bug-overload-pause-outlasted-the-deadline.md) | |
@@ -248,6 +250,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
 | [The newest disks keep out a rebooted node that last heard their copies](bug-witness-of-copies-kept-out.md) | `witness-of-copies-kept-out` |
 | [The word for old disks went ahead without nodes that were serving](bug-word-left-nodes-out.md) | |
-| [The word for old disks left newer disks serving beside it](bug-newer-disks-beside-a-restore.md) | `originals-beside-a-restore` |
 | [The word for old disks revived a range beside what it had become](bug-word-revived-a-split-range.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |

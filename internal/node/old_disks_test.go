@@ -169,6 +169,27 @@ func TestOldDisksGiveNoAnswerThoughOlderOnesRanBeforeThem(t *testing.T) {
 	s.expectOnly("new", 2*electionsWait, all...)
 }
 
+// The reboot has left no count to displace.
+func TestDiskThatAnOperatorGaveUpAfterARebootGivesNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	lone := s.found(1)[0]
+	backup, givenUp := lone.backUp(), lone.dir
+	for range 200 {
+		s.put("given up", lone)
+	}
+	lone.replaceDisk(backup)
+	s.start(lone)
+	lone.awaitDoubt("is a copy")
+	_, err := s.operator(lone).Init(t.Context(), true)
+	must(t, err)
+	s.put("new", lone)
+	lone.kill()
+	lone.dir = givenUp
+	s.start(lone)
+	s.expectOnly("new", electionsWait, lone)
+}
+
 // The disks that the copies displaced have made more syncs, and lack what the copies then acknowledged.
 func TestDisksThatAnOperatorGaveUpGiveNoAnswer(t *testing.T) {
 	t.Parallel()

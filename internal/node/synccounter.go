@@ -26,7 +26,8 @@ var _ store.PeakCounter = (*synccounter.File)(nil)
 //
 // A counter that stays behind while the disk goes on would pass a copy from
 // before this run (R19). So the store runs only once every counter of its own is
-// either in use or gone, wherever the last run kept it.
+// either in use or gone, wherever the last run kept it. One that another process
+// is raising stays, as it would if this one ran on another machine.
 func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 	n := in.n
 	last, err := n.lastSyncCounterDir()
@@ -55,6 +56,9 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 	}
 	if err != nil {
 		n.cfg.Logger.Warn("no sync counter: after each restart, replicas will wait for all their peers", "err", err)
+		if errors.Is(err, synccounter.ErrInUse) {
+			return nil, nil
+		}
 		return nil, retireSyncCounter(dir, id)
 	}
 	return in.syncCounter, nil
@@ -82,7 +86,7 @@ func retireSyncCounter(dir string, id uint64) error {
 	if dir == "" {
 		return nil
 	}
-	if err := synccounter.Remove(dir, id); err != nil {
+	if err := synccounter.Remove(dir, id); err != nil && !errors.Is(err, synccounter.ErrInUse) {
 		return fmt.Errorf("a counter that this run cannot raise must be deleted first: %w", err)
 	}
 	return nil

@@ -39,6 +39,27 @@ func TestRunWithoutItsSyncCounterLeavesNoCounter(t *testing.T) {
 	}
 }
 
+// Without it, a backup that is put back later would pass for a reboot.
+func TestCopyThatStartsBesideARunningNodeLeavesItsCounter(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	original := s.found(1)[0]
+	backups := map[bool]string{true: original.backUp(), false: original.backUp()}
+	counters, _ := filepath.Glob(filepath.Join(original.memory, "*"))
+	for sameFolder, backup := range backups {
+		copied := s.add(1)[0]
+		if copied.dir = backup; sameFolder {
+			copied.memory = original.memory
+		}
+		if copied.tryStart() == nil { // or it has met its original already
+			copied.kill()
+		}
+		if _, err := os.Stat(counters[0]); err != nil {
+			t.Fatalf("with the same folder for its counter (%v): %v", sameFolder, err)
+		}
+	}
+}
+
 func TestCounterThatCannotBeDeletedStopsTheStart(t *testing.T) {
 	t.Parallel()
 	var cfg node.Config

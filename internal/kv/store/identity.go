@@ -88,7 +88,7 @@ func (s *Store) testify(sequence uint64) {
 // Prevail must come before an operator's word lets an old copy go on. The copy may then acknowledge
 // writes that no sound voter has, so a disk that it displaced is old, though it has made more syncs.
 func (s *Store) Prevail() {
-	if counter, ok := s.syncCounter.(PeakCounter); ok && counter.Peak() != 0 {
+	if counter, ok := s.syncCounter.(PeakCounter); ok {
 		counter.SetPeak(math.MaxUint64)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -42,7 +43,12 @@ const (
 	pageBytes  = int(unsafe.Sizeof(page{}))
 	peakOffset = int64(unsafe.Offsetof(page{}.peak))
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// lockLingers is far longer than the lock of a killed process has been seen to outlast it.
+	lockLingers = time.Second
 )
+
+// ErrInUse means that another process runs the store on this machine. The counter is that one's proof, and must be left.
+var ErrInUse = errors.New("in use by another process")
 
 // File is one store's counter. Only one goroutine at a time may Store.
 type File struct {
@@ -53,8 +59,8 @@ type File struct {
 
 // Open maps the store's counter in dir, such as /dev/shm. The counter is blank
 // if it is new, a copy, or from before a reboot. Open fails if another user could have
-// changed it, if another process has it open, or if the system has no boot ID;
-// a store then does without, and must Remove it first.
+// changed it, or if the system has no boot ID; a store then does without, and must
+// Remove it first. It gives ErrInUse if another process has it open.
 func Open(dir string, store uint64) (*File, error) {
 	boot, err := os.ReadFile(bootIDPath)
 	if err != nil {
@@ -92,11 +98,11 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return nil, id, err
 	}
-	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 || stat.Nlink != 1 {
+	if !isPrivate(file) {
 		return nil, id, errors.New("not private to this user")
 	}
-	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, id, fmt.Errorf("in use by another process: %w", err)
+	if err := lock(file); err != nil {
+		return nil, id, err
 	}
 	// Writing takes the memory now. Touching a hole in a full file system
 	// would kill the process.
@@ -114,6 +120,22 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 	}
 	memory, err = unix.Mmap(fd, 0, pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return memory, fileID{uint64(stat.Dev), stat.Ino}, err
+}
+
+func isPrivate(file *os.File) bool {
+	var stat unix.Stat_t
+	return unix.Fstat(int(file.Fd()), &stat) == nil && int(stat.Uid) == os.Geteuid() && stat.Mode&0o022 == 0 && stat.Nlink == 1
+}
+
+func lock(file *os.File) error {
+	for began := time.Now(); ; time.Sleep(lockLingers / 100) {
+		late := time.Since(began) > lockLingers
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		} else if late {
+			return ErrInUse
+		}
+	}
 }
 
 // Load returns what was last stored. An incarnation of 0 means that nothing is known.
@@ -143,8 +165,14 @@ func (f *File) Close() error {
 	return errors.Join(unix.Munmap(f.memory), f.file.Close())
 }
 
-// Remove deletes a store's counter. It fails only if one may be left.
+// Remove deletes a store's counter. It fails only if one may be left, and with ErrInUse if that is another process's.
 func Remove(dir string, store uint64) error {
+	if file, err := os.OpenFile(path(dir, store), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
+		defer file.Close()
+		if isPrivate(file) && errors.Is(lock(file), ErrInUse) {
+			return ErrInUse
+		}
+	}
 	err := os.Remove(path(dir, store))
 	if err == nil {
 		return nil

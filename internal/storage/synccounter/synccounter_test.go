@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func must(t *testing.T, err error) {
@@ -40,6 +41,21 @@ func TestCounterLastsUntilRemoved(t *testing.T) {
 		must(t, Remove(dir, 1))
 	}
 	must(t, Remove(dir, 1))
+}
+
+// The lock of a killed process can outlast it.
+func TestCounterIsTakenOverOnceItsLockGoes(t *testing.T) {
+	dir := t.TempDir()
+	dying, err := Open(dir, 1)
+	must(t, err)
+	dying.Store(stored[0], stored[1])
+	closed := make(chan error)
+	time.AfterFunc(time.Millisecond, func() { closed <- dying.Close() })
+	f, err := Open(dir, 1)
+	must(t, <-closed)
+	if got := swap(t, f, err); got != stored {
+		t.Errorf("got %v", got)
+	}
 }
 
 func TestPeakLastsUntilAReboot(t *testing.T) {

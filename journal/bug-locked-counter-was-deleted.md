@@ -1,0 +1,18 @@
+# A start that found the sync counter locked deleted it
+
+**How it showed.** A tester who attacked [the fix of the counter's peak](bug-old-copy-lowered-the-counter.md) found it on real processes. Backups of two nodes were each started for a second, on the machines where those nodes ran.
+When the backups were later put back, they passed for sound with no reboot, and acknowledged writes were lost (P2, P9). A node that was killed as it started, and restarted at once, also lost its counter.
+
+**The cause.** A store that cannot raise its counter deletes it, and that included one which another process had locked. That process went on raising a file that was gone. A killed process's lock can also outlast it, by up to 80 ms where that was measured.
+
+**The fix.** A start waits a second for the lock. If it is still held, the counter is another process's, and stays. The copy then runs without one, and is judged as a copy on another machine is.
+
+**The tests** are `TestCopyThatStartsBesideARunningNodeLeavesItsCounter` and `TestCounterIsTakenOverOnceItsLockGoes`. The mutant is `counter-in-use-stays`.
+
+**What it cost.** Such a copy starts a second later. The second is a timer and no proof. If a dead process's lock outlasted it for longer, the next run would leave a counter that a backup from just before that run matches.
+Refusing to start would close that, and would also stop every copy that carries the note of a running node's counter.
+
+## A word after a reboot
+
+The same tester found that an operator's word put the peak out of reach only if there was one. After a reboot there was none, so the disk that was given up could be put back, and served its old data.
+The word now always does so. The test is `TestDiskThatAnOperatorGaveUpAfterARebootGivesNoAnswer`. After any word, a copy that is started by mistake makes the newest disk seem old, until the next reboot or word.
