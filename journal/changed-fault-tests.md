@@ -1017,3 +1017,9 @@ the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test 
 
 `TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks` makes its votes by hand, and left out the commit index that every real one carries. Such a vote now [reads as an empty replica's](bug-forgotten-range-revived.md).
 They now name index 1. The test's two demands are as they were.
+
+## The etcd model's serializable reads
+
+`TestAgainstModel` failed twice on crowded cores, once in 32 runs with sixteen copies on eight. A `serializable` read at a revision got `Unavailable`, "a transaction holds the key". 37 such runs at 2fe6910f passed, which is too few to show a difference.
+A follower waits 30 ms for what it lacks, and then refuses, as the brief allows. The test already repeated such a read for ten seconds if the follower lacked the revision. It now does so too if the follower lacks a transaction's Resolve.
+Every answer must still be the model's, and a hold that stays still fails it.

@@ -344,12 +344,13 @@ func (g generator) request() *pb.RequestOp {
 	return g.txn(g.key(), 0)
 }
 
-// onceCaughtUp repeats a serializable read, as etcd's client would, while the node's own replica says that it lags.
-// Any other request, and any other error, gets one try.
+// onceCaughtUp repeats a serializable read, as etcd's client would, while the node's own replica says that it lags:
+// it lacks the revision, or the end of a transaction before that. Any other request, and any other error, gets one try.
 func onceCaughtUp(r *pb.RangeRequest, read func() (*pb.RangeResponse, error)) (*pb.RangeResponse, error) {
 	for deadline := time.Now().Add(10 * time.Second); ; {
 		resp, err := read()
-		lags := status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "has not reached the timestamp")
+		lags := status.Code(err) == codes.Unavailable &&
+			(strings.Contains(err.Error(), "has not reached the timestamp") || strings.Contains(err.Error(), "a transaction holds the key"))
 		if !r.Serializable || !lags || time.Now().After(deadline) {
 			return resp, err
 		}
