@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "8e4ddd280979e1cfe79fe26660991bfe7edfc059"
+const earlierCommit = "1973eee2c2072f38309c05d1625997c106d7b934"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
