@@ -14,7 +14,7 @@ import (
 )
 
 // earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "1973eee2c2072f38309c05d1625997c106d7b934"
+const earlierCommit = "91e8acee4a43ef9206ea7c6a151c97a2371594b9"
 
 // upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
 // split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
