@@ -14,3 +14,5 @@
 **The cost.** None. A split by hand still takes only a key.
 
 The tester of the client also saw that a `Txn` which writes several keys is refused if it is nested 33 deep. [The guide](../docs/etcd.md#errors) now lists that limit.
+
+**The attack.** A tester who did not write the fix tried it on real processes, and it held.

@@ -20,3 +20,5 @@ A disputed range is a problem whatever its members hold. The check still cannot 
 ## What it cost
 
 Nothing.
+
+**The attack.** A tester who did not write the fix saw `seam check` fail on both kinds of dispute, with one node patched to store a wrong value.

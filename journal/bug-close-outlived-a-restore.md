@@ -17,3 +17,5 @@ The test is `TestAwaitAfterAResolveConfirmsNothingThatARestoreLost`, and the mut
 
 **What it cost.** A Commit within one range names no incarnation, so it no longer carries Closes. They wait up to 0.8 s for another Commit, and then go alone.
 After a reboot the home's leader closes the decisions whose Closes it refused, 3 s later. Nothing that is stored or applied has changed, and no message has a new field. An older client, or an older leader, is not protected.
+
+**The attack.** A tester who did not write the fix found nothing in 10 runs under ordinary faults and 19 restores, on real processes. The same checker found the bug in both runs on the build before. By reading, a leader from before these fixes would take the question for a Commit, so the test of upgrades starts after them.

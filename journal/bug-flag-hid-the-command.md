@@ -10,3 +10,5 @@
 **The test** is `TestFlagBeforeACommandNeverRunsAnother` in `cli`, and the mutant is `early-flags`.
 
 **The cost.** None: `seam --escaped get k` was refused before too.
+
+**The attack.** A tester who did not write the fix tried 1,016 placings of early flags, and none chose another command. The 108 command lines of the guides and scripts parse as before.

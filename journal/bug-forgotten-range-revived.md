@@ -34,3 +34,5 @@ One older test [had to say that its voters have data](changed-fault-tests.md#vot
 
 A range whose data is on one replica alone, and which needs a wide quorum, waits for every store that is not gone. `seam status` says for which. It takes a restored disk, a voter that missed the range's split, and another store that is down.
 After a power cut a new right half can look the same for a moment, and goes on as soon as a second store has applied the split.
+
+**The attack.** A tester who did not write the fix played 63 rounds of splits with a lagging node, kills and reboots on real processes, and each served within about 2 s. The bug itself was found by the simulator, and was not reproduced on real processes.

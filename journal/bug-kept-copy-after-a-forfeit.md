@@ -9,3 +9,5 @@ The operator had given them up, so no promise was broken, but the last way to re
 **The fix.** A node whose lineage has a forfeit deletes nothing that it has kept. The test is `TestCopyOfAReplicaOutlastsAForfeit`, and the mutant is `kept-after-a-forfeit`.
 
 **What it cost.** In such a cluster the operator deletes what is kept, as after a recovery of every range.
+
+**The attack.** A tester who did not write the fix saw a set-aside store outlast a forfeit and a reboot of every node, twice of two.

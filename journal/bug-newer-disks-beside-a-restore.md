@@ -23,3 +23,5 @@ B and C have the same disks and get the same messages in both. Only the operator
 
 Nodes that have yet to meet the restored cluster are in the same position. In one history it exists and they cannot reach it, and in the other the missing nodes are merely down, and their ranges' majorities must serve.
 A node greets its seeds and its missing peers as it starts, and all the time after that. So this lasts only while it cannot reach them, and begins again with each restart.
+
+**The attack.** A tester who did not write the fix got no stale read in four runs on real processes, and confirmed the cost. A healthy cluster with two dead nodes that it had not removed refused everything after it met a recovered backup of one, even once that had stopped. `seam node remove --force` on the dead nodes ended that.

@@ -9,3 +9,5 @@
 **The test** is `TestMissingConditionIsInvalid` in `client`, and the mutant is `nil-condition`.
 
 **The cost.** None.
+
+**The attack.** A tester who did not write the fix tried it on real processes, and it held.

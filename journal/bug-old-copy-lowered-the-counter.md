@@ -19,3 +19,5 @@ The runbook no longer advises a reboot before the newest disk is started, since 
 
 **Why this does not fix [`copy-outran-the-newest-disk`](bug-newest-disks-seemed-old.md).** That needs the opposite step: to pass over a copy's syncs for a disk that has reached the peak. But a range may have taken the copy in, with no word,
 and counted it in full. The counter is then this machine's only proof that the displaced disk lacks those writes. A copy cannot tell in time that its acknowledgement has counted, so the range waits.
+
+**The attack.** A tester who did not write the fix saw the first script pass, and found [two older ways around it](bug-locked-counter-was-deleted.md).

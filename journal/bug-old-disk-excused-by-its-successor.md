@@ -12,3 +12,5 @@ A process is heard only while it holds the tenure, so no word is left out but th
 **The tests** are `TestOldDiskCountsNoMoreForHavingBeenFollowed` and `TestOldDiskIsNotExcusedByItsSuccessor`. The mutant is `followed-disk-is-not-excused`.
 
 **What it cost.** If a store reboots twice before a range has recorded it, a wide quorum needs the word of its last process, where that of the one before would have done.
+
+**The attack.** A tester who did not write the fix made 16 runs with quick reboots, power cuts and restored disks on real processes, and lost no key. The same tester found two older bugs, [a lowered counter](bug-old-copy-lowered-the-counter.md) and [a node that is kept out](bug-witness-of-copies-kept-out.md).

@@ -10,3 +10,5 @@ and by 682 ms at most (P28). The errors were true.
 **The test** is `TestOverloadedCallEndsByItsDeadline`. In the tester's case the calls are now 5 ms late.
 
 **What it cost.** Nothing.
+
+**The attack.** A tester who did not write the fix saw overloaded calls end at most 5.9 ms late.

@@ -11,3 +11,5 @@ So the limit on span deletes, a full disk or another's hold on a key of the home
 **The test** is `TestQuestionAfterAPowerCutIsNotAdmittedAsACommit`, in which another attempt holds the home's key. In the tester's case, all of six calls were then answered.
 
 **What it cost.** Nothing more. The question is still turned away, and sent again, while the home has too many writes or holds for any new transaction.
+
+**The attack.** A tester who did not write the fix saw 374 such questions answered in one run on real processes, and found nothing.

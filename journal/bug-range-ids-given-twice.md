@@ -36,3 +36,5 @@ with 1,000 boots that grant and a million IDs granted, two coincide in about one
 | Timestamps, revisions, request IDs and transactions | [The forfeit's gap](bug-accepted-old-disks.md) covers them. |
 | Folders and copies that a node has kept | They were deleted on the word of ranges that had gone back, which is [now fixed](bug-kept-copy-after-a-forfeit.md). |
 | A range's generation, bounds and replica IDs | They go back, while other stores may remember the later ones. [Such a range is now rebuilt](bug-word-revived-a-split-range.md). |
+
+**The attack.** A tester who did not write the fix found nothing by reading, or in three runs with 22 restores under load.

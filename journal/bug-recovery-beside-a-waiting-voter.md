@@ -9,3 +9,5 @@
 **The test** is `TestRecoveryNamesTheWordThatARebootedSurvivorWaitsFor` in `node`.
 
 **The cost.** In that state the command gives up after eight seconds without progress, as it does for old disks, and not after a minute.
+
+**The attack.** A tester who did not write the fix tried it on real processes, and it held.

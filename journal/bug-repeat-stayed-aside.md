@@ -13,3 +13,5 @@ In the simulator, such a transaction then went unanswered through 30 s of repeat
 **The test** is `TestRepeatOfATransactionThatStoodAsideIsNotBehindNewcomers`, and the mutant is `repeat-after-standing-aside`.
 
 **The cost.** None was seen. Nothing stored or sent changes, and no answer depends on an age. One long call that stands aside can still be overtaken for a minute, as is documented.
+
+**The attack.** A tester who did not write the fix made about 5,000 named transactions with short deadlines, under contention and pauses of a majority. Each applied once, as it did on the build before.

@@ -36,3 +36,5 @@ Nothing. These are the seconds until the first snapshot, of one run each on shar
 If no two other voters are known to be independent, the keys really are compared, one range after another. That is so if one of them is down, or was refilled while this node was away.
 With one refilled, the first snapshot took 6.6 s after 2,000 splits, against 0.9 s with no comparison, and 63 s after 10,000. That is more than in proportion, and a profile suggests why:
 all the ranges that wait go on offering snapshots, which slows each round trip. The comparison also begins again if the left half splits meanwhile. Comparing several ranges at once would shorten it, and was not built.
+
+**The attack.** A tester who did not write the fix saw the first snapshot come 5.2 s after a return from 15,000 splits, on a crowded machine, and found nothing under faults.

@@ -1007,6 +1007,7 @@ None of them accepts an answer that it used to refuse.
 
 `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` was an expected failure, and is now an ordinary test with the same faults and waits. It read on C alone, and took only the right value or `UNAVAILABLE`.
 But [the fix](bug-copied-before-a-check.md#comparing-a-replica-on-its-return) leaves C with no data of the disputed half, so C redirects the read. The test now takes that too. It also reads on every other node, and requires a dispute, a refused current read, and a copy on C.
+A tester who did not write the change found this test and `TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` stricter. Both fail before the fix, with the wrong value.
 
 ## A repeat's age
 
@@ -1016,7 +1017,7 @@ the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test 
 ## Votes that named no commit index
 
 `TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks` makes its votes by hand, and left out the commit index that every real one carries. Such a vote now [reads as an empty replica's](bug-forgotten-range-revived.md).
-They now name index 1. The test's two demands are as they were.
+They now name index 1. The test's two demands are as they were. A tester who did not write the change found it as strict: it fails under its own mutant and two others.
 
 ## The etcd model's serializable reads
 
