@@ -105,6 +105,11 @@ func (k *call) naming(heard txn.Heard) *call {
 // txnCluster is the client as txn.Cluster.
 type txnCluster struct{ *Client }
 
+var (
+	_ txn.Hearer = txnCluster{}
+	_ txn.Passer = (*txnCaller)(nil)
+)
+
 func (c txnCluster) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 	c.newStep(context.Background(), c.mono(), w, then).start()
 }

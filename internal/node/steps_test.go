@@ -134,15 +134,13 @@ type planner struct {
 	step *seampb.TxnCommand
 }
 
-func (p *planner) Send(w *seampb.Write, _ func(*seampb.Response, error))      { p.step = w.Txn }
-func (*planner) Pass(*seampb.Write, txn.Heard, func(*seampb.Response, error)) {}
-func (*planner) Range([]byte) *seampb.Descriptor                              { return &seampb.Descriptor{Id: 1} }
-func (*planner) Heard() txn.Heard                                             { return nil }
-func (*planner) Now() int64                                                   { return 1 }
-func (*planner) Mono() time.Duration                                          { return 1 }
-func (*planner) Random() uint64                                               { return 1 }
-func (*planner) Expired() error                                               { return nil }
-func (*planner) Done(*seampb.TxnResult, error)                                {}
+func (p *planner) Send(w *seampb.Write, _ func(*seampb.Response, error)) { p.step = w.Txn }
+func (*planner) Range([]byte) *seampb.Descriptor                         { return &seampb.Descriptor{Id: 1} }
+func (*planner) Now() int64                                              { return 1 }
+func (*planner) Mono() time.Duration                                     { return 1 }
+func (*planner) Random() uint64                                          { return 1 }
+func (*planner) Expired() error                                          { return nil }
+func (*planner) Done(*seampb.TxnResult, error)                           {}
 
 // A client that is limited to "journal/" knows just what another's transaction asks for. Under its request
 // ID it must neither leave a record that the transaction would take for its own, nor read the true one.

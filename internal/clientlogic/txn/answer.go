@@ -71,7 +71,7 @@ func (a *attempt) resolve(commit *seampb.Write, outcome *seampb.Outcome, heard H
 
 // askAgain resolves once more, if the home still has the decision.
 func (a *attempt) askAgain(commit *seampb.Write, outcome *seampb.Outcome, then func(resolved bool, err error)) {
-	heard := a.co.cluster.Heard()
+	heard := heardBy(a.co.cluster)
 	a.askedAgain = true
 	// A Commit that names no incarnation is only a question. It has no legs, which the home might refuse or keep waiting.
 	question := a.step(seampb.TxnCommand_COMMIT, a.home)

@@ -81,7 +81,7 @@ func (t *transaction) attempt() {
 		return
 	}
 	a.id = id{nonce: max(cluster.Random(), 1), born: max(cluster.Now(), t.goodBirth)}
-	a.generation, a.heard = t.co.generation.Load(), cluster.Heard()
+	a.generation, a.heard = t.co.generation.Load(), heardBy(cluster)
 	if t.since == 0 {
 		t.since = a.born
 	}

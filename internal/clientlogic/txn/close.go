@@ -62,7 +62,7 @@ func (co *Coordinator) sendClose(c closings, unrepeated bool) {
 	w := id{c.attempts[0].Nonce, c.attempts[0].Born}.step(seampb.TxnCommand_CLOSE, c.home)
 	w.Txn.Closed, w.Txn.Unrepeated = c.attempts, unrepeated
 	co.finishing.Add(1)
-	co.cluster.Pass(w, c.heard, func(*seampb.Response, error) { co.finishing.Add(-1) })
+	pass(co.cluster, w, c.heard, func(*seampb.Response, error) { co.finishing.Add(-1) })
 }
 
 // take returns what a Commit to a range should carry, if it names the incarnations in heard.

@@ -30,7 +30,8 @@ type Sender interface {
 	Send(w *seampb.Write, then func(*seampb.Response, error))
 }
 
-// Passer is a Sender that can also pass on what ranges have said.
+// Passer is a Sender that can also pass on what ranges have said. A Cluster or a Caller that
+// is not one names no incarnation, and so is not safe across a restore.
 type Passer interface {
 	Sender
 	// Pass is Send, but each request names the incarnation that heard has for the store that it goes to.
@@ -39,10 +40,9 @@ type Passer interface {
 
 // Cluster is a coordinator's world. What it sends has no caller waiting for it.
 type Cluster interface {
-	Passer
+	Sender
 	// Range returns the cached descriptor of a key's range. If there is none, it looks for one.
 	Range(key []byte) *seampb.Descriptor
-	Heard() Heard
 	After(time.Duration, func())
 	// Now is the cluster's clock, and Mono a monotonic one. No answer depends on either.
 	Now() int64
@@ -52,7 +52,7 @@ type Cluster interface {
 
 // Caller is whoever waits for one transaction. What it sends ends with its patience.
 type Caller interface {
-	Passer
+	Sender
 	// Expired returns why there must be no further attempt, or nil.
 	Expired() error
 	// Done is called once.

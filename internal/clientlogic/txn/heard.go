@@ -20,9 +20,30 @@ func (h Heard) With(news Heard) Heard {
 	return next
 }
 
+// Hearer is a Cluster that keeps track of the stores' incarnations.
+type Hearer interface {
+	Passer
+	Heard() Heard
+}
+
+func heardBy(c Cluster) Heard {
+	if h, ok := c.(Hearer); ok {
+		return h.Heard()
+	}
+	return nil
+}
+
+func pass(s Sender, w *seampb.Write, heard Heard, then func(*seampb.Response, error)) {
+	if p, ok := s.(Passer); ok {
+		p.Pass(w, heard, then)
+	} else {
+		s.Send(w, then)
+	}
+}
+
 // passing is a Sender whose steps all pass on what was said after the same moment.
 type passing struct {
-	caller Caller
+	caller Passer
 	heard  Heard
 }
 

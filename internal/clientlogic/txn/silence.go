@@ -24,7 +24,7 @@ func (c *watched) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 }
 
 func (c *watched) Pass(w *seampb.Write, heard Heard, then func(*seampb.Response, error)) {
-	c.Caller.Pass(w, heard, c.watch(w, then))
+	pass(c.Caller, w, heard, c.watch(w, then))
 }
 
 // watch counts a step as pending until the function that it returns is called.
