@@ -9,8 +9,11 @@ When the backups were later put back, they passed for sound with no reboot, and 
 
 **The tests** are `TestCopyThatStartsBesideARunningNodeLeavesItsCounter` and `TestCounterIsTakenOverOnceItsLockGoes`. The mutant is `counter-in-use-stays`.
 
-**What it cost.** Such a copy starts a second later. The second is a timer and no proof. If a dead process's lock outlasted it for longer, the next run would leave a counter that a backup from just before that run matches.
-Refusing to start would close that, and would also stop every copy that carries the note of a running node's counter.
+**What it cost.** Such a copy starts a second later, and stops up to a second later.
+
+**The attack.** A tester who did not write the fix saw the first scripts pass, with 120 quick restarts, and found a regression. If a hung node was killed only after its backup had started beside it, the dead process's count stayed.
+An honest restart was then taken for an old copy. Now a process that found its counter in use deletes it once that is free, as `TestCounterThatWasInUseGoesOnceItsProcessHas` shows.
+Such a process has no counter, so its machine counts as having rebooted. A disk that a word then gives up is not known to be old if it is put back, as after any reboot.
 
 ## A word after a reboot
 

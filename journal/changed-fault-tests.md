@@ -1012,7 +1012,7 @@ A tester who did not write the change found this test and `TestWrongLeaderIsFoun
 ## A repeat's age
 
 A tester who wrote neither change read `TestRepeatThroughAnotherClientKeepsItsAge` after its rivals had moved into a function of their own, and found it as strict. But its mutant had survived since 81116a0b:
-the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test now allows 8.
+the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test now allows 8, which a second tester measured again and found sound.
 
 ## Votes that named no commit index
 
@@ -1024,3 +1024,4 @@ They now name index 1. The test's two demands are as they were. A tester who did
 `TestAgainstModel` failed twice on crowded cores, once in 32 runs with sixteen copies on eight. A `serializable` read at a revision got `Unavailable`, "a transaction holds the key". 37 such runs at 2fe6910f passed, which is too few to show a difference.
 A follower waits 30 ms for what it lacks, and then refuses, as the brief allows. The test already repeated such a read for ten seconds if the follower lacked the revision. It now does so too if the follower lacks a transaction's Resolve.
 Every answer must still be the model's, and a hold that stays still fails it.
+A tester who did not write the change agreed that the test was wrong, and found it as strict about answers. The script `txn_reads` still fails if a follower does not ask for the Resolve.

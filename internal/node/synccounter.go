@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -57,11 +58,18 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 	if err != nil {
 		n.cfg.Logger.Warn("no sync counter: after each restart, replicas will wait for all their peers", "err", err)
 		if errors.Is(err, synccounter.ErrInUse) {
+			in.wg.Go(func() { retireOnceFree(in.ctx, dir, id) })
 			return nil, nil
 		}
 		return nil, retireSyncCounter(dir, id)
 	}
 	return in.syncCounter, nil
+}
+
+// retireOnceFree deletes a counter if its process ends while this one runs, and may go on in its place.
+func retireOnceFree(ctx context.Context, dir string, id uint64) {
+	for ctx.Err() == nil && errors.Is(synccounter.Remove(dir, id), synccounter.ErrInUse) { // each try waits
+	}
 }
 
 // countedSyncs reads the counter of a store that is not running. It returns 0 if nothing is known.

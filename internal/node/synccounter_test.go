@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/storage/synccounter"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -58,6 +59,23 @@ func TestCopyThatStartsBesideARunningNodeLeavesItsCounter(t *testing.T) {
 			t.Fatalf("with the same folder for its counter (%v): %v", sameFolder, err)
 		}
 	}
+}
+
+// A later restart would take the dead process's count for its own, and itself for an old copy.
+func TestCounterThatWasInUseGoesOnceItsProcessHas(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir = dir }})
+	id := c.Node(0).StoreID()
+	c.Kill(0)
+	hung, err := synccounter.Open(dir, id)
+	must(t, err)
+	c.Restart(0)
+	must(t, hung.Close())
+	eventually(t, "the counter to go", func() bool {
+		left, _ := os.ReadDir(dir)
+		return len(left) == 0
+	})
 }
 
 func TestCounterThatCannotBeDeletedStopsTheStart(t *testing.T) {
