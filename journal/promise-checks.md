@@ -656,3 +656,49 @@ Receipts were made up for 22 such transactions, each whole and at one timestamp,
 `durable` prints only its first three findings, which were of keys that had not been read back. The replay beside the storm found nothing wrong.
 
 `make test-known-bugs` showed all eight known issues. Only the two above were also played on real processes. Nothing later than 44f1a676 was checked, nor were a replica that halts (P55), the rest of P52, or the counts of P65 across restarts.
+
+## The eleventh check
+
+An eleventh reader ran the five lanes of `scripts/promises.sh` side by side at 9350dfc0, on 22 cores of a machine that other tests used too. The load average was 65 to 195.
+Of the 32 runs, 31 passed and 1 failed. No lost write or wrong answer was found. Every run ended, and none was repeated.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `every-fault` | 67532741 | 283,929 | passed |
+| `every-fault-tls` | 75803097 | 270,378 | passed |
+| `copies` | 428629902 | 183,570 | passed |
+| `tangle` | 47584447 | 40,217 | passed |
+| `mixed` | 418914918 | 25,737 + 18,430 | passed |
+| `limited` | 141228182 | 22,969 + 14,323 | passed |
+| `clocks` | 557829745 | 26,080 + 11,919 | passed |
+| `recover` | 954263169 | 21,920 + 14,216 | passed |
+| `power` | 40628654 | 21,039 + 17,297 | passed |
+| `slow-syncs` | 295589467 | 6,325 + 9,387 | passed |
+| `fsync` | 718377678 | 438 | passed |
+| `corrupt` | 194378440 | 4,038 | passed |
+| `disk-needed` | 939304653 | 278 | passed |
+| `disk-all-full` | 436369736 | 780 | passed |
+| `space` | 303484992 | 69,396 | passed |
+| `kept` | 589320880 | 26,142 | passed |
+| `unmended` | 565481384 | 51,983 | passed |
+| `alone` | 612487279 | 9,584 | passed |
+| `bank` | 660273553 | 22,818 | passed |
+| `dated-ids` | 435531552 | 9,496 | passed |
+| `dead-callers` | 985700850 | 1,747 | passed |
+| `deposed` | 36092412 | 19,899 | passed |
+| `elastic` | 469329101 | 217,137 | passed |
+| `fold-one-down` | 229347040 | 53,253 | passed |
+| `forgetful-reboot` | 320874699 | 21,653 | passed |
+| `reboot-in-turn` | 826502477 | 40,856 | passed |
+| `undecided` | 934430039 | 2,320 | passed |
+| `wide` | 278694222 | 86,304 | **failed** `sufficient`: N4 |
+| `access` | 456429589 | 35,059 | passed |
+| `intruder` | 192904855 | 210,190 | passed |
+| `forger` | 384118565 | 90,257 | passed |
+| `swamped` | 935113347 | 228 | passed |
+
+| | bug | cause |
+| --- | --- | --- |
+| N4 | `wide` had 36 current counts through the Go client and 37 through the etcd API, of the 50 that it demands (P35, X16). Every other check held. Of the 79 that failed, 77 ran out of time, one had no connection, and one was told to begin again. | Probably a want of processors, as before; that was not shown, and no count was traced. In the storm's four half minutes, 45 of 52, 24 of 37, 4 of 31 and 0 of 32 succeeded, and the median current get took 21, 30, 39 and 243 ms. The host took none of the processor time in the first, about 13% until 75 s, and over 40% from then on. |
+
+No bug was new. Nothing later than 9350dfc0 was checked, nor were the scenarios that the script leaves out, or what the list marks "nothing yet". The README's known issues were left to their own tests.
