@@ -55,10 +55,13 @@ tagged_packages = $(sort $(dir $(call tagged_files,$(1))))
 only_tagged = -run '^($(call tagged_tests,$(1)))$$'
 SYSTEMTEST = PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call only_tagged,system)
 # The client's tests measure what the machine can carry, and then count on it, so they have it to themselves.
+# So has one short storm, whose links are cut so often that it serves too little to be judged beside the others.
+SHORT_STORM := '^TestStatusTellsOfLinksThatFailInTurn$$'
 test-system:
 	.ci/install-system-packages
 	$(SYSTEMTEST) ./client/
-	$(SYSTEMTEST) $(filter-out ./client/,$(call tagged_packages,system))
+	$(GOTEST) -tags system -run $(SHORT_STORM) ./internal/testing/chaos
+	$(SYSTEMTEST) -skip $(SHORT_STORM) $(filter-out ./client/,$(call tagged_packages,system))
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
 #

@@ -132,3 +132,10 @@ On two, a node's profile was flat but for system calls, and by a rough count the
 **The backlog.** The run of `TestClusterGetsOverTheBacklogOfAnOutage` that failed had cleared its backlog in ten seconds, and carried its load for 25 more. Its pace then fell by half, which no run that had its cores to itself has shown.
 It passed on two cores. The first reproducer of that bug sends a fixed 2,000 transfers a second, and failed on two cores. But with no outage at all, those cores also fell behind that rate within a minute.
 At 1,500 a second they cleared the same outage in ten seconds.
+
+## The storm of links that fail in turn
+
+`TestStatusTellsOfLinksThatFailInTurn` failed CI at f2b6ac56 with 10 transfers through the etcd API, of the 11 that it needs, as it had once before. No answer was wrong.
+It began beside two other storms and four packages' tests, while the host took a quarter of the processor time, and made 8,434 operations.
+Three copies at once of the same code and seed, with nothing else running, made over 30,000 operations each, and 101 to 172 such transfers.
+So `make test-system` now plays it alone, which takes a minute more. Its limits, timing, load and seed are as they were.
