@@ -136,6 +136,7 @@ At 1,500 a second they cleared the same outage in ten seconds.
 ## The storm of links that fail in turn
 
 `TestStatusTellsOfLinksThatFailInTurn` failed CI at f2b6ac56 with 10 transfers through the etcd API, of the 11 that it needs, as it had once before. No answer was wrong.
-It began beside two other storms and four packages' tests, while the host took a quarter of the processor time, and made 8,434 operations.
+It began beside two other storms and five packages' tests, and made 8,434 operations. In one sample about two minutes later, the host took a quarter of the processor time.
 Three copies at once of the same code and seed, with nothing else running, made over 30,000 operations each, and 101 to 172 such transfers.
 So `make test-system` now plays it alone, which takes a minute more. Its limits, timing, load and seed are as they were.
+A second reader found it as strict in those, but easier to pass: this seed is no longer played short of processors. The cause is inferred, since no run has reproduced the failure or ruled out a bug that shows only now and then.
