@@ -132,7 +132,7 @@ func (ctl *Controller) abandonCheck() {
 func (ctl *Controller) beginCheck() bool {
 	now, m := ctl.clock.Now(), ctl.meter
 	if m.checkAt == 0 {
-		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(2*int64(ctl.env.Settings.RangeCheckEvery)))
+		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(2*int64(ctl.env.Settings().RangeCheckEvery)))
 	}
 	s, voters := ctl.state(), ctl.desc().Voters()
 	if now < m.checkAt || !s.Checkable() || s.Range.Joint() || len(voters) != placement.Replication || s.LearnerStore() != 0 && !s.Disputed {

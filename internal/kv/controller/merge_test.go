@@ -74,10 +74,11 @@ func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 			Merge: &wire.OpenMerge{Attempt: attempt},
 		}}}
 		env := &storeenv.Env{
-			Store: 1, Settings: new(settings.Default()), Directory: directory.New(),
+			Store: 1, Directory: directory.New(),
 			Cluster: func() *placement.Cluster { return placement.NewCluster(nil) },
 		}
-		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings, 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Range: f, Meter: &Meter{}})
+		env.SetSettings(new(settings.Default()))
+		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings(), 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Range: f, Meter: &Meter{}})
 		for range 3 { // the reports are repeated, also after the timeout
 			for _, store := range c.reports {
 				ctl.Step(&wire.Control{Origin: store, Frozen: attempt})

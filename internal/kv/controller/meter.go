@@ -76,10 +76,10 @@ func (m *Meter) Sample(now time.Duration, env *storeenv.Env) {
 	rate := int64(float64(total-m.counted) / elapsed.Seconds())
 	m.counted, m.countedAt = total, now
 	m.rate.Store(uint64(rate))
-	if rate > env.Settings.RangeColdLoad {
+	if rate > env.Settings().RangeColdLoad {
 		m.busyAt = now
 	}
-	m.heat = float64(rate) / float64(env.Cluster().SplitLoad(env.Settings))
+	m.heat = float64(rate) / float64(env.Cluster().SplitLoad(env.Settings()))
 	if hot := m.heat > 1; m.hot.Swap(hot) != hot {
 		m.restartSamples(now)
 	}

@@ -62,15 +62,15 @@ func (ctl *Controller) unwilling() string {
 		return "has a new leader"
 	}
 	// A merge takes the later threshold, so the neighbor would forget its own.
-	if d := ctl.data(); d.DatedThreshold > max(d.RequestThreshold, ctl.env.Peers.Ago(ctl.env.Settings.RequestKeep)) {
+	if d := ctl.data(); d.DatedThreshold > max(d.RequestThreshold, ctl.env.Peers.Ago(ctl.env.Settings().RequestKeep)) {
 		return "has forgotten dated request IDs early"
 	}
-	return ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Unwilling(ctl.env.Settings)
+	return ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Unwilling(ctl.env.Settings())
 }
 
 func (ctl *Controller) eager() bool {
 	return !ctl.replica.SizeStale() && ctl.unwilling() == "" &&
-		ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Eager(ctl.env.Settings)
+		ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Eager(ctl.env.Settings())
 }
 
 // seekMerge asks the right neighbor, if the range has reason to.
@@ -127,7 +127,7 @@ func sizeIn(t *wire.MergeTerms) placement.Size {
 // unfitToMerge says what about two ranges' sizes keeps them apart, or "". An operator
 // may merge any whose snapshot would fit in the budget.
 func (ctl *Controller) unfitToMerge(left, right *wire.MergeTerms, mover placement.Mover) string {
-	s, a, b := ctl.env.Settings, sizeIn(left), sizeIn(right)
+	s, a, b := ctl.env.Settings(), sizeIn(left), sizeIn(right)
 	switch why := placement.TooLarge(s, a, b); {
 	case left.ByHand && a.Stored+b.Stored > s.SnapshotBudget:
 		return "is too large: together they hold more than snapshot.max-staged-bytes"
@@ -144,7 +144,7 @@ func (ctl *Controller) unfitToMerge(left, right *wire.MergeTerms, mover placemen
 // range is engaged to its left neighbor.
 func (ctl *Controller) mayMove(z placement.Size, left uint64) bool {
 	t := &ctl.negotiation
-	if !z.Dying(ctl.env.Settings) || t.paidFor == left && ctl.engagedTo() == left {
+	if !z.Dying(ctl.env.Settings()) || t.paidFor == left && ctl.engagedTo() == left {
 		return true
 	}
 	if !ctl.pacing.deletedMoves.AllowN(ctl.paceTime(), int(z.Stored)) {
@@ -256,7 +256,7 @@ func (ctl *Controller) MergeStatus() string {
 		return ctl.unwilling()
 	case t.refusal != "" && ctl.clock.Now() < t.askAt+askLater:
 		return "the right neighbor " + t.refusal
-	case ctl.data().LiveBytes >= ctl.env.Settings.RangeMinBytes:
+	case ctl.data().LiveBytes >= ctl.env.Settings().RangeMinBytes:
 		return "holds at least range.min-bytes"
 	case !ctl.eager():
 		return "small for less than range.merge-after"

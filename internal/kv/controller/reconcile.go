@@ -38,7 +38,7 @@ func (ctl *Controller) Tick() {
 		return
 	}
 	ctl.reconcileAt = ctl.clock.Now() + ctl.pacing.QuietFor(ctl.env.Cluster(), ctl.host)
-	if !ctl.reconcile() || ctl.meter.Load() > float64(ctl.env.Settings.RangeColdLoad) {
+	if !ctl.reconcile() || ctl.meter.Load() > float64(ctl.env.Settings().RangeColdLoad) {
 		ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+reconcileInterval)
 	}
 	ctl.clock.WakeAt(ctl.reconcileAt)

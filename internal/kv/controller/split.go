@@ -45,11 +45,11 @@ func (ctl *Controller) size() placement.Size {
 
 // dying counts a span delete that has yet to be measured as the end of everything.
 func (ctl *Controller) dying() bool {
-	return ctl.size().Dying(ctl.env.Settings) || ctl.replica.SizeStale() && ctl.data().Tombstones.Len() > 0
+	return ctl.size().Dying(ctl.env.Settings()) || ctl.replica.SizeStale() && ctl.data().Tombstones.Len() > 0
 }
 
 func (ctl *Controller) tooMuchLive() bool {
-	return ctl.data().LiveBytes > ctl.env.Settings.RangeMaxBytes && !ctl.replica.SizeStale()
+	return ctl.data().LiveBytes > ctl.env.Settings().RangeMaxBytes && !ctl.replica.SizeStale()
 }
 
 func (ctl *Controller) tooLarge() bool {
@@ -62,13 +62,13 @@ func (ctl *Controller) overfull() bool {
 	if ctl.replica.SizeStale() {
 		size.Live = 0
 	}
-	return size.Overfull(ctl.env.Settings) && !ctl.data().Divided
+	return size.Overfull(ctl.env.Settings()) && !ctl.data().Divided
 }
 
 // SplitsFirst reports whether the range is over the budget for snapshots, and can
 // soon be less so. No snapshot is sent meanwhile, and no learner added.
 func (ctl *Controller) SplitsFirst() bool {
-	return ctl.data().SnapshotBytes() > ctl.env.Settings.SnapshotBudget && !ctl.search.indivisible &&
+	return ctl.data().SnapshotBytes() > ctl.env.Settings().SnapshotBudget && !ctl.search.indivisible &&
 		ctl.group.HasQuorum() && ctl.state().LearnerStore() == 0 && ctl.state().Splittable() && ctl.state().Frozen == nil
 }
 
@@ -79,9 +79,9 @@ func (ctl *Controller) dueToSplit() bool {
 
 // splitCanWait reports whether the range may stay whole until it has moved, or sent a snapshot.
 func (ctl *Controller) splitCanWait() bool {
-	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.data().LiveBytes < ctl.env.Settings.RangeMaxBytes+overgrowth &&
-		ctl.size().Records < placement.MaxLasting(ctl.env.Settings)+overgrowth &&
-		ctl.data().SnapshotBytes() < min(placement.MaxStored(ctl.env.Settings)+overgrowth, ctl.env.Settings.SnapshotBudget/4*3)
+	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.data().LiveBytes < ctl.env.Settings().RangeMaxBytes+overgrowth &&
+		ctl.size().Records < placement.MaxLasting(ctl.env.Settings())+overgrowth &&
+		ctl.data().SnapshotBytes() < min(placement.MaxStored(ctl.env.Settings())+overgrowth, ctl.env.Settings().SnapshotBudget/4*3)
 }
 
 // split proposes a split, by hand, by size or by load, and reports whether one is under way.

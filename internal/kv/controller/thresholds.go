@@ -23,7 +23,7 @@ const (
 // raiseThresholds reports whether it proposed to.
 func (ctl *Controller) raiseThresholds() bool {
 	d, h := ctl.data(), ctl.requestThresholds()
-	keep := int64(max(ctl.env.Settings.HistoryKeep, minHistory))
+	keep := int64(max(ctl.env.Settings().HistoryKeep, minHistory))
 	history := ctl.env.Peers.Expired(time.Duration(keep))
 	deleted := d.WorthReclaiming(history) && history >= d.GCThreshold+min(keep/2, int64(reclaimEvery))
 	soonVacant := history < d.VacantAt && d.VacantAt < history+min(keep/2, int64(reclaimEvery)) // and then far cheaper to clear
@@ -77,9 +77,9 @@ func TraceLimit(s *settings.Settings) int64 { return min(RequestLimit(s), s.Snap
 
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {
-	d, keep := ctl.data(), ctl.env.Settings.RequestKeep
+	d, keep := ctl.data(), ctl.env.Settings().RequestKeep
 	alone := !ctl.desc().Span().Divisible() && !d.Divided // or its size is a guess
-	if alone && d.DatedBytes > RequestLimit(ctl.env.Settings) && d.DatedSince > d.DatedThreshold {
+	if alone && d.DatedBytes > RequestLimit(ctl.env.Settings()) && d.DatedSince > d.DatedThreshold {
 		if to := min(d.DatedSince+(d.Closed-d.DatedSince)/2, ctl.env.Peers.Expired(minHistory)); to > d.DatedSince {
 			return &wire.Thresholds{Dated: to}
 		}

@@ -75,7 +75,8 @@ func runningGroup(t *testing.T) (*Group, *idle) {
 	}
 	t.Cleanup(func() { _ = log.Close() })
 	host.batch = log.NewBatch()
-	env := &storeenv.Env{Store: 1, Incarnation: 1, Settings: &defaults, Log: log, Peers: peers.NewTable(1, 1, 1, host), Logger: logger}
+	env := &storeenv.Env{Store: 1, Incarnation: 1, Log: log, Peers: peers.NewTable(1, 1, 1, host), Logger: logger}
+	env.SetSettings(&defaults)
 	env.Cluster = func() *placement.Cluster { return placement.NewCluster(nil) }
 	g := &Group{}
 	g.Init(env, host, host, new(storeenv.NewAlarm(host, nil)), rangestate.FirstRange)

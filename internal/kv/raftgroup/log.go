@@ -181,7 +181,7 @@ func (g *Group) Truncate() {
 	if g.run == nil {
 		return
 	}
-	index, roomy := g.durable, g.env.Log.LiveBytes() <= g.env.Settings.LogMaxBytes/2 // see raftlog.Options.MaxBytes
+	index, roomy := g.durable, g.env.Log.LiveBytes() <= g.env.Settings().LogMaxBytes/2 // see raftlog.Options.MaxBytes
 	if g.leader != nil {
 		kept := g.meta.Commit
 		for _, f := range g.leader.followers {
@@ -193,7 +193,7 @@ func (g *Group) Truncate() {
 		g.kept = max(g.kept, kept)
 	}
 	if roomy {
-		owed := min(g.applied.Index, uint64(g.env.Settings.LogMaxEntries))
+		owed := min(g.applied.Index, uint64(g.env.Settings().LogMaxEntries))
 		index = min(index, max(g.kept, g.applied.Index-owed))
 	}
 	if index >= g.log.FirstIndex() {

@@ -189,7 +189,7 @@ func (g *Group) SnapshotEnded(store uint64, installed bool) {
 func (g *Group) renewHold(f *follower) {
 	switch {
 	case f.offered || f.holdUntil == 0:
-	case f.match+uint64(g.env.Settings.LogMaxEntries)/2 >= g.applied.Index:
+	case f.match+uint64(g.env.Settings().LogMaxEntries)/2 >= g.applied.Index:
 		f.holdUntil = 0
 	default:
 		f.holdUntil = min(g.clock.Now()+holdAfter, f.heldSince+holdInFlight)

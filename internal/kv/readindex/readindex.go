@@ -75,7 +75,7 @@ type Confirmer struct {
 func New(env *storeenv.Env, host Host, firstRound uint64) *Confirmer {
 	return &Confirmer{
 		env: env, host: host, lastRound: firstRound, rounds: map[uint64]round{}, voters: map[uint64]*voter{},
-		limit: memory.PlanFor(env.Settings.NodeMemory).Reads,
+		limit: memory.PlanFor(env.Settings().NodeMemory).Reads,
 	}
 }
 

@@ -262,7 +262,7 @@ func (r *Replica) afterApply(before *View) {
 	if changed {
 		r.checker.takeVerdict(before.RangeState)
 	}
-	r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
+	r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings())
 	r.gc.consider()
 	if r.state == Frozen && before.RangeState.Frozen != r.rangeState.Frozen {
 		r.syncFreeze()

@@ -51,9 +51,10 @@ func (*idleHost) Local(uint64) *Replica                   { return nil }
 func liveReplica(t *testing.T) (*Replica, *idleHost) {
 	fs, host, defaults := vfs.NewMem(), &idleHost{onPost: func() {}}, settings.Default()
 	env := &Env{Env: storeenv.Env{
-		Store: 1, Incarnation: 1, Settings: &defaults, Logger: slog.New(slog.DiscardHandler),
+		Store: 1, Incarnation: 1, Logger: slog.New(slog.DiscardHandler),
 		Peers: peers.NewTable(1, 1, 1, host), Directory: directory.New(),
 	}}
+	env.SetSettings(&defaults)
 	var err error
 	if env.Engine, err = mvcc.Open(fs, "state", mvcc.Options{CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: env.Logger}); err != nil {
 		t.Fatal(err)

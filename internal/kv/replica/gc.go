@@ -50,7 +50,7 @@ func (c *collector) consider() {
 		return
 	case d.Vacant():
 		urgency = Urgent // it takes no time
-	case d.WorthReclaiming(d.GCThreshold), d.DatedBytes > controller.RequestLimit(r.env.Settings):
+	case d.WorthReclaiming(d.GCThreshold), d.DatedBytes > controller.RequestLimit(r.env.Settings()):
 		urgency = Reclaiming
 	}
 	c.queued = true
@@ -143,7 +143,7 @@ func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
 		return
 	}
 	r.publish()
-	r.meter.Weigh(r.host.Now(), d.LiveBytes, r.env.Settings)
+	r.meter.Weigh(r.host.Now(), d.LiveBytes, r.env.Settings())
 	c.consider()
 	if r.raft.Serving() {
 		r.leading.ReconcileNow()

@@ -24,7 +24,7 @@ func (r *Replica) countHolds() {
 
 // holdsReach reports whether the holds have come to so many times one of their limits.
 func (r *Replica) holdsReach(times int64) bool {
-	table, total := r.data.Holds, r.env.Settings.NodeMemory
+	table, total := r.data.Holds, r.env.Settings().NodeMemory
 	return int64(table.Holds().Len()) >= times*maxHolds || table.Bytes() >= times*memory.Holds(total) ||
 		r.env.holdBytes.Load() >= times*memory.PlanFor(total).Holds
 }

@@ -50,7 +50,7 @@ func (r *Replica) finishInstall(campaignDelay time.Duration) {
 	r.raft.FinishInstall()
 	r.host.AfterLog(func() {
 		r.become(r.settledState())
-		r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings)
+		r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings())
 		r.raft.Resume(campaignDelay)
 		r.reportFrozen(r.env.Store)
 		if campaignDelay > 0 {

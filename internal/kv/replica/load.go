@@ -67,7 +67,7 @@ func loadInitialized(env *Env, host Host, state *wire.RangeState) (*Replica, err
 	if err := r.raft.Load(rangestate.Position{Index: progress.Index, Term: progress.Term}); err != nil {
 		return nil, err
 	}
-	r.meter.Weigh(host.Now(), r.data.LiveBytes, env.Settings)
+	r.meter.Weigh(host.Now(), r.data.LiveBytes, env.Settings())
 	r.restrict()
 	return r, nil
 }

@@ -84,7 +84,7 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 	if read.Mode != seampb.Read_AT && !read.IfUnchanged || !v.State.HasData() || !v.Span().Contains(read.Key) {
 		return 0, ""
 	}
-	keep, wait := r.env.Settings.HistoryKeep, int64(0)
+	keep, wait := r.env.Settings().HistoryKeep, int64(0)
 	if read.Confirmed {
 		wait = confirmedWait
 	}
@@ -128,9 +128,9 @@ func (r *Replica) closedFor(v *View, read *seampb.Read, committed uint64, now in
 // even on an idle range, so that the caller can go on reading at it.
 func (r *Replica) oldestCurrent(read *seampb.Read, now int64) int64 {
 	if read.GetFresh() {
-		return now - int64(r.env.Settings.HistoryKeep/20)
+		return now - int64(r.env.Settings().HistoryKeep/20)
 	}
-	return now - int64(r.env.Settings.HistoryKeep/2)
+	return now - int64(r.env.Settings().HistoryKeep/2)
 }
 
 // earliestFor returns the earliest timestamp at which a current read may be answered.

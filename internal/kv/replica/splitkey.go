@@ -19,7 +19,7 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 		return nil
 	}
 	generation := r.desc().Generation
-	job := &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, settings: r.env.Settings}
+	job := &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, settings: r.env.Settings()}
 	job.snapshotBytes, job.data.Holds = r.data.SnapshotBytes(), nil
 	job.report = func(found *wire.Split) {
 		r.host.Post(func() {

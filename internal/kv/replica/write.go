@@ -52,7 +52,7 @@ func (q *requests) handleWrite(c Call) {
 	case !q.admitWork(&c), w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case deletesSpan(w) && tooManyTombstones(r.data.Tombstones, r.env.Settings.NodeMemory):
+	case deletesSpan(w) && tooManyTombstones(r.data.Tombstones, r.env.Settings().NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
 	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
@@ -98,8 +98,8 @@ func (q *requests) proposeWaitingWrites() {
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {
-			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings, r.desc().Span(), r.data.NamedBytes)
-			writes.Recoveries, writes.TracesFull = r.env.Recoveries.Load(), r.data.NamedBytes+r.data.TraceBytes >= controller.TraceLimit(r.env.Settings)
+			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), r.desc().Span(), r.data.NamedBytes)
+			writes.Recoveries, writes.TracesFull = r.env.Recoveries.Load(), r.data.NamedBytes+r.data.TraceBytes >= controller.TraceLimit(r.env.Settings())
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)

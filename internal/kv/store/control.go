@@ -48,10 +48,10 @@ type control struct {
 
 func newControl(s *Store, firstTransfer uint64) *control {
 	c := &control{store: s}
-	budget, largestChunk := s.env.Settings.SnapshotBudget, min(s.env.Settings.SnapshotRate, 512<<10)
+	budget, largestChunk := s.env.Settings().SnapshotBudget, min(s.env.Settings().SnapshotRate, 512<<10)
 	c.sender = transfer.NewSender(c, transfer.SenderOptions{
 		FirstID: firstTransfer, ChunkBytes: int(min(budget/16, largestChunk)), NeededChunkBytes: int(min(budget, largestChunk)),
-		BytesPerSecond: s.env.Settings.SnapshotRate, Fail: s.readFailed, Logger: s.env.Logger,
+		BytesPerSecond: s.env.Settings().SnapshotRate, Fail: s.readFailed, Logger: s.env.Logger,
 	})
 	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})
 	return c

@@ -128,7 +128,7 @@ func (r rationedResponder) Ration(bytes int) bool {
 func TestHoldsAreBoundedInAllRangesTogetherAndRationedBeyond(t *testing.T) {
 	t.Parallel()
 	c, s := leaderWithKey(t)
-	s.env.Recoverer, s.env.Settings.NodeMemory = noRecovery{}, memory.Smallest
+	s.env.Recoverer, s.env.Settings().NodeMemory = noRecovery{}, memory.Smallest
 	const ranges = 8
 	for i := range ranges {
 		if !c.ask(split(fmt.Sprint("m", i))) {

@@ -96,7 +96,7 @@ func TestStepsThatListASpanCannotMultiplyItWithoutBound(t *testing.T) {
 	s.Submit(requests, responder(func(r *seampb.Response) {
 		answered, kept = answered+1, kept+int64(r.Txn.SizeVT())
 	}))
-	if room := memory.Holds(s.env.Settings.NodeMemory); !c.runUntil(2*time.Second, func() bool { return answered == callers }) || kept > room+10*valueBytes {
+	if room := memory.Holds(s.env.Settings().NodeMemory); !c.runUntil(2*time.Second, func() bool { return answered == callers }) || kept > room+10*valueBytes {
 		t.Errorf("%d of %d were answered. Their decisions take %d bytes, where there is room for %d", answered, callers, kept, room)
 	}
 }

@@ -17,7 +17,7 @@ func TestDeafFollowerIsSentLittleAndCatchesUpFromTheLog(t *testing.T) {
 			c := newStepped(t)
 			c.run(2 * time.Second)
 			for _, s := range c.stores {
-				s.env.Settings.LogMaxEntries, s.env.Settings.LogMaxBytes, s.env.Settings.NodeMemory = 1000, 1<<30, 1<<30
+				s.env.Settings().LogMaxEntries, s.env.Settings().LogMaxBytes, s.env.Settings().NodeMemory = 1000, 1<<30, 1<<30
 			}
 			deaf, sent := c.stores[2], 0
 			snapshots := c.info(deaf, 1).Snapshots

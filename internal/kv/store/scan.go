@@ -58,7 +58,7 @@ func (s *Store) scanSlots() int {
 	if s.env.Engine.Cold() {
 		slots *= coldScanFactor
 	}
-	return min(slots, max(int(s.env.Settings.NodeMemory/memoryPerScanSlot), minScanSlots))
+	return min(slots, max(int(s.env.Settings().NodeMemory/memoryPerScanSlot), minScanSlots))
 }
 
 func (s *Store) scan(reading replica.Reading) {

@@ -81,9 +81,10 @@ type Store struct {
 // new ID, so that nobody counts on what an earlier one held.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
-	s.env.Settings, s.env.Directory, s.env.Cluster, s.env.Logger = &cfg.Settings, cfg.Directory, cfg.Cluster, cfg.Logger
+	s.env.SetSettings(&cfg.Settings)
+	s.env.Directory, s.env.Cluster, s.env.Logger = cfg.Directory, cfg.Cluster, cfg.Logger
 	s.env.Doubtful, s.env.Disks = cfg.Doubtful, cfg.Disks
-	s.env.Pacing = controller.NewPacing(s.env.Settings, cmp.Or(cfg.ReconcileShare, time.Millisecond))
+	s.env.Pacing = controller.NewPacing(s.env.Settings(), cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -201,7 +202,7 @@ func syncDir(fs vfs.FS, path string) error {
 
 func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)
-	s.env.Peers.AvoidWhenSlower(s.env.Settings.NodeSlowFactor)
+	s.env.Peers.AvoidWhenSlower(s.env.Settings().NodeSlowFactor)
 	s.index.init()
 	s.env.Peers.Place(site{s, s.runtime.Mono()})
 	for i := range max(cfg.Workers, 1) {

@@ -33,7 +33,6 @@ type Env struct {
 	// Forfeit is the gap that every range must have, if an operator has given up what old disks have lost.
 	Forfeit atomic.Pointer[wire.Gap]
 
-	Settings  *settings.Settings
 	Log       *raftlog.Log
 	Peers     *peers.Table
 	Directory *directory.Table
@@ -42,8 +41,9 @@ type Env struct {
 	Counters  Counters
 	Ages      Ages
 
-	space   atomic.Int32
-	drawnTo uint64
+	settings atomic.Pointer[settings.Settings]
+	space    atomic.Int32
+	drawnTo  uint64
 }
 
 // Counters count events since the store started.
@@ -53,6 +53,12 @@ type Counters struct {
 	Reads, FollowerReads, Writes, Refused, Fetches         atomic.Uint64
 	Transactions, Conflicts, Recoveries                    atomic.Uint64
 }
+
+// Settings returns those in force, which may be others at the next call.
+func (e *Env) Settings() *settings.Settings { return e.settings.Load() }
+
+// SetSettings puts settings in force. They must not be changed afterwards.
+func (e *Env) SetSettings(s *settings.Settings) { e.settings.Store(s) }
 
 // Control wraps a control message from this store.
 func (e *Env) Control(rangeID uint64, c *wire.Control) *wire.Message {
