@@ -27,6 +27,7 @@ import (
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
 )
 
 // A site is a set of machines whose disks, reboots, --join lists and links a test controls.
@@ -94,7 +95,7 @@ func (s *site) address() string {
 // add returns machines that are off. They join the given ones, or else each other.
 func (s *site) add(count int, join ...*machine) (added []*machine) {
 	for range count {
-		m := &machine{site: s, dir: s.t.TempDir(), memory: s.t.TempDir(), listen: s.address()}
+		m := &machine{site: s, dir: s.t.TempDir(), memory: countertest.Dir(s.t), listen: s.address()}
 		if m.addr = m.listen; s.gated {
 			m.addr = s.address()
 			m.openGate()
@@ -153,7 +154,7 @@ func (s *site) kill(machines ...*machine) {
 func (s *site) powerOff(machines ...*machine) {
 	for _, m := range machines {
 		m.kill()
-		m.memory = s.t.TempDir()
+		m.memory = countertest.Dir(s.t)
 	}
 }
 

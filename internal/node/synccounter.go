@@ -18,7 +18,7 @@ import (
 )
 
 // syncCounterNote begins syncCounterFile, which goes on to name the folder of the counter
-// that the store last raised.
+// that the store last raised, and after a zero byte, the boot in which it did.
 const syncCounterNote = "seam witness 1\n"
 
 var _ store.PeakCounter = (*synccounter.File)(nil)
@@ -31,7 +31,7 @@ var _ store.PeakCounter = (*synccounter.File)(nil)
 // is raising stays, as it would if this one ran on another machine.
 func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 	n := in.n
-	last, err := n.lastSyncCounterDir()
+	last, lastBoot, err := n.lastSyncCounterDir()
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +49,11 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 	if dir == "" {
 		return nil, nil
 	}
+	expected := last == dir && lastBoot == synccounter.BootID()
 	if last != dir {
 		err = n.noteSyncCounterDir(dir)
+	} else if !expected {
+		_ = n.noteSyncCounterDir(dir) // the old note names the folder, and its boot is only for a warning
 	}
 	if err == nil {
 		in.syncCounter, err = synccounter.Open(dir, id)
@@ -63,6 +66,9 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 		}
 		return nil, retireSyncCounter(dir, id)
 	}
+	if incarnation, _ := in.syncCounter.Load(); incarnation == 0 && expected && n.instance.Load() == nil {
+		n.cfg.Logger.Warn("the sync counter is gone though the machine has not rebooted, so replicas will wait for all their peers: in a container, mount --sync-counter-dir from the host's memory", "dir", dir)
+	}
 	return in.syncCounter, nil
 }
 
@@ -74,7 +80,7 @@ func retireOnceFree(ctx context.Context, dir string, id uint64) {
 
 // countedSyncs reads the counter of a store that is not running. It returns 0 if nothing is known.
 func (n *Node) countedSyncs(id uint64) uint64 {
-	last, _ := n.lastSyncCounterDir()
+	last, _, _ := n.lastSyncCounterDir()
 	dir := cmp.Or(last, n.cfg.SyncCounterDir)
 	if dir == "" || id == 0 {
 		return 0
@@ -101,30 +107,34 @@ func retireSyncCounter(dir string, id uint64) error {
 }
 
 // lastSyncCounterDir returns "" if no run has noted one, or the note is damaged.
-func (n *Node) lastSyncCounterDir() (string, error) {
+func (n *Node) lastSyncCounterDir() (dir, boot string, _ error) {
 	f, err := n.cfg.FS.Open(n.path(syncCounterFile))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
-		return "", nil
+		return "", "", nil
 	} else if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer f.Close()
 	note, err := io.ReadAll(f)
 	if errors.Is(err, syscall.EIO) {
-		return "", nil
+		return "", "", nil
 	}
-	if dir, ok := strings.CutPrefix(string(note), syncCounterNote); ok {
-		return dir, err
+	if rest, ok := strings.CutPrefix(string(note), syncCounterNote); ok {
+		dir, boot, _ = strings.Cut(rest, "\x00")
 	}
-	return "", err
+	return dir, boot, err
 }
 
-// noteSyncCounterDir does not sync: a power cut that lost the note would end the counter too.
+// noteSyncCounterDir leaves the old note if it fails. It does not sync: a power cut that lost the note would end the counter too.
 func (n *Node) noteSyncCounterDir(dir string) error {
-	f, err := n.cfg.FS.Create(n.path(syncCounterFile), vfs.WriteCategoryUnspecified)
+	path := n.path(syncCounterFile)
+	f, err := n.cfg.FS.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write([]byte(syncCounterNote + dir))
-	return errors.Join(err, f.Close())
+	_, err = f.Write([]byte(syncCounterNote + dir + "\x00" + synccounter.BootID()))
+	if err = errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, n.cfg.FS.Remove(path+".tmp"))
+	}
+	return n.cfg.FS.Rename(path+".tmp", path)
 }

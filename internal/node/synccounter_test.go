@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/storage/synccounter"
+	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -16,7 +19,7 @@ func TestRunWithoutItsSyncCounterLeavesNoCounter(t *testing.T) {
 	for _, how := range []string{"switched off", "moved", "unusable"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			first := t.TempDir()
+			first := countertest.Dir(t)
 			dir := first
 			c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir = dir }})
 			c.Kill(0)
@@ -28,7 +31,7 @@ func TestRunWithoutItsSyncCounterLeavesNoCounter(t *testing.T) {
 			case "switched off":
 				dir = ""
 			case "moved":
-				dir = t.TempDir()
+				dir = countertest.Dir(t)
 			default:
 				must(t, os.Chmod(counters[0], 0o666))
 			}
@@ -64,7 +67,7 @@ func TestCopyThatStartsBesideARunningNodeLeavesItsCounter(t *testing.T) {
 // A later restart would take the dead process's count for its own, and itself for an old copy.
 func TestCounterThatWasInUseGoesOnceItsProcessHas(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
+	dir := countertest.Dir(t)
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir = dir }})
 	id := c.Node(0).StoreID()
 	c.Kill(0)
@@ -90,5 +93,64 @@ func TestCounterThatCannotBeDeletedStopsTheStart(t *testing.T) {
 	if n, err := node.Start(cfg); err == nil {
 		n.Close()
 		t.Error("the node started")
+	}
+}
+
+// A restore of a volume puts back a counter that is on it, with its inode, and the two then agree.
+func TestCounterOnTheDatasVolumeProvesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.settings.NodeDeadAfter = time.Hour
+	all := s.found(3)
+	restored, down, behind := all[0], all[1], all[2]
+	restored.kill()
+	onDisk, err := os.MkdirTemp("/var/tmp", "seam-test-") // /tmp may be in memory
+	must(t, err)
+	t.Cleanup(func() { os.RemoveAll(onDisk) })
+	restored.memory = onDisk
+	s.start(restored)
+	s.awaitWhole(all...)
+	behind.lead() // which shows that it has recorded the restart
+
+	s.kill(behind, restored)
+	counters := map[string][]byte{}
+	paths, _ := filepath.Glob(filepath.Join(onDisk, "*"))
+	for _, path := range paths {
+		counters[path], err = os.ReadFile(path)
+		must(t, err)
+	}
+	image := restored.backUp()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*electionsWait)
+	defer cancel()
+	if _, err := s.client(restored, down).Put(ctx, []byte("k"), []byte("new")); err != nil {
+		if s.warned("not in memory") == "" {
+			t.Errorf("the restart counts as a reboot, and the log does not say why: %v", err)
+		}
+		return
+	}
+	s.kill(restored, down)
+	restored.dir = image
+	for path, counter := range counters {
+		must(t, os.WriteFile(path, counter, 0))
+	}
+	s.start(restored, behind)
+	s.expectOnly("new", 2*electionsWait, restored, behind)
+	t.Error("a counter on a disk let a restarted node make a quorum with one peer")
+}
+
+// So it is in a container that has a /dev/shm of its own.
+func TestCounterThatWentWithoutARebootIsReported(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	m := s.found(1)[0]
+	for _, emptied := range []bool{false, true} {
+		id := m.node.StoreID()
+		if m.kill(); emptied {
+			must(t, synccounter.Remove(m.memory, id))
+		}
+		s.start(m)
+		if said := s.warned("has not rebooted") != ""; said != emptied {
+			t.Errorf("emptied: %v; the log has: %s", emptied, s.warned(""))
+		}
 	}
 }

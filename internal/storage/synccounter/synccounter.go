@@ -27,8 +27,7 @@ import (
 type page struct {
 	format           atomic.Uint64
 	incarnation, seq atomic.Uint64
-	// boot is the kernel's boot ID. The directory may be on a disk after all,
-	// where a reboot would leave an old counter.
+	// boot is the kernel's boot ID. Memory can outlast its kernel, as in a migrated container.
 	boot [40]byte
 	// file is the file's own identity, so that a copy of it proves nothing of a copy of the disk.
 	file fileID
@@ -58,15 +57,21 @@ type File struct {
 }
 
 // Open maps the store's counter in dir, such as /dev/shm. The counter is blank
-// if it is new, a copy, or from before a reboot. Open fails if another user could have
-// changed it, or if the system has no boot ID; a store then does without, and must
-// Remove it first. It gives ErrInUse if another process has it open.
+// if it is new, a copy, or from before a reboot. Open fails if dir is not in memory, if another
+// user could have changed the counter, or if the system has no boot ID; a store then does without,
+// and must Remove it first. It gives ErrInUse if another process has it open.
 func Open(dir string, store uint64) (*File, error) {
-	boot, err := os.ReadFile(bootIDPath)
-	if err != nil {
-		return nil, fmt.Errorf("sync counter: %w", err)
+	boot := BootID()
+	if boot == "" {
+		return nil, errors.New("sync counter: the system has no boot ID")
 	}
-	return open(path(dir, store), boot)
+	return open(path(dir, store), []byte(boot))
+}
+
+// BootID names this run of the kernel, or is "" if the system has no such name.
+func BootID() string {
+	boot, _ := os.ReadFile(bootIDPath)
+	return string(boot)
 }
 
 func open(path string, bootID []byte) (*File, error) {
@@ -103,6 +108,9 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 	}
 	if err := lock(file); err != nil {
 		return nil, id, err
+	}
+	if !inMemory(fd) {
+		return nil, id, errors.New("not in memory (tmpfs), so it could be restored together with the data")
 	}
 	// Writing takes the memory now. Touching a hole in a full file system
 	// would kill the process.

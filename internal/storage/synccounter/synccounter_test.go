@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
 )
 
 func must(t *testing.T, err error) {
@@ -30,7 +32,7 @@ func swap(t *testing.T, f *File, err error) [2]uint64 {
 var blank, stored = [2]uint64{}, [2]uint64{7, 42}
 
 func TestCounterLastsUntilRemoved(t *testing.T) {
-	dir := t.TempDir()
+	dir := countertest.Dir(t)
 	for round := range 2 {
 		for _, want := range [][2]uint64{blank, stored} {
 			f, err := Open(dir, 1)
@@ -45,7 +47,7 @@ func TestCounterLastsUntilRemoved(t *testing.T) {
 
 // The lock of a killed process can outlast it.
 func TestCounterIsTakenOverOnceItsLockGoes(t *testing.T) {
-	dir := t.TempDir()
+	dir := countertest.Dir(t)
 	dying, err := Open(dir, 1)
 	must(t, err)
 	dying.Store(stored[0], stored[1])
@@ -59,7 +61,7 @@ func TestCounterIsTakenOverOnceItsLockGoes(t *testing.T) {
 }
 
 func TestPeakLastsUntilAReboot(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "counter")
+	path := filepath.Join(countertest.Dir(t), "counter")
 	for _, run := range []struct {
 		boot string
 		want uint64
@@ -75,7 +77,7 @@ func TestPeakLastsUntilAReboot(t *testing.T) {
 }
 
 func TestCounterFromBeforePeaksKeepsItsCount(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "counter")
+	path := filepath.Join(countertest.Dir(t), "counter")
 	f, err := open(path, nil)
 	swap(t, f, err)
 	must(t, os.Truncate(path, 80))
@@ -97,7 +99,7 @@ func TestCounterInDoubtIsBlank(t *testing.T) {
 			return "first", os.WriteFile(path, []byte(path + path + path)[:pageBytes], 0)
 		},
 	} {
-		path := filepath.Join(t.TempDir(), "counter")
+		path := filepath.Join(countertest.Dir(t), "counter")
 		f, err := open(path, []byte("first"))
 		swap(t, f, err)
 		boot, err := spoil(path)
@@ -127,7 +129,7 @@ func TestFileThatOthersCouldChangeIsRefused(t *testing.T) {
 		cases["another user's"] = func(path string) error { return os.Chown(path, 1, 1) }
 	}
 	for name, spoil := range cases {
-		dir := t.TempDir()
+		dir := countertest.Dir(t)
 		f, err := Open(dir, 1)
 		swap(t, f, err)
 		must(t, spoil(path(dir, 1)))

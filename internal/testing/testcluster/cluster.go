@@ -20,6 +20,7 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
 )
 
 // waitTimeout bounds every wait. It is long, as tests share their machine.
@@ -67,7 +68,7 @@ func Start(t testing.TB, cfg Config) *Cluster {
 	if cfg.Nodes == 0 {
 		cfg.Nodes = 3
 	}
-	c := &Cluster{t: t, cfg: cfg, host: privateLoopback(), syncCounterDir: t.TempDir()}
+	c := &Cluster{t: t, cfg: cfg, host: privateLoopback(), syncCounterDir: countertest.Dir(t)}
 	if cfg.Secure {
 		c.certs = t.TempDir()
 		if err := certs.Generate(c.certs, []string{c.host}); err != nil {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package synccounter
+
+func inMemory(int) bool { return false }
