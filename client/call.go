@@ -189,6 +189,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	if read := k.req.Read; resp != nil && read != nil && read.Mode != seampb.Read_AT && !read.IfUnchanged && read.Fix == nil {
 		resp.Timestamp = seampb.NotProvisional(resp.Timestamp) // the range chose it, and may have been left at one
 	}
+	k.c.clock.reach(max(resp.GetTimestamp(), resp.GetTxn().GetOutcome().GetTimestamp()))
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {
 		k.c.routes.Learn(resp.GetReplica().GetRoute())
@@ -288,7 +289,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 		return nil, failure, nil
 	}
 	if w := k.req.Write; w != nil {
-		k.retry.Prepare(w, k.c.Now(), k.c.mono()-k.asked)
+		k.retry.Prepare(w, k.c.estimate(), k.c.mono()-k.asked)
 		k.incarnation = k.heard[k.store]
 	}
 	k.inFlight, k.read.Witnessed = true, false

@@ -161,7 +161,7 @@ type Client struct {
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_           [64]byte
-	clockOffset atomic.Int64 // the cluster's clock minus mono
+	clock       clock
 	_           [64]byte
 	pending     atomic.Int64
 	transacting atomic.Int64 // counted apart, or those that queue would leave no room for the steps of the rest
@@ -216,26 +216,6 @@ func (c *Client) Connect(ctx context.Context) error {
 func (c *Client) Close() error {
 	c.stop()
 	return nil
-}
-
-// Now estimates the cluster's clock, as a timestamp. Until a node has answered
-// it is this machine's clock.
-func (c *Client) Now() int64 {
-	if c.config.Local != nil {
-		return c.config.Local.Now()
-	}
-	if offset := c.clockOffset.Load(); offset != 0 {
-		return offset + int64(c.mono())
-	}
-	return time.Now().UnixNano()
-}
-
-// observeClock notes a node's reading of the cluster's clock. The reading has
-// aged on its way, so the estimate errs towards the past.
-func (c *Client) observeClock(now int64) {
-	if now != 0 {
-		c.clockOffset.Store(now - int64(c.mono()))
-	}
 }
 
 func (c *Client) mono() time.Duration { return time.Since(c.epoch) }

@@ -210,7 +210,7 @@ func (c *Client) ForgetRoutes() {
 // learn takes in a node's answer. The clock and the addresses come first, as a
 // call may use a route at once.
 func (c *Client) learn(resp *seampb.RoutesResponse) (news bool) {
-	c.observeClock(resp.Now)
+	c.observeClock(resp.Now, longAgo)
 	news = c.nodes.learn(resp.Addresses)
 	for _, route := range resp.Routes {
 		news = c.routes.Learn(route) || news

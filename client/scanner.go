@@ -73,7 +73,7 @@ func (s scanner) Walk(plan scan.Walk) error {
 func (s scanner) Routes(span keys.Span, limit int) []*seampb.Route {
 	return s.c.routes.Span(span, limit)
 }
-func (s scanner) Now() int64     { return s.c.Now() }
+func (s scanner) Now() int64     { return s.c.estimate() }
 func (s scanner) Random() uint64 { return rand.Uint64() }
 
 // Pause leaves the scan most of the time that its caller has.

@@ -128,6 +128,7 @@ func (c txnCluster) Range(key []byte) *seampb.Descriptor {
 
 func (c txnCluster) Heard() txn.Heard                 { return *c.nodes.heard.Load() }
 func (c txnCluster) After(d time.Duration, fn func()) { time.AfterFunc(d, fn) }
+func (c txnCluster) Now() int64                       { return c.estimate() }
 func (c txnCluster) Mono() time.Duration              { return c.mono() }
 func (c txnCluster) Random() uint64                   { return rand.Uint64() }
 

@@ -70,7 +70,13 @@ func (w *watch) expect() {
 
 // heard runs under mu, and takes in what a batch says besides its responses.
 func (cn *conn) heard(batch *seampb.ResponseBatch) {
-	cn.n.c.observeClock(batch.Now)
+	asked := longAgo
+	if n := len(batch.Responses); n > 0 {
+		if k := cn.pending[batch.Responses[n-1].Tag]; k != nil {
+			asked = k.sent
+		}
+	}
+	cn.n.c.observeClock(batch.Now, asked)
 	w := &cn.watch
 	w.slack = max(w.slack, min(2*(w.quiet-pingAfter-w.roundTrip), maxSlack))
 	w.owed, w.quiet = false, 0
