@@ -318,6 +318,61 @@ func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type RequestStatus_State int32
+
+const (
+	// It has not applied within request.keep. A call that is still under way may yet apply it.
+	RequestStatus_ABSENT  RequestStatus_State = 0
+	RequestStatus_APPLIED RequestStatus_State = 1
+	// It was answered, and did not do what it asked for first: a condition failed, or an add could not be done.
+	RequestStatus_DECLINED RequestStatus_State = 2
+	// Its record may have been lost or forgotten.
+	RequestStatus_UNKNOWN RequestStatus_State = 3
+)
+
+// Enum value maps for RequestStatus_State.
+var (
+	RequestStatus_State_name = map[int32]string{
+		0: "ABSENT",
+		1: "APPLIED",
+		2: "DECLINED",
+		3: "UNKNOWN",
+	}
+	RequestStatus_State_value = map[string]int32{
+		"ABSENT":   0,
+		"APPLIED":  1,
+		"DECLINED": 2,
+		"UNKNOWN":  3,
+	}
+)
+
+func (x RequestStatus_State) Enum() *RequestStatus_State {
+	p := new(RequestStatus_State)
+	*p = x
+	return p
+}
+
+func (x RequestStatus_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RequestStatus_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_kv_proto_enumTypes[5].Descriptor()
+}
+
+func (RequestStatus_State) Type() protoreflect.EnumType {
+	return &file_api_seampb_kv_proto_enumTypes[5]
+}
+
+func (x RequestStatus_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RequestStatus_State.Descriptor instead.
+func (RequestStatus_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type Error_Code int32
 
 const (
@@ -340,20 +395,27 @@ const (
 	// The RangeOp cannot be done as things stand, or the key has no room for
 	// another request ID that is not dated.
 	Error_REFUSED Error_Code = 8
+	// The request ID has no record, but may have had one. No attempt can tell whether it was applied.
+	Error_FORGOTTEN Error_Code = 100
+	// The key keeps no new request IDs, and no attempt at this write has applied or will.
+	// Make it as the transaction that txn.Spill returns.
+	Error_SPILL Error_Code = 101
 )
 
 // Enum value maps for Error_Code.
 var (
 	Error_Code_name = map[int32]string{
-		0: "UNAVAILABLE",
-		1: "REDIRECT",
-		2: "OVERLOADED",
-		3: "UNKNOWN_OUTCOME",
-		4: "INVALID_ARGUMENT",
-		5: "TOO_OLD",
-		6: "FUTURE",
-		7: "BAD_BIRTH",
-		8: "REFUSED",
+		0:   "UNAVAILABLE",
+		1:   "REDIRECT",
+		2:   "OVERLOADED",
+		3:   "UNKNOWN_OUTCOME",
+		4:   "INVALID_ARGUMENT",
+		5:   "TOO_OLD",
+		6:   "FUTURE",
+		7:   "BAD_BIRTH",
+		8:   "REFUSED",
+		100: "FORGOTTEN",
+		101: "SPILL",
 	}
 	Error_Code_value = map[string]int32{
 		"UNAVAILABLE":      0,
@@ -365,6 +427,8 @@ var (
 		"FUTURE":           6,
 		"BAD_BIRTH":        7,
 		"REFUSED":          8,
+		"FORGOTTEN":        100,
+		"SPILL":            101,
 	}
 )
 
@@ -379,11 +443,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_kv_proto_enumTypes[5].Descriptor()
+	return file_api_seampb_kv_proto_enumTypes[6].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_seampb_kv_proto_enumTypes[5]
+	return &file_api_seampb_kv_proto_enumTypes[6]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -392,7 +456,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type RequestBatch struct {
@@ -864,7 +928,13 @@ type Write struct {
 	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty.
 	Txn *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	// Comes with each piece but the first of a span delete whose request ID has no date.
-	Sweep         *Sweep `protobuf:"bytes,71,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Sweep *Sweep `protobuf:"bytes,71,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	// The cluster's clock from before the first use of request_id, or 0. It is no part of the name. If the
+	// name has no record, and one from that time may have been forgotten, the answer is FORGOTTEN.
+	Date int64 `protobuf:"fixed64,100,opt,name=date,proto3" json:"date,omitempty"`
+	// Only asks what became of request_id or, if that is empty, of the transaction whose request ID is key.
+	// Its mutation is empty.
+	Asks          bool `protobuf:"varint,101,opt,name=asks,proto3" json:"asks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +1037,20 @@ func (x *Write) GetSweep() *Sweep {
 		return x.Sweep
 	}
 	return nil
+}
+
+func (x *Write) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Write) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
 }
 
 // Sweep ties together the pieces of a span delete, so that none is deleted twice if a recovery
@@ -1524,7 +1608,9 @@ type Response struct {
 	// For the next piece of a span delete. It is unset in a cluster that was never recovered.
 	Sweep *Sweep `protobuf:"bytes,72,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// That of the store which answered, if the request named another.
-	Incarnation   uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The answer to a write that asks.
+	Request       *RequestStatus `protobuf:"bytes,100,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1806,67 @@ func (x *Response) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Response) GetRequest() *RequestStatus {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// RequestStatus says what became of a request ID.
+type RequestStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State RequestStatus_State    `protobuf:"varint,1,opt,name=state,proto3,enum=seam.v1.RequestStatus_State" json:"state,omitempty"`
+	// When it was applied or declined. It is 0 for a write that was invalid for its key's value.
+	Timestamp     int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestStatus) Reset() {
+	*x = RequestStatus{}
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestStatus) ProtoMessage() {}
+
+func (x *RequestStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestStatus.ProtoReflect.Descriptor instead.
+func (*RequestStatus) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RequestStatus) GetState() RequestStatus_State {
+	if x != nil {
+		return x.State
+	}
+	return RequestStatus_ABSENT
+}
+
+func (x *RequestStatus) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Error ends one attempt. With any code but UNKNOWN_OUTCOME, that attempt
 // changed nothing.
 type Error struct {
@@ -1737,7 +1884,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1896,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1909,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1819,7 +1966,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1978,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1991,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -1942,7 +2089,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2101,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2114,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -2019,7 +2166,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2178,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2191,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -2123,7 +2270,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2282,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2295,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2345,7 +2492,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2504,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2517,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2428,7 +2575,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2587,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2600,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Process) GetStore() uint64 {
@@ -2499,7 +2646,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2658,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2671,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2601,7 +2748,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2760,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2773,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HighWater) GetStore() uint64 {
@@ -2668,7 +2815,7 @@ type VoterSets struct {
 
 func (x *VoterSets) Reset() {
 	*x = VoterSets{}
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2827,7 @@ func (x *VoterSets) String() string {
 func (*VoterSets) ProtoMessage() {}
 
 func (x *VoterSets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2840,7 @@ func (x *VoterSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSets.ProtoReflect.Descriptor instead.
 func (*VoterSets) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VoterSets) GetSets() []*VoterSet {
@@ -2719,7 +2866,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2878,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2891,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VoterSet) GetStores() []uint64 {
@@ -2767,7 +2914,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2926,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2939,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2866,7 +3013,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
 	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\xb1\x02\n" +
+	"\f_incarnation\"\xd9\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -2878,7 +3025,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"request_id\x18\a \x01(\fR\trequestId\x12\x14\n" +
 	"\x05dated\x182 \x01(\bR\x05dated\x12%\n" +
 	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\x12$\n" +
-	"\x05sweep\x18G \x01(\v2\x0e.seam.v1.SweepR\x05sweep\"V\n" +
+	"\x05sweep\x18G \x01(\v2\x0e.seam.v1.SweepR\x05sweep\x12\x12\n" +
+	"\x04date\x18d \x01(\x10R\x04date\x12\x12\n" +
+	"\x04asks\x18e \x01(\bR\x04asks\"V\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12'\n" +
@@ -2955,7 +3104,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
-	"\x05HOLDS\x10\x04\"\xba\x05\n" +
+	"\x05HOLDS\x10\x04\"\xec\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2982,13 +3131,23 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
 	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12$\n" +
 	"\x05sweep\x18H \x01(\v2\x0e.seam.v1.SweepR\x05sweep\x12 \n" +
-	"\vincarnation\x18I \x01(\x06R\vincarnation\"\xa7\x02\n" +
+	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
+	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\"\x9e\x01\n" +
+	"\rRequestStatus\x122\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\";\n" +
+	"\x05State\x12\n" +
+	"\n" +
+	"\x06ABSENT\x10\x00\x12\v\n" +
+	"\aAPPLIED\x10\x01\x12\f\n" +
+	"\bDECLINED\x10\x02\x12\v\n" +
+	"\aUNKNOWN\x10\x03\"\xc1\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x05route\x18\x03 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
-	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\"\x95\x01\n" +
+	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\"\xaf\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\f\n" +
 	"\bREDIRECT\x10\x01\x12\x0e\n" +
@@ -3000,7 +3159,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06FUTURE\x10\x06\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
-	"\aREFUSED\x10\b\"\xc4\x02\n" +
+	"\aREFUSED\x10\b\x12\r\n" +
+	"\tFORGOTTEN\x10d\x12\t\n" +
+	"\x05SPILL\x10e\"\xc4\x02\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -3115,98 +3276,102 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 	return file_api_seampb_kv_proto_rawDescData
 }
 
-var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_seampb_kv_proto_goTypes = []any{
-	(Mutation_Kind)(0),     // 0: seam.v1.Mutation.Kind
-	(Read_Mode)(0),         // 1: seam.v1.Read.Mode
-	(Read_Shape)(0),        // 2: seam.v1.Read.Shape
-	(Fix_Step)(0),          // 3: seam.v1.Fix.Step
-	(RangeOp_Kind)(0),      // 4: seam.v1.RangeOp.Kind
-	(Error_Code)(0),        // 5: seam.v1.Error.Code
-	(*RequestBatch)(nil),   // 6: seam.v1.RequestBatch
-	(*ResponseBatch)(nil),  // 7: seam.v1.ResponseBatch
-	(*Question)(nil),       // 8: seam.v1.Question
-	(*Word)(nil),           // 9: seam.v1.Word
-	(*Claim)(nil),          // 10: seam.v1.Claim
-	(*Request)(nil),        // 11: seam.v1.Request
-	(*Write)(nil),          // 12: seam.v1.Write
-	(*Sweep)(nil),          // 13: seam.v1.Sweep
-	(*Mutation)(nil),       // 14: seam.v1.Mutation
-	(*Read)(nil),           // 15: seam.v1.Read
-	(*Fix)(nil),            // 16: seam.v1.Fix
-	(*RangeOp)(nil),        // 17: seam.v1.RangeOp
-	(*Response)(nil),       // 18: seam.v1.Response
-	(*Error)(nil),          // 19: seam.v1.Error
-	(*Descriptor)(nil),     // 20: seam.v1.Descriptor
-	(*Member)(nil),         // 21: seam.v1.Member
-	(*Route)(nil),          // 22: seam.v1.Route
-	(*ReplicaInfo)(nil),    // 23: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),  // 24: seam.v1.RoutesRequest
-	(*Process)(nil),        // 25: seam.v1.Process
-	(*RoutesResponse)(nil), // 26: seam.v1.RoutesResponse
-	(*HighWater)(nil),      // 27: seam.v1.HighWater
-	(*VoterSets)(nil),      // 28: seam.v1.VoterSets
-	(*VoterSet)(nil),       // 29: seam.v1.VoterSet
-	(*Address)(nil),        // 30: seam.v1.Address
-	(*TxnCommand)(nil),     // 31: seam.v1.TxnCommand
-	(*Moment)(nil),         // 32: seam.v1.Moment
-	(*Condition)(nil),      // 33: seam.v1.Condition
-	(*Item)(nil),           // 34: seam.v1.Item
-	(*TxnReply)(nil),       // 35: seam.v1.TxnReply
-	(*Hold)(nil),           // 36: seam.v1.Hold
+	(Mutation_Kind)(0),       // 0: seam.v1.Mutation.Kind
+	(Read_Mode)(0),           // 1: seam.v1.Read.Mode
+	(Read_Shape)(0),          // 2: seam.v1.Read.Shape
+	(Fix_Step)(0),            // 3: seam.v1.Fix.Step
+	(RangeOp_Kind)(0),        // 4: seam.v1.RangeOp.Kind
+	(RequestStatus_State)(0), // 5: seam.v1.RequestStatus.State
+	(Error_Code)(0),          // 6: seam.v1.Error.Code
+	(*RequestBatch)(nil),     // 7: seam.v1.RequestBatch
+	(*ResponseBatch)(nil),    // 8: seam.v1.ResponseBatch
+	(*Question)(nil),         // 9: seam.v1.Question
+	(*Word)(nil),             // 10: seam.v1.Word
+	(*Claim)(nil),            // 11: seam.v1.Claim
+	(*Request)(nil),          // 12: seam.v1.Request
+	(*Write)(nil),            // 13: seam.v1.Write
+	(*Sweep)(nil),            // 14: seam.v1.Sweep
+	(*Mutation)(nil),         // 15: seam.v1.Mutation
+	(*Read)(nil),             // 16: seam.v1.Read
+	(*Fix)(nil),              // 17: seam.v1.Fix
+	(*RangeOp)(nil),          // 18: seam.v1.RangeOp
+	(*Response)(nil),         // 19: seam.v1.Response
+	(*RequestStatus)(nil),    // 20: seam.v1.RequestStatus
+	(*Error)(nil),            // 21: seam.v1.Error
+	(*Descriptor)(nil),       // 22: seam.v1.Descriptor
+	(*Member)(nil),           // 23: seam.v1.Member
+	(*Route)(nil),            // 24: seam.v1.Route
+	(*ReplicaInfo)(nil),      // 25: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),    // 26: seam.v1.RoutesRequest
+	(*Process)(nil),          // 27: seam.v1.Process
+	(*RoutesResponse)(nil),   // 28: seam.v1.RoutesResponse
+	(*HighWater)(nil),        // 29: seam.v1.HighWater
+	(*VoterSets)(nil),        // 30: seam.v1.VoterSets
+	(*VoterSet)(nil),         // 31: seam.v1.VoterSet
+	(*Address)(nil),          // 32: seam.v1.Address
+	(*TxnCommand)(nil),       // 33: seam.v1.TxnCommand
+	(*Moment)(nil),           // 34: seam.v1.Moment
+	(*Condition)(nil),        // 35: seam.v1.Condition
+	(*Item)(nil),             // 36: seam.v1.Item
+	(*TxnReply)(nil),         // 37: seam.v1.TxnReply
+	(*Hold)(nil),             // 38: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
-	11, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
-	8,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
-	18, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	25, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
-	9,  // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
-	12, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
-	15, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
-	17, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	14, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	31, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	13, // 10: seam.v1.Write.sweep:type_name -> seam.v1.Sweep
-	32, // 11: seam.v1.Sweep.losses:type_name -> seam.v1.Moment
+	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
+	9,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
+	19, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	27, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
+	10, // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
+	13, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
+	16, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
+	18, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	15, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	33, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	14, // 10: seam.v1.Write.sweep:type_name -> seam.v1.Sweep
+	34, // 11: seam.v1.Sweep.losses:type_name -> seam.v1.Moment
 	0,  // 12: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	33, // 13: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	14, // 14: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	35, // 13: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	15, // 14: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
 	1,  // 15: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
 	2,  // 16: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	16, // 17: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	17, // 17: seam.v1.Read.fix:type_name -> seam.v1.Fix
 	3,  // 18: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
 	4,  // 19: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	19, // 20: seam.v1.Response.error:type_name -> seam.v1.Error
-	34, // 21: seam.v1.Response.item:type_name -> seam.v1.Item
-	34, // 22: seam.v1.Response.items:type_name -> seam.v1.Item
-	23, // 23: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	10, // 24: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	35, // 25: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	36, // 26: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	13, // 27: seam.v1.Response.sweep:type_name -> seam.v1.Sweep
-	5,  // 28: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	22, // 29: seam.v1.Error.route:type_name -> seam.v1.Route
-	21, // 30: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	20, // 31: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	22, // 32: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	25, // 33: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	22, // 34: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	30, // 35: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	27, // 36: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	25, // 37: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	28, // 38: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	25, // 39: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	29, // 40: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	6,  // 41: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	24, // 42: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	7,  // 43: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	26, // 44: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	43, // [43:45] is the sub-list for method output_type
-	41, // [41:43] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	21, // 20: seam.v1.Response.error:type_name -> seam.v1.Error
+	36, // 21: seam.v1.Response.item:type_name -> seam.v1.Item
+	36, // 22: seam.v1.Response.items:type_name -> seam.v1.Item
+	25, // 23: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	11, // 24: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	37, // 25: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	38, // 26: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	14, // 27: seam.v1.Response.sweep:type_name -> seam.v1.Sweep
+	20, // 28: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	5,  // 29: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 30: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	24, // 31: seam.v1.Error.route:type_name -> seam.v1.Route
+	23, // 32: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 33: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 34: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 35: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	24, // 36: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 37: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 38: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 39: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 40: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 41: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 42: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 43: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 44: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 45: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 46: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	45, // [45:47] is the sub-list for method output_type
+	43, // [43:45] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3218,15 +3383,15 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_legs_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   25,
+			NumEnums:      7,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -716,8 +716,10 @@ func (x *Leg) GetTrace() uint64 {
 type Name struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the request ID and the transaction's Scope.
-	Fingerprint   uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Date          int64  `protobuf:"fixed64,2,opt,name=date,proto3" json:"date,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// As in the Txn.
+	Date          int64 `protobuf:"fixed64,2,opt,name=date,proto3" json:"date,omitempty"`
+	Generated     bool  `protobuf:"varint,3,opt,name=generated,proto3" json:"generated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *Name) GetDate() int64 {
 		return x.Date
 	}
 	return 0
+}
+
+func (x *Name) GetGenerated() bool {
+	if x != nil {
+		return x.Generated
+	}
+	return false
 }
 
 // CheckID names a check. A Txn and those nested in it are its blocks, numbered from 1.
@@ -977,8 +986,10 @@ type Outcome struct {
 	// In a vote: the earlier eras in which the same request may have written its legs, each with the latest such time.
 	Traces []*Moment `protobuf:"bytes,25,rep,name=traces,proto3" json:"traces,omitempty"`
 	// In a decision: its COMMIT's generation and, if any leg was held, its attempt's nonce.
-	Generation    uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,23,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
+	Nonce      uint64 `protobuf:"fixed64,23,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In a decision: that of the Txn.
+	Call          uint64 `protobuf:"fixed64,100,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1097,13 @@ func (x *Outcome) GetGeneration() uint64 {
 func (x *Outcome) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Outcome) GetCall() uint64 {
+	if x != nil {
+		return x.Call
 	}
 	return 0
 }
@@ -1602,10 +1620,11 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bMETADATA\x10\x01\x12\t\n" +
 	"\x05VALUE\x10\x02\x12\t\n" +
 	"\x05WHOLE\x10\x03B\x06\n" +
-	"\x04_end\"<\n" +
+	"\x04_end\"Z\n" +
 	"\x04Name\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x12\n" +
-	"\x04date\x18\x02 \x01(\x10R\x04date\"5\n" +
+	"\x04date\x18\x02 \x01(\x10R\x04date\x12\x1c\n" +
+	"\tgenerated\x18\x03 \x01(\bR\tgenerated\"5\n" +
 	"\aCheckID\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"^\n" +
@@ -1619,7 +1638,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x05 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\rR\x04stepB\b\n" +
-	"\x06_floor\"\x93\x03\n" +
+	"\x06_floor\"\xa7\x03\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -1634,7 +1653,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x16 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05nonce\x18\x17 \x01(\x06R\x05nonce\"8\n" +
+	"\x05nonce\x18\x17 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04call\x18d \x01(\x06R\x04call\"8\n" +
 	"\x06Moment\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\"\x7f\n" +

@@ -173,6 +173,7 @@ func (m *Name) CloneVT() *Name {
 	r := new(Name)
 	r.Fingerprint = m.Fingerprint
 	r.Date = m.Date
+	r.Generated = m.Generated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +264,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Rebuilt = m.Rebuilt
 	r.Generation = m.Generation
 	r.Nonce = m.Nonce
+	r.Call = m.Call
 	if rhs := m.Failed; rhs != nil {
 		tmpContainer := make([]*CheckID, len(rhs))
 		for k, v := range rhs {
@@ -706,6 +708,9 @@ func (this *Name) EqualVT(that *Name) bool {
 	if this.Date != that.Date {
 		return false
 	}
+	if this.Generated != that.Generated {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -914,6 +919,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 				return false
 			}
 		}
+	}
+	if this.Call != that.Call {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1542,6 +1550,16 @@ func (m *Name) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generated {
+		i--
+		if m.Generated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Date != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Date))
@@ -1763,6 +1781,14 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Call != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Call))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.Traces) > 0 {
 		for iNdEx := len(m.Traces) - 1; iNdEx >= 0; iNdEx-- {
@@ -2456,6 +2482,9 @@ func (m *Name) SizeVT() (n int) {
 	if m.Date != 0 {
 		n += 9
 	}
+	if m.Generated {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2584,6 +2613,9 @@ func (m *Outcome) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Call != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3702,6 +3734,26 @@ func (m *Name) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Date = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Generated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4524,6 +4576,16 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			m.Call = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6440,6 +6502,26 @@ func (m *Name) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Date = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Generated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7259,6 +7341,16 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			m.Call = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,7 +167,15 @@ type Txn struct {
 	// also one of the transaction's keys costs least. A nested Txn has none.
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// If not 0, the name is request_id and this date together, as in a dated Write.
-	Date          int64 `protobuf:"fixed64,5,opt,name=date,proto3" json:"date,omitempty"`
+	Date int64 `protobuf:"fixed64,5,opt,name=date,proto3" json:"date,omitempty"`
+	// The cluster's clock when the call was made, or 0 for when its coordinator gets it.
+	// A repeat that has been so long on its way that it may have outlasted its record is refused.
+	Asked int64 `protobuf:"fixed64,100,opt,name=asked,proto3" json:"asked,omitempty"`
+	// The request ID was made up for this call, whose attempts all give the same date. Its record lasts
+	// only as long as the history, and values may be omitted from its result as if it had no ID.
+	Generated bool `protobuf:"varint,101,opt,name=generated,proto3" json:"generated,omitempty"`
+	// Random, and the same in all the attempts of one call, so that none is told that it was replayed. It may be 0.
+	Call          uint64 `protobuf:"fixed64,102,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +241,27 @@ func (x *Txn) GetRequestId() []byte {
 func (x *Txn) GetDate() int64 {
 	if x != nil {
 		return x.Date
+	}
+	return 0
+}
+
+func (x *Txn) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *Txn) GetGenerated() bool {
+	if x != nil {
+		return x.Generated
+	}
+	return false
+}
+
+func (x *Txn) GetCall() uint64 {
+	if x != nil {
+		return x.Call
 	}
 	return 0
 }
@@ -632,7 +661,11 @@ type Decline struct {
 	// The step's index in its branch.
 	Step uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
 	// The counter as it stands, with BELOW_FLOOR and OVERFLOW.
-	Counter       int64 `protobuf:"zigzag64,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	Counter int64 `protobuf:"zigzag64,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	// As in the step's result, had there been one.
+	Before *Item `protobuf:"bytes,100,opt,name=before,proto3" json:"before,omitempty"`
+	// How many nested transactions the step is in.
+	Depth         uint32 `protobuf:"varint,101,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,18 +728,35 @@ func (x *Decline) GetCounter() int64 {
 	return 0
 }
 
+func (x *Decline) GetBefore() *Item {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Decline) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 var File_api_seampb_txn_proto protoreflect.FileDescriptor
 
 const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xb0\x01\n" +
+	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xf8\x01\n" +
 	"\x03Txn\x12&\n" +
 	"\x06checks\x18\x01 \x03(\v2\x0e.seam.v1.CheckR\x06checks\x12!\n" +
 	"\x04then\x18\x02 \x03(\v2\r.seam.v1.StepR\x04then\x12+\n" +
 	"\totherwise\x18\x03 \x03(\v2\r.seam.v1.StepR\totherwise\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12\x12\n" +
-	"\x04date\x18\x05 \x01(\x10R\x04date\"j\n" +
+	"\x04date\x18\x05 \x01(\x10R\x04date\x12\x14\n" +
+	"\x05asked\x18d \x01(\x10R\x05asked\x12\x1c\n" +
+	"\tgenerated\x18e \x01(\bR\tgenerated\x12\x12\n" +
+	"\x04call\x18f \x01(\x06R\x04call\"j\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +
@@ -749,12 +799,14 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\rvalue_omitted\x18\x02 \x01(\bR\fvalueOmitted\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x12R\x05total\x12'\n" +
 	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\x12#\n" +
-	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\"\xf4\x01\n" +
+	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\"\xb1\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x12R\acounter\"x\n" +
+	"\acounter\x18\x04 \x01(\x12R\acounter\x12%\n" +
+	"\x06before\x18d \x01(\v2\r.seam.v1.ItemR\x06before\x12\x14\n" +
+	"\x05depth\x18e \x01(\rR\x05depth\"x\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
@@ -807,11 +859,12 @@ var file_api_seampb_txn_proto_depIdxs = []int32{
 	6,  // 10: seam.v1.StepResult.nested:type_name -> seam.v1.Branch
 	10, // 11: seam.v1.StepResult.items:type_name -> seam.v1.Item
 	1,  // 12: seam.v1.Decline.reason:type_name -> seam.v1.Decline.Reason
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 13: seam.v1.Decline.before:type_name -> seam.v1.Item
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_txn_proto_init() }

@@ -83,6 +83,9 @@ func New(cluster Cluster) *Coordinator {
 // Run starts a transaction, which must not change until the caller is told that it is done.
 func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
 	t := &transaction{co: co, caller: &watched{Caller: caller}, asked: co.cluster.Mono()}
+	if asked := txn.GetAsked(); asked > 0 {
+		t.asked -= time.Duration(max(co.cluster.Now()-asked, 0))
+	}
 	if err := t.make(txn); err != nil {
 		caller.Done(nil, err)
 		return

@@ -117,6 +117,7 @@ func (ctl *Controller) terms(byHand bool) *wire.MergeTerms {
 	return &wire.MergeTerms{
 		Route:     ctl.replica.Route(),
 		LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, RecordBytes: size.Records, ByHand: byHand,
+		InDoubt: ctl.data().InDoubt(),
 	}
 }
 
@@ -129,6 +130,8 @@ func sizeIn(t *wire.MergeTerms) placement.Size {
 func (ctl *Controller) unfitToMerge(left, right *wire.MergeTerms, mover placement.Mover) string {
 	s, a, b := ctl.env.Settings(), sizeIn(left), sizeIn(right)
 	switch why := placement.TooLarge(s, a, b); {
+	case left.InDoubt != right.InDoubt: // the sound one would refuse new request IDs too
+		return "cannot be merged while only one of the two is doubtful"
 	case left.ByHand && a.Stored+b.Stored > s.SnapshotBudget:
 		return "is too large: together they hold more than snapshot.max-staged-bytes"
 	case left.ByHand:

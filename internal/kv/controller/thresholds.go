@@ -85,7 +85,7 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 		}
 	}
 	marks, elapsed := ctl.state().RequestMarks, ctl.env.Peers.Witnessed()-ctl.meter.markedAt
-	if d.RequestsSince == 0 && len(d.Traces) == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
+	if d.RequestsSince == 0 && !d.InDoubt() && len(d.Traces) == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
 		return nil
 	}
 	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)

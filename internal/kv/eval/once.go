@@ -26,20 +26,6 @@ import (
 // before the oldest records that are left is refused: it may have applied already. So is one
 // whose request ID may have been forgotten while it was on its way.
 
-// A record is its format, a fingerprint of the write, and the response.
-const (
-	recordFormat     = 1
-	recordHeaderSize = 1 + 8
-)
-
-// newRecord returns a record's header, and room for the rest.
-func newRecord(fingerprint uint64, size int) []byte {
-	record := make([]byte, recordHeaderSize+size)
-	record[0] = recordFormat
-	binary.LittleEndian.PutUint64(record[1:], fingerprint)
-	return record
-}
-
 func attemptRecord(born int64, nonce uint64) (id mvcc.RecordID) {
 	binary.BigEndian.PutUint64(id.ID[:], uint64(born))
 	binary.BigEndian.PutUint64(id.ID[8:], nonce)
@@ -75,7 +61,7 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
 	w, s := a.w, a.s
 	// A merge takes the later threshold, so even a slow clock must not make a record look old.
-	id, threshold, stamp := requestRecordID(w), s.recordThreshold(w.Dated), max(s.Closed, proposed.Latest)
+	id, threshold, stamp := writeRecordID(w), s.recordThreshold(w.Dated), max(s.Closed, proposed.Latest)
 	if w.Dated {
 		stamp = s.Closed
 	}
@@ -108,7 +94,7 @@ func (a *attempt) repeatsPiece() (bool, error) {
 	if !NamesPiece(a.w) {
 		return false, nil
 	}
-	_, found, err := a.b.Record(a.w.Key, requestRecordID(a.w), a.s.recordThreshold(a.w.Dated))
+	_, found, err := a.b.Record(a.w.Key, writeRecordID(a.w), a.s.recordThreshold(a.w.Dated))
 	return found && err == nil, err
 }
 
@@ -129,7 +115,7 @@ func (s *State) earliestCall(dated bool) int64 {
 	return max(s.RequestThreshold, s.CallThreshold)
 }
 
-func requestRecordID(w *seampb.Write) mvcc.RecordID {
+func writeRecordID(w *seampb.Write) mvcc.RecordID {
 	id, name := mvcc.RecordID{Kind: mvcc.NamedRecord}, sha256.Sum256(w.RequestId)
 	copy(id.ID[:], name[:])
 	if w.Dated {

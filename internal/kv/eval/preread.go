@@ -18,7 +18,7 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	case w.Txn != nil:
 		return prereadLegs(b, tombstones, bounds, w.Txn)
 	case len(w.RequestId) > 0:
-		_, _, err = b.Record(w.Key, requestRecordID(w), 0)
+		_, _, err = b.Record(w.Key, writeRecordID(w), 0)
 	case w.Replay || a.deletesSpan():
 		if _, _, err = b.Record(w.Key, attemptRecord(w.Born, w.Nonce), 0); err == nil && !a.deletesSpan() {
 			_, err = b.FindNonce(w.Key, w.Nonce, w.Born)

@@ -31,7 +31,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
-	s.CallThreshold = max(s.CallThreshold, o.CallThreshold)
+	s.CallThreshold, s.Doubt, s.RareUntil = max(s.CallThreshold, o.CallThreshold), max(s.Doubt, o.Doubt), max(s.RareUntil, o.RareUntil)
 	s.Lost, s.Proofs = s.Lost.Join(o.Lost...), s.Proofs.Join(o.Proofs...)
 	s.Traces = s.Traces.Join(o.Traces...).After(s.RequestThreshold)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)

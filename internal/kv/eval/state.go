@@ -29,6 +29,10 @@ type State struct {
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
+	// Doubt is the time before which records of request IDs may have been lost, or 0. Only ClearDoubt lowers it.
+	Doubt int64
+	// RareUntil is the timestamp of the latest rare record. Once that has expired, a request ID takes one lookup.
+	RareUntil int64
 	// Lost is what recoveries of these keys may have taken, and Proofs the held spans that they did not.
 	Lost   Gaps
 	Proofs Proofs
@@ -67,7 +71,7 @@ type State struct {
 // Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
 func (s *State) Digest() uint64 {
 	h := hasher{s.Holds.Digest()}
-	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil)
+	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Doubt, s.RareUntil)
 	for _, g := range s.Lost {
 		h.bytes(g.Start)
 		h.bytes(g.End)

@@ -227,6 +227,9 @@ func (r *Replica) raiseThresholds(t *wire.Thresholds) {
 	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
 	d.DatedThreshold, d.CallThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated), max(d.CallThreshold, t.Calls)
 	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold, d.CallThreshold)
+	if d.RaiseDoubt(t.Doubt); t.ClearDoubt {
+		d.ClearDoubt()
+	}
 	d.Traces = d.Traces.After(d.RequestThreshold)
 }
 

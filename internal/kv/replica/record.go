@@ -75,7 +75,7 @@ func (r *Replica) progress() wire.Progress {
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, TraceBytes: d.TraceBytes, DatedBytes: d.DatedBytes,
-		CallThreshold: d.CallThreshold, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
+		CallThreshold: d.CallThreshold, Doubt: d.Doubt, RareUntil: d.RareUntil, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 		Lost: encodeGaps(d.Lost), Proofs: encodeProofs(d.Proofs), Traces: encodeTraces(d.Traces),
 	}
@@ -86,7 +86,7 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 		Closed: p.Closed, GCThreshold: p.GcThreshold, RequestThreshold: p.RequestThreshold, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, TraceBytes: p.TraceBytes, DatedBytes: p.DatedBytes,
-		CallThreshold: p.CallThreshold, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
+		CallThreshold: p.CallThreshold, Doubt: p.Doubt, RareUntil: p.RareUntil, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 		Lost: decodeGaps(p.Lost), Proofs: decodeProofs(p.Proofs), Traces: decodeTraces(p.Traces),
 	}

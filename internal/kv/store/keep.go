@@ -107,8 +107,9 @@ func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View, state [
 		return add(divergedItem{Key: item.Key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version})
 	})
 	if err == nil && h.Complete != 0 {
-		err = data.Records(func(r mvcc.Record) {
+		err = data.Records(func(r mvcc.Record) error {
 			add(divergedItem{Key: r.Key, Value: r.Data, Modified: r.Timestamp, Record: &r.ID})
+			return nil
 		})
 		add(divergedItem{Value: state})
 	}

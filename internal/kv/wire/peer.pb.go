@@ -1338,9 +1338,11 @@ type MergeTerms struct {
 	// The refusal will not last long.
 	Passing bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
 	// What a snapshot would carry, and how much of that is deleted data, and records of request IDs.
-	StoredBytes   int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	DeletedBytes  int64 `protobuf:"varint,41,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
-	RecordBytes   int64 `protobuf:"varint,42,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	StoredBytes  int64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	DeletedBytes int64 `protobuf:"varint,41,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	RecordBytes  int64 `protobuf:"varint,42,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	// The range may have lost records of request IDs that it should still have.
+	InDoubt       bool `protobuf:"varint,100,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1431,13 @@ func (x *MergeTerms) GetRecordBytes() int64 {
 		return x.RecordBytes
 	}
 	return 0
+}
+
+func (x *MergeTerms) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Survey asks a store for the newest descriptor that it knows of a key (R19).
@@ -2163,7 +2172,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1b\n" +
 	"\tstate_sum\x18\x04 \x01(\x06R\bstateSum\x12\x18\n" +
-	"\asources\x18< \x03(\x04R\asources\"\x89\x02\n" +
+	"\asources\x18< \x03(\x04R\asources\"\xa4\x02\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -2174,7 +2183,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\apassing\x18\x05 \x01(\bR\apassing\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\x12!\n" +
-	"\frecord_bytes\x18* \x01(\x03R\vrecordBytes\"w\n" +
+	"\frecord_bytes\x18* \x01(\x03R\vrecordBytes\x12\x19\n" +
+	"\bin_doubt\x18d \x01(\bR\ainDoubt\"w\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +

@@ -303,6 +303,7 @@ func (m *MergeTerms) CloneVT() *MergeTerms {
 	r.StoredBytes = m.StoredBytes
 	r.DeletedBytes = m.DeletedBytes
 	r.RecordBytes = m.RecordBytes
+	r.InDoubt = m.InDoubt
 	if rhs := m.Route; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Route }); ok {
 			r.Route = vtpb.CloneVT()
@@ -1033,6 +1034,9 @@ func (this *MergeTerms) EqualVT(that *MergeTerms) bool {
 		return false
 	}
 	if this.RecordBytes != that.RecordBytes {
+		return false
+	}
+	if this.InDoubt != that.InDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2456,6 +2460,18 @@ func (m *MergeTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RecordBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordBytes))
 		i--
@@ -3576,6 +3592,9 @@ func (m *MergeTerms) SizeVT() (n int) {
 	}
 	if m.RecordBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordBytes))
+	}
+	if m.InDoubt {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6897,6 +6916,26 @@ func (m *MergeTerms) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11454,6 +11493,26 @@ func (m *MergeTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

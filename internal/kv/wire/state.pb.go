@@ -709,6 +709,8 @@ type Progress struct {
 	RecordsUntil     int64                  `protobuf:"fixed64,6,opt,name=records_until,json=recordsUntil,proto3" json:"records_until,omitempty"`
 	DatedThreshold   int64                  `protobuf:"fixed64,50,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
+	Doubt            int64                  `protobuf:"fixed64,100,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	RareUntil        int64                  `protobuf:"fixed64,101,opt,name=rare_until,json=rareUntil,proto3" json:"rare_until,omitempty"`
 	Lost             []*Gap                 `protobuf:"bytes,63,rep,name=lost,proto3" json:"lost,omitempty"`
 	Proofs           []*Proof               `protobuf:"bytes,68,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	Traces           []*Trace               `protobuf:"bytes,69,rep,name=traces,proto3" json:"traces,omitempty"`
@@ -812,6 +814,20 @@ func (x *Progress) GetDatedThreshold() int64 {
 func (x *Progress) GetCallThreshold() int64 {
 	if x != nil {
 		return x.CallThreshold
+	}
+	return 0
+}
+
+func (x *Progress) GetDoubt() int64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Progress) GetRareUntil() int64 {
+	if x != nil {
+		return x.RareUntil
 	}
 	return 0
 }
@@ -2041,7 +2057,11 @@ type Thresholds struct {
 	// Calls that were made earlier may have been within request.keep of an ID that is now forgotten.
 	Calls int64 `protobuf:"fixed64,60,opt,name=calls,proto3" json:"calls,omitempty"`
 	// They replace the RangeState's, unless there are none.
-	RequestMarks  []*AgeMark `protobuf:"bytes,51,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
+	RequestMarks []*AgeMark `protobuf:"bytes,51,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
+	// Records of request IDs from before this time may be lost.
+	Doubt int64 `protobuf:"fixed64,100,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// An operator has ended that doubt.
+	ClearDoubt    bool `protobuf:"varint,101,opt,name=clear_doubt,json=clearDoubt,proto3" json:"clear_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2109,6 +2129,20 @@ func (x *Thresholds) GetRequestMarks() []*AgeMark {
 		return x.RequestMarks
 	}
 	return nil
+}
+
+func (x *Thresholds) GetDoubt() int64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Thresholds) GetClearDoubt() bool {
+	if x != nil {
+		return x.ClearDoubt
+	}
+	return false
 }
 
 type IDRequest struct {
@@ -2268,7 +2302,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xe9\x06\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\x9e\a\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2277,7 +2311,10 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x11request_threshold\x18\x05 \x01(\x10R\x10requestThreshold\x12#\n" +
 	"\rrecords_until\x18\x06 \x01(\x10R\frecordsUntil\x12'\n" +
 	"\x0fdated_threshold\x182 \x01(\x10R\x0edatedThreshold\x12%\n" +
-	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12%\n" +
+	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12\x14\n" +
+	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x1d\n" +
+	"\n" +
+	"rare_until\x18e \x01(\x10R\trareUntil\x12%\n" +
 	"\x04lost\x18? \x03(\v2\x11.seam.wire.v1.GapR\x04lost\x12+\n" +
 	"\x06proofs\x18D \x03(\v2\x13.seam.wire.v1.ProofR\x06proofs\x12+\n" +
 	"\x06traces\x18E \x03(\v2\x13.seam.wire.v1.TraceR\x06traces\x12\x1d\n" +
@@ -2410,14 +2447,17 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +
 	"\x0eREMOVE_LEARNER\x10\x02\x12\x0f\n" +
-	"\vLEAVE_JOINT\x10\x03\"\xaa\x01\n" +
+	"\vLEAVE_JOINT\x10\x03\"\xe1\x01\n" +
 	"\n" +
 	"Thresholds\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x10R\ahistory\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x10R\brequests\x12\x14\n" +
 	"\x05dated\x182 \x01(\x10R\x05dated\x12\x14\n" +
 	"\x05calls\x18< \x01(\x10R\x05calls\x12:\n" +
-	"\rrequest_marks\x183 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\"5\n" +
+	"\rrequest_marks\x183 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12\x14\n" +
+	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x1f\n" +
+	"\vclear_doubt\x18e \x01(\bR\n" +
+	"clearDoubt\"5\n" +
 	"\tIDRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04bootB)Z'github.com/seamkv/seam/internal/kv/wireb\x06proto3"

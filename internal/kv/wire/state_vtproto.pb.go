@@ -247,6 +247,8 @@ func (m *Progress) CloneVT() *Progress {
 	r.RecordsUntil = m.RecordsUntil
 	r.DatedThreshold = m.DatedThreshold
 	r.CallThreshold = m.CallThreshold
+	r.Doubt = m.Doubt
+	r.RareUntil = m.RareUntil
 	r.LiveBytes = m.LiveBytes
 	r.GarbageBytes = m.GarbageBytes
 	r.GarbageSince = m.GarbageSince
@@ -678,6 +680,8 @@ func (m *Thresholds) CloneVT() *Thresholds {
 	r.Requests = m.Requests
 	r.Dated = m.Dated
 	r.Calls = m.Calls
+	r.Doubt = m.Doubt
+	r.ClearDoubt = m.ClearDoubt
 	if rhs := m.RequestMarks; rhs != nil {
 		tmpContainer := make([]*AgeMark, len(rhs))
 		for k, v := range rhs {
@@ -1172,6 +1176,12 @@ func (this *Progress) EqualVT(that *Progress) bool {
 				return false
 			}
 		}
+	}
+	if this.Doubt != that.Doubt {
+		return false
+	}
+	if this.RareUntil != that.RareUntil {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1724,6 +1734,12 @@ func (this *Thresholds) EqualVT(that *Thresholds) bool {
 		}
 	}
 	if this.Calls != that.Calls {
+		return false
+	}
+	if this.Doubt != that.Doubt {
+		return false
+	}
+	if this.ClearDoubt != that.ClearDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2371,6 +2387,22 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RareUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RareUntil))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.Doubt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.Traces) > 0 {
 		for iNdEx := len(m.Traces) - 1; iNdEx >= 0; iNdEx-- {
@@ -3714,6 +3746,26 @@ func (m *Thresholds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClearDoubt {
+		i--
+		if m.ClearDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Doubt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.Calls != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Calls))
@@ -4115,6 +4167,12 @@ func (m *Progress) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Doubt != 0 {
+		n += 10
+	}
+	if m.RareUntil != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4567,6 +4625,12 @@ func (m *Thresholds) SizeVT() (n int) {
 	}
 	if m.Calls != 0 {
 		n += 10
+	}
+	if m.Doubt != 0 {
+		n += 10
+	}
+	if m.ClearDoubt {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6342,6 +6406,26 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RareUntil", wireType)
+			}
+			m.RareUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RareUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9074,6 +9158,36 @@ func (m *Thresholds) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Calls = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10934,6 +11048,26 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RareUntil", wireType)
+			}
+			m.RareUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RareUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13645,6 +13779,36 @@ func (m *Thresholds) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Calls = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

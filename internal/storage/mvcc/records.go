@@ -55,7 +55,7 @@ type Record struct {
 }
 
 // Records calls fn for every record, expired or not. Their bytes are valid only during the call.
-func (v *View) Records(fn func(Record)) error {
+func (v *View) Records(fn func(Record) error) error {
 	for ok := v.it.First(); ok; ok = v.it.Next() {
 		e, err := parseEntry(v.it.Key())
 		if err != nil {
@@ -70,7 +70,9 @@ func (v *View) Records(fn func(Record)) error {
 		if r.Data, err = v.it.ValueAndErr(); err != nil {
 			return err
 		}
-		fn(r)
+		if err := fn(r); err != nil {
+			return err
+		}
 	}
 	return v.it.Error()
 }
