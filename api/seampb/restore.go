@@ -1,0 +1,17 @@
+package seampb
+
+import "github.com/seamkv/seam/internal/base/keys"
+
+// RecordIDSize is the length of a RequestRecord's ID.
+const RecordIDSize = 16
+
+// Loadable reports whether some write could have left the version.
+func (i *Item) Loadable() bool {
+	return len(i.GetKey()) > 0 && len(i.Key) <= keys.MaxKeySize && len(i.Value) <= keys.MaxValueSize &&
+		i.Version > 0 && 0 < i.Created && i.Created <= i.Modified
+}
+
+// Loadable reports whether some write could have left the record. That of a span delete may have an empty key.
+func (r *RequestRecord) Loadable() bool {
+	return len(r.GetId()) == RecordIDSize && r.Timestamp > 0 && len(r.Data) > 0
+}

@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+var decompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxChunkBytes))
+})
+
+// ReadSpan calls fn, which may keep what it is given, for each chunk of a span. It has checked the whole chunk by then.
+func ReadSpan(ctx context.Context, b Bucket, s *Span, fn func(*Chunk) error) error {
+	if err := s.validate(); err != nil {
+		return err
+	}
+	check := checker{span: s}
+	var versions, records uint64
+	for _, extent := range s.Chunks {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		chunk, err := readChunk(ctx, b, s.File, extent)
+		if err != nil {
+			return err
+		}
+		if err := check.chunk(chunk); err != nil {
+			return damaged(s.File, "%v", err)
+		}
+		versions, records = versions+uint64(len(chunk.Versions)), records+uint64(len(chunk.Records))
+		if err := fn(chunk); err != nil {
+			return err
+		}
+	}
+	if versions != s.Versions || records != s.Records {
+		return damaged(s.File, "%v has %d keys and %d request records, not %d and %d", s.Bounds(), versions, records, s.Versions, s.Records)
+	}
+	return nil
+}
+
+// Verify checks a span's chunks, and the index of their file.
+func Verify(ctx context.Context, b Bucket, s *Span) error {
+	err := ReadSpan(ctx, b, s, discard)
+	if err == nil && s.File != "" {
+		_, err = readIndex(ctx, b, s.File)
+	}
+	return err
+}
+
+func discard(*Chunk) error { return nil }
+
+func readChunk(ctx context.Context, b Bucket, file string, e *Extent) (*Chunk, error) {
+	compressed, err := read(ctx, b, file, int64(e.Offset), int64(e.Length))
+	if err != nil {
+		return nil, err
+	}
+	if sum := sha256.Sum256(compressed); !bytes.Equal(sum[:], e.Sha256) {
+		return nil, damaged(file, "the chunk at offset %d fails its checksum", e.Offset)
+	}
+	d, err := decompressor()
+	if err != nil {
+		return nil, err
+	}
+	chunk := new(Chunk)
+	plain, err := d.DecodeAll(compressed, make([]byte, 0, e.PlainLength))
+	if err == nil {
+		err = chunk.UnmarshalVTUnsafe(plain)
+	}
+	if err != nil {
+		return nil, damaged(file, "the chunk at offset %d: %v", e.Offset, err)
+	}
+	return chunk, nil
+}
+
+func read(ctx context.Context, b Bucket, file string, offset, length int64) ([]byte, error) {
+	if offset < 0 {
+		return nil, damaged(file, "it is too short")
+	}
+	p := make([]byte, length)
+	err := b.ReadAt(ctx, file, p, offset)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, damaged(file, "it is too short")
+	}
+	return p, err
+}
+
+// ReadIndex returns what WriteFile did, once it has checked every byte of the file.
+func ReadIndex(ctx context.Context, b Bucket, name string) ([]*Span, error) {
+	index, err := readIndex(ctx, b, name)
+	for i := 0; err == nil && i < len(index.Spans); i++ {
+		err = ReadSpan(ctx, b, index.Spans[i], discard)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return index.Spans, nil
+}
+
+// readIndex makes sure that the index and its chunks account for all of the file.
+func readIndex(ctx context.Context, b Bucket, name string) (*Index, error) {
+	size, err := b.Size(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	tail, err := read(ctx, b, name, size-4, 4)
+	if err != nil {
+		return nil, err
+	}
+	length := int64(binary.BigEndian.Uint32(tail))
+	rest := size - 4 - length
+	encoded, err := read(ctx, b, name, rest, length)
+	if err != nil {
+		return nil, err
+	}
+	index := new(Index)
+	if err := decode(name, indexMagic, encoded, index); err != nil {
+		return nil, err
+	}
+	for _, s := range index.Spans {
+		if s.File != name {
+			return nil, damaged(name, "it was written as %s", s.File)
+		}
+		rest -= s.FileBytes()
+	}
+	if rest != 0 {
+		return nil, damaged(name, "its length is wrong")
+	}
+	return index, nil
+}

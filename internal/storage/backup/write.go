@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+const (
+	// A chunk ends with the entry that takes it to chunkBytes, so none reaches maxChunkBytes.
+	chunkBytes    = 2 << 20
+	maxChunkBytes = 64 << 20
+
+	// These are the numbers of Chunk's fields.
+	versionsField, recordsField = 1, 2
+)
+
+// Writer takes the spans of one file. It keeps nothing that it is given. After an error it does nothing but return that.
+type Writer struct {
+	ctx        context.Context
+	file       string
+	out        io.Writer
+	compressor *zstd.Encoder
+	err        error
+
+	index             Index
+	check             checker
+	offset            uint64
+	plain, compressed []byte
+}
+
+// WriteFile creates a data file with the spans that fill gives it, and returns them as a manifest needs them.
+func WriteFile(ctx context.Context, b Bucket, name string, fill func(*Writer) error) ([]*Span, error) {
+	if !plainName(name) {
+		return nil, fmt.Errorf("%q is no name for a backup's file", name)
+	}
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{ctx: ctx, file: name, compressor: compressor}
+	err = b.Create(ctx, name, func(out io.Writer) error {
+		w.out = out
+		if err := fill(w); err != nil {
+			return err
+		}
+		return w.finish()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w.index.Spans, nil
+}
+
+// Begin ends any span before, and starts one.
+func (w *Writer) Begin(s *Span) {
+	w.flush()
+	s = s.CloneVT()
+	s.File, s.Chunks, s.Versions, s.Records = w.file, nil, 0, 0
+	w.index.Spans, w.check = append(w.index.Spans, s), checker{span: s}
+}
+
+// Put adds a version to the span. Versions must come in the order of their keys.
+func (w *Writer) Put(item *seampb.Item) error {
+	if w.admit(w.check.version(item)) {
+		w.check.span.Versions++
+		w.append(versionsField, item)
+	}
+	return w.err
+}
+
+// PutRecord adds the record of a request ID to the span.
+func (w *Writer) PutRecord(r mvcc.Record) error {
+	record := seampb.RequestRecord{Key: r.Key, Id: r.ID.ID[:], Timestamp: r.Timestamp, Data: r.Data}
+	if r.ID.Kind != mvcc.NamedRecord {
+		w.admit(errors.New("only the records of request IDs belong in a backup"))
+	}
+	if w.admit(w.check.record(&record)) {
+		w.check.span.Records++
+		w.append(recordsField, &record)
+	}
+	return w.err
+}
+
+// admit keeps the first error, and reports whether there has been none.
+func (w *Writer) admit(err error) bool {
+	if w.err == nil && err != nil {
+		w.err = fmt.Errorf("writing %s: %w", w.file, err)
+	}
+	return w.err == nil
+}
+
+type entry interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (w *Writer) append(field protowire.Number, e entry) {
+	size := e.SizeVT()
+	w.plain = protowire.AppendVarint(protowire.AppendTag(w.plain, field, protowire.BytesType), uint64(size))
+	w.plain = append(w.plain, make([]byte, size)...)
+	_, err := e.MarshalToSizedBufferVT(w.plain)
+	if w.admit(err) && len(w.plain) >= chunkBytes {
+		w.flush()
+	}
+}
+
+func (w *Writer) flush() {
+	if len(w.plain) == 0 || !w.admit(w.ctx.Err()) {
+		return
+	}
+	w.compressed = w.compressor.EncodeAll(w.plain, w.compressed[:0])
+	sum, s := sha256.Sum256(w.compressed), w.check.span
+	s.Chunks = append(s.Chunks, &Extent{Offset: w.offset, Length: uint32(len(w.compressed)), Sha256: sum[:], PlainLength: uint32(len(w.plain))})
+	n, err := w.out.Write(w.compressed)
+	w.offset, w.plain = w.offset+uint64(n), w.plain[:0]
+	w.admit(err)
+}
+
+func (w *Writer) finish() error {
+	w.flush()
+	index, err := encode(indexMagic, &w.index)
+	if w.admit(err) {
+		_, err = w.out.Write(binary.BigEndian.AppendUint32(index, uint32(len(index))))
+		w.admit(err)
+	}
+	return w.err
+}
