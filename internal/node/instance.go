@@ -79,6 +79,9 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	if id := saved.Identity(); id != nil && cfg.Cluster != "" && id.Cluster != cfg.Cluster {
 		return nil, fmt.Errorf("it is from another cluster: it belongs to %s, and --cluster is %s", id.Cluster, cfg.Cluster)
 	}
+	if err := (membership.Folder{FS: cfg.FS, Dir: cfg.Dir}).RaiseFormat(saved); err != nil {
+		return nil, err
+	}
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,

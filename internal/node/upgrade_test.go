@@ -22,7 +22,7 @@ func TestClusterVersionRisesOnlyWhenAllCan(t *testing.T) {
 	held := true
 	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) {
 		if cfg.NewestVersion = builds[i]; i == 2 && held {
-			cfg.Settings.NodeMaxVersion = 1
+			cfg.Settings.NodeMaxVersion = int64(now)
 		}
 	}})
 	check := write(t, c)

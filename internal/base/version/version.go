@@ -16,12 +16,14 @@ package version
 type Version = uint32
 
 const (
-	// Transactions is the first version.
+	// Transactions is that of commit 9dd52c34. Its folders are opened, and taken to the next at once.
 	Transactions Version = 1 + iota
+	// Salvage has no recovery in place, and finds a request ID without its date.
+	Salvage
 )
 
 // This build can run at Oldest, at Newest, and at any between.
 const (
-	Oldest = Transactions
-	Newest = Transactions
+	Oldest = Salvage
+	Newest = Salvage
 )

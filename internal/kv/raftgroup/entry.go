@@ -45,7 +45,29 @@ func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
 	if c.Members != nil && (!g.Serving() || slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.Members != nil })) {
 		return 0, false
 	}
+	if c.Thaw != nil {
+		c.Convert = g.conversion()
+	}
 	return g.propose(wire.EncodeAfter(changeTag, c))
+}
+
+// firstEntry returns the entry that begins a term.
+func (g *Group) firstEntry() []byte {
+	if c := g.conversion(); c != nil {
+		return wire.EncodeAfter(changeTag, &wire.Change{Convert: c})
+	}
+	return nil
+}
+
+// conversion returns nil unless the range may still have an earlier format, which must end before it takes a write (package legacy).
+func (g *Group) conversion() *wire.Convert {
+	if g.state.Legacy == nil {
+		return nil
+	}
+	if now, sure := g.env.Peers.Time(); sure {
+		return &wire.Convert{Forgotten: now - int64(g.env.Settings().RequestKeep)}
+	}
+	return &wire.Convert{}
 }
 
 func (g *Group) propose(data []byte) (index uint64, ok bool) {

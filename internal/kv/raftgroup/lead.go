@@ -68,11 +68,11 @@ type follower struct {
 	catchUp
 }
 
-// beginLeading appends an empty entry, since only one of its own term lets a leader commit.
+// beginLeading appends an entry, since only one of its own term lets a leader commit.
 func (g *Group) beginLeading() {
 	first := g.log.LastIndex() + 1
 	g.leader = &leader{since: g.clock.Now(), firstIndex: first, hurry: first}
-	g.appendToLog(first, g.meta.Term, nil)
+	g.appendToLog(first, g.meta.Term, g.firstEntry())
 	g.owner.Elected()
 	g.env.Counters.Elections.Add(1)
 	g.logger().Debug("leading", "term", g.meta.Term)

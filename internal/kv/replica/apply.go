@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -28,9 +29,10 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		return nil
 	}
 	state, tombstones, handled := r.rangeState, r.data.Tombstones.Len(), r.data.Handled
+	first := r.raft.Applied().Index + 1
 	scanned := false // there is no telling how long that took, so it ends the range's round
 	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
-		if scanned || r.data.Handled-handled > maxHandled {
+		if scanned || r.data.Handled-handled > maxHandled || e.Change.GetConvert() != nil && e.Index > first {
 			r.backlogged = true
 			r.host.Schedule(r)
 			break
@@ -83,6 +85,8 @@ func (r *Replica) Backlogged() bool { return r.backlogged }
 func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
 	if writes := r.requests.proposedAt(e.Position); writes != nil || e.Writes == nil {
 		return writes, nil
+	} else if r.rangeState.Legacy != nil {
+		return nil, nil
 	}
 	writes, err := r.host.Scratch().decoder.Decode(e.Writes)
 	if err != nil {
@@ -110,8 +114,11 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	switch calls := r.take(e); {
 	case e.Change != nil:
 		r.applyChange(e.Change, e.Position)
+		return r.convert(b, e.Change.Convert)
 	case r.rangeState.Frozen != nil:
 		r.requests.retries = append(r.requests.retries, calls...)
+	case r.rangeState.Legacy != nil:
+		return r.takeLegacy(legacy.Apply(b, &r.data, r.rangeState, e.Writes))
 	case writes == nil:
 	case len(writes.Writes) == 0:
 		r.applyAdvance(writes.Proposed, calls)

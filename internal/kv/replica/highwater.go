@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -33,6 +34,11 @@ func (r *Replica) RecallHighWater() error {
 	entries, err := r.raft.Unapplied()
 	var decoder wire.WritesDecoder
 	for _, e := range entries {
+		if r.rangeState.Legacy != nil {
+			latest, writes := legacy.Reach(e.Writes)
+			r.env.Peers.MayClose(max(r.data.Closed, latest))
+			r.env.Peers.MayWrite(writes)
+		}
 		if writes, malformed := decoder.Decode(e.Writes); malformed == nil { // or the replica will halt there
 			r.raiseHighWater(writes)
 		}

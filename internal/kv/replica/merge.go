@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -79,6 +80,10 @@ func (r *Replica) holdsRight(c *wire.Commit) bool {
 func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Commit, owners Owners) error {
 	right := r.host.Local(c.Right.Id)
 	before := r.lastWrites()
+	merged, err := legacy.Join(merged, r.rangeState, right.rangeState, &r.data, &right.data)
+	if err != nil {
+		return err
+	}
 	r.setRangeState(merged)
 	r.join(right)
 	r.keepLastWrites(before, right.lastWrites())

@@ -103,6 +103,9 @@ func (c forController) FlushWrites() {
 
 func (c forController) FrozenRight(a *wire.Attempt) *wire.Commit {
 	if v := c.r.frozenRight(a); v != nil {
+		if v.RangeState.Legacy != nil {
+			return nil // the merge aborts, and the Thaw converts that range
+		}
 		return &wire.Commit{Freeze: v.RangeState.Frozen, Right: v.RangeState.Range, Closed: v.Closed}
 	}
 	return nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -14,7 +15,11 @@ func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int
 	desc := state.Range
 	r.setRangeState(left)
 	r.data.SizeStale = r.gc.sizeStale()
+	held := r.data.Holds
 	data := r.data.Divide(r.desc().Span(), desc.Span(), leftBytes)
+	if left.Legacy != nil {
+		r.data.Holds, data.Holds = legacy.ClipHolds(held, r.desc().Span()), legacy.ClipHolds(held, desc.Span())
+	}
 
 	right, err := owners.RightHalf(desc)
 	if err != nil {

@@ -1,17 +1,19 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // format is the version of the store's records and log entries.
-const format = 13
+const format = 14
 
 var identityKey = []byte("identity")
 
@@ -22,8 +24,8 @@ func (s *Store) readIdentity() (*wire.Identity, error) {
 		switch err := identity.UnmarshalVT(value); {
 		case err != nil, identity.Store == 0:
 			return fmt.Errorf("%w: its identity is unreadable", ErrCorrupt)
-		case identity.Format != format:
-			return fmt.Errorf("%w: it has format %d, and this version reads only %d", ErrOtherFormat, identity.Format, format)
+		case identity.Format != format && identity.Format != legacy.Format:
+			return fmt.Errorf("%w: it has format %d, and this version reads only %d and %d", ErrOtherFormat, identity.Format, legacy.Format, format)
 		}
 		return nil
 	})
@@ -91,6 +93,20 @@ func (s *Store) Prevail() {
 	if counter, ok := s.syncCounter.(PeakCounter); ok {
 		counter.SetPeak(math.MaxUint64)
 	}
+}
+
+// raiseFormat takes one step of the engine's, so a crash leaves either format.
+func (s *Store) raiseFormat(identity *wire.Identity, lineage []uint64) error {
+	if identity.Format != legacy.Format {
+		return nil
+	}
+	s.env.Logger.Info("upgrading the store's format", "from", identity.Format, "to", format)
+	b := s.env.Engine.NewBatch()
+	identity.Format = format
+	if err := errors.Join(legacy.Adopt(s.env.Engine, b, lineage), putIdentity(b, identity)); err != nil {
+		return err
+	}
+	return b.Commit()
 }
 
 // saveIdentity syncs the engine.

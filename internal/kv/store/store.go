@@ -178,6 +178,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err := s.checkHalves(identity.Store); err != nil {
 		return err
 	}
+	if err := s.raiseFormat(identity, cfg.Affiliation.Lineage); err != nil {
+		return err
+	}
 	if err := s.establishIdentity(identity, cfg.SyncCounter, random); err != nil {
 		return err
 	}

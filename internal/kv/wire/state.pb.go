@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Identity is a store's first record.
@@ -385,7 +385,9 @@ type RangeState struct {
 	// Two voters that have been seen to differ, until there is a verdict.
 	Differing []*Party `protobuf:"bytes,63,rep,name=differing,proto3" json:"differing,omitempty"`
 	// A learner that may have been filled from the wrong replica, until it is removed.
-	Tainted       uint64 `protobuf:"varint,64,opt,name=tainted,proto3" json:"tainted,omitempty"`
+	Tainted uint64 `protobuf:"varint,64,opt,name=tainted,proto3" json:"tainted,omitempty"`
+	// Set until a range of format 13 is converted. Only package legacy reads it.
+	Legacy        []byte `protobuf:"bytes,110,opt,name=legacy,proto3" json:"legacy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *RangeState) GetTainted() uint64 {
 		return x.Tainted
 	}
 	return 0
+}
+
+func (x *RangeState) GetLegacy() []byte {
+	if x != nil {
+		return x.Legacy
+	}
+	return nil
 }
 
 // Party is a replica whose data may be the right one in a dispute. It need no longer be a member.
@@ -1667,7 +1676,9 @@ type Change struct {
 	// Becomes the RangeState's.
 	Differing []*Party `protobuf:"bytes,64,rep,name=differing,proto3" json:"differing,omitempty"`
 	// With check: the range's other changes wait for it.
-	Urgent        bool `protobuf:"varint,65,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,65,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// Alone, or with a thaw.
+	Convert       *Convert `protobuf:"bytes,110,opt,name=convert,proto3" json:"convert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1860,59 @@ func (x *Change) GetUrgent() bool {
 	return false
 }
 
+func (x *Change) GetConvert() *Convert {
+	if x != nil {
+		return x.Convert
+	}
+	return nil
+}
+
+// Convert gives a range of format 13 the present one, unless it is frozen (package legacy).
+type Convert struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Request IDs from before this time are older than request.keep, so an earlier recovery leaves no doubt.
+	Forgotten     int64 `protobuf:"fixed64,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Convert) Reset() {
+	*x = Convert{}
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Convert) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Convert) ProtoMessage() {}
+
+func (x *Convert) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Convert.ProtoReflect.Descriptor instead.
+func (*Convert) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Convert) GetForgotten() int64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1861,7 +1925,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1937,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1950,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1922,7 +1986,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +1998,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2011,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1986,7 +2050,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2062,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2075,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -2068,7 +2132,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2144,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2157,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -2155,7 +2219,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2231,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2244,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -2207,7 +2271,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2283,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2335,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xdb\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf3\x04\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -2287,7 +2351,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12(\n" +
 	"\x10only_keys_differ\x18> \x01(\bR\x0eonlyKeysDiffer\x121\n" +
 	"\tdiffering\x18? \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x18\n" +
-	"\atainted\x18@ \x01(\x04R\atainted\"\x86\x01\n" +
+	"\atainted\x18@ \x01(\x04R\atainted\x12\x16\n" +
+	"\x06legacy\x18n \x01(\fR\x06legacy\"\x86\x01\n" +
 	"\x05Party\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x18\n" +
@@ -2394,7 +2459,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"recoveries\x184 \x01(\rR\n" +
 	"recoveries\x12+\n" +
 	"\aforfeit\x186 \x01(\v2\x11.seam.wire.v1.GapR\aforfeit\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xc6\a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xf7\a\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2423,11 +2488,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05check\x18> \x01(\bR\x05check\x12(\n" +
 	"\x10only_keys_differ\x18? \x01(\bR\x0eonlyKeysDiffer\x121\n" +
 	"\tdiffering\x18@ \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x16\n" +
-	"\x06urgent\x18A \x01(\bR\x06urgent\"-\n" +
+	"\x06urgent\x18A \x01(\bR\x06urgent\x12/\n" +
+	"\aconvert\x18n \x01(\v2\x15.seam.wire.v1.ConvertR\aconvert\"-\n" +
 	"\aDispute\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
-	"\x05CLOSE\x10\x02\"N\n" +
+	"\x05CLOSE\x10\x02\"'\n" +
+	"\aConvert\x12\x1c\n" +
+	"\tforgotten\x18\x01 \x01(\x10R\tforgotten\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +
@@ -2475,7 +2543,7 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
@@ -2498,60 +2566,62 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*Freeze)(nil),              // 18: seam.wire.v1.Freeze
 	(*Writes)(nil),              // 19: seam.wire.v1.Writes
 	(*Change)(nil),              // 20: seam.wire.v1.Change
-	(*Split)(nil),               // 21: seam.wire.v1.Split
-	(*Commit)(nil),              // 22: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 23: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 24: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 25: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 26: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 27: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 28: seam.v1.Write
+	(*Convert)(nil),             // 21: seam.wire.v1.Convert
+	(*Split)(nil),               // 22: seam.wire.v1.Split
+	(*Commit)(nil),              // 23: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 24: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 25: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 26: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 27: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 28: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 29: seam.v1.Write
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
 	8,  // 1: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	27, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	28, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
 	15, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
 	17, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
 	18, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
 	7,  // 6: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
 	6,  // 7: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
 	6,  // 8: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
-	26, // 9: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	27, // 9: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
 	10, // 10: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
 	11, // 11: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
 	12, // 12: seam.wire.v1.Progress.traces:type_name -> seam.wire.v1.Trace
-	27, // 13: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	27, // 14: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	28, // 13: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	28, // 14: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
 	4,  // 15: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
 	16, // 16: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
 	16, // 17: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
 	4,  // 18: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	28, // 19: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	29, // 19: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
 	10, // 20: seam.wire.v1.Writes.forfeit:type_name -> seam.wire.v1.Gap
-	21, // 21: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	27, // 22: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	22, // 21: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	28, // 22: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
 	16, // 23: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	22, // 24: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	23, // 24: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
 	16, // 25: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
 	16, // 26: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
 	16, // 27: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	23, // 28: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	24, // 29: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	25, // 30: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	24, // 28: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	25, // 29: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	26, // 30: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
 	7,  // 31: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
 	0,  // 32: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
 	6,  // 33: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
 	6,  // 34: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	18, // 35: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	27, // 36: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 37: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 38: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	21, // 35: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
+	18, // 36: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	28, // 37: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 38: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 39: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -2565,7 +2635,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,7 +15,7 @@ import (
 // Hello.
 const (
 	magic   = "SEAM"
-	version = 16
+	version = 17
 
 	// maxHello has room for credentials that name some 30,000 reboots.
 	maxHello = 512 << 10
@@ -77,7 +77,7 @@ func writeHello(w io.Writer, h *Hello) error {
 type versionError byte
 
 func (v versionError) Error() string {
-	return fmt.Sprintf("the peer speaks protocol version %d, and this node version %d", byte(v), version)
+	return fmt.Sprintf("the peer speaks protocol version %d, and this node version %d: they cannot work together (see docs/upgrading.md)", byte(v), version)
 }
 
 // readHello reads what follows the magic, and not a byte more.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
 )
 
@@ -20,7 +21,7 @@ import (
 const (
 	identityFile = "CLUSTER"
 	recordsFile  = "PEERS"
-	fileVersion  = 2
+	fileVersion  = 3
 	keySize      = 32
 	// rereads is how often a read must fail again for a file to count as lost.
 	rereads = 4
@@ -132,6 +133,15 @@ func (f Folder) Save(records *Records) error { return writeFile(f.FS, f.Dir, rec
 
 // Bind durably puts the folder in a cluster.
 func (f Folder) Bind(id *Identity) error { return writeFile(f.FS, f.Dir, identityFile, id) }
+
+// RaiseFormat has the builds that wrote earlier files refuse the folder, before they touch its store.
+// It must come before the store is opened.
+func (f Folder) RaiseFormat(s *Saved) error {
+	if s.identity == nil || s.records.Version >= version.Salvage {
+		return nil
+	}
+	return f.Bind(s.identity)
+}
 
 // Store is what joining a cluster, or founding one, does to a store.
 type Store interface {

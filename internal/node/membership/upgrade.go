@@ -23,7 +23,7 @@ func (v Versions) check(cluster version.Version) error {
 	switch {
 	case cluster > v.Newest:
 		return fmt.Errorf("%w, %d, but only up to %d: upgrade it, or raise node.max-version", ErrVersion, cluster, v.Newest)
-	case cluster != 0 && cluster < v.Oldest:
+	case cluster != 0 && max(cluster, version.Salvage) < v.Oldest:
 		return fmt.Errorf("%w, %d, but only from %d on: upgrade every node to a build between them first", ErrVersion, cluster, v.Oldest)
 	}
 	return nil

@@ -160,7 +160,7 @@ func (f *framed) open() error {
 	defer time.AfterFunc(openingTime, f.cancel).Stop()
 	version, err := f.in.ReadByte()
 	if err == nil && version != frame.ClientVersion {
-		return fmt.Errorf("the client speaks protocol version %d, and the node version %d", version, frame.ClientVersion)
+		return fmt.Errorf("the client speaks protocol version %d, and the node version %d: rebuild the program with the Go client of the node's release", version, frame.ClientVersion)
 	}
 	return err
 }

@@ -1,0 +1,76 @@
+package legacy
+
+import (
+	"math"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// Convert gives a marked range the present format, and returns its next state. The view must have all its writes.
+//
+// It calls commit whenever the batch is large. That is safe, since it only adds records, and would add the same again.
+func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.State, state rangestate.State, c *wire.Convert) (rangestate.State, error) {
+	old, remains, err := oldState(data, state)
+	if err != nil {
+		return state, err
+	}
+	if data.Holds, err = convertHolds(data.Holds); err != nil {
+		return state, err
+	}
+	if data.DatedSince != 0 { // or it has no dated records, and need not be read
+		if err := undate(b, commit, data, view); err != nil {
+			return state, err
+		}
+	}
+	data.EndDated(b, state.Range.Span())
+
+	recovered := remains.Forfeited
+	for _, gap := range old.Lost {
+		recovered = max(recovered, gap.Until)
+	}
+	if data.RaiseDoubt(recovered); recovered <= c.GetForgotten() {
+		data.ClearDoubt()
+	}
+	return marked(state, nil), nil
+}
+
+// undate copies each dated record to where its request ID alone finds it. The originals expire unread.
+func undate(b *mvcc.Batch, commit func() error, data *eval.State, view *mvcc.View) error {
+	return view.Records(func(r mvcc.Record) error {
+		if r.ID.Kind != mvcc.DatedRecord || r.Timestamp <= data.DatedThreshold {
+			return nil
+		}
+		if data.PutRequestRecord(b, eval.Undate(r)); b.Large() {
+			return commit()
+		}
+		return nil
+	})
+}
+
+// convertHolds drops the fields that are gone, for which a range would refuse the steps that resolve them.
+func convertHolds(old *holds.Table) (*holds.Table, error) {
+	if old == nil {
+		return nil, nil
+	}
+	table := new(holds.Table)
+	for h := range old.Holds().All() {
+		hold := new(seampb.Hold)
+		if err := decode(wire.Encode(h.Hold), hold); err != nil {
+			return old, err
+		}
+		table.Add(holds.Hold{Hold: hold})
+	}
+	for _, id := range old.DecidedBy(math.MaxInt64) {
+		decision := new(seampb.Decision)
+		if err := decode(wire.Encode(old.Decision(id)), decision); err != nil {
+			return old, err
+		}
+		table.Decide(decision, 0)
+	}
+	return table, nil
+}

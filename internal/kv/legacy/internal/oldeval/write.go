@@ -1,0 +1,165 @@
+package oldeval
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/legacy/internal/oldpb"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// maxPointDeletes is the most keys that a span delete visits while its range waits.
+const maxPointDeletes = 32
+
+// Proposal is what the leader knew when it put a write in the log.
+type Proposal struct {
+	// At is its clock. Latest is later if another clock was, and may have been right.
+	At, Latest int64
+	// NamesFull means that there is no room for more request IDs that are not dated.
+	NamesFull bool
+	// TracesFull means that there is none for the traces that they leave with single keys.
+	TracesFull bool
+	// Era is the first generation since the cluster's latest recovery began, or 0.
+	Era uint64
+	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
+	Applied time.Duration
+}
+
+// Write applies w, whose key is within bounds, at a timestamp no earlier than
+// it was proposed, to which it raises s.Closed. It fills in out unless that is nil. An
+// error is a failure of the storage; a refusal is in out. A write that is blocked by a
+// transaction's hold has changed nothing, out included (R27).
+func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *oldpb.Write, out *oldpb.Response) (blocked bool, err error) {
+	grown := b.Grown()
+	defer func() { s.grow(b.Grown() - grown) }()
+	a := attempt{b: b, s: s, bounds: bounds, proposed: proposed, w: w}
+	if w.Txn != nil {
+		return a.transact(out)
+	}
+	if set := s.Holds.Holds(); set != nil && Blocked(set, w, false) {
+		if repeat, err := a.repeatsPiece(); !repeat {
+			return err == nil, err
+		}
+	}
+	s.Closed = max(proposed.At, s.Closed+1)
+	s.Closed = oldpb.CommitFrom(max(s.Closed, w.Born+1))
+	if a.sweeps() {
+		defer a.passOnLoss(out)
+	}
+	if len(w.RequestId) > 0 {
+		return false, a.byRequestID(proposed, out)
+	}
+	a.nonce = w.Nonce
+	return false, a.byNonce(out)
+}
+
+// attempt is one arrival of a write. Its timestamp is s.Closed.
+type attempt struct {
+	b        *mvcc.Batch
+	s        *State
+	bounds   keys.Span
+	proposed Proposal
+	w        *oldpb.Write
+	nonce    uint64 // what its version is marked with
+	seen     int    // the weight of its vote's sightings
+}
+
+func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == oldpb.Mutation_DELETE_SPAN }
+
+// replacesUnseen reports whether the write does away with a value that it has no use for.
+func (a *attempt) replacesUnseen() bool {
+	m := a.w.Mutation
+	return (m.Kind == oldpb.Mutation_PUT || m.Kind == oldpb.Mutation_DELETE) && len(m.Conditions) == 0 && !a.w.WantPrevious
+}
+
+// evaluate applies a write that is known not to have been applied.
+func (a *attempt) evaluate(out *oldpb.Response) error {
+	if a.deletesSpan() {
+		return a.deleteSpan(out)
+	}
+	key, ts := a.w.Key, a.s.Closed
+	present, err := a.b.Present(key, a.s.Tombstones)
+	if err != nil {
+		return err
+	}
+	o := decide(a.w.Mutation, present)
+	if !a.replacesUnseen() {
+		a.s.Handled += int64(len(present.Value))
+	}
+	if out != nil {
+		o.report(a.w, present, ts, out)
+	}
+	switch o.change {
+	case oldpb.Mutation_PUT:
+		return a.put(key, present, o.value, 1, ts)
+	case oldpb.Mutation_ADD:
+		var digits [20]byte
+		return a.put(key, present, strconv.AppendInt(digits[:0], o.total, 10), 1, ts)
+	case oldpb.Mutation_DELETE:
+		return a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce, ts)
+	}
+	return nil
+}
+
+// put makes the version that some number of writes leave.
+func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts int64) error {
+	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + writes, Nonce: a.nonce, Value: value}
+	if present.Live() {
+		v.Created = present.Created
+		a.s.retire(mvcc.LiveSize(key, present.Value), ts)
+	} else {
+		a.s.DeletedBytes = max(a.s.DeletedBytes-mvcc.LiveSize(key, value), 0)
+	}
+	a.s.LiveBytes += mvcc.LiveSize(key, value)
+	return a.b.Put(key, v)
+}
+
+func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) error {
+	a.s.retire(liveSize, ts)
+	a.s.DeletedBytes, a.s.DeletedSince = a.s.DeletedBytes+liveSize, mvcc.Earliest(a.s.DeletedSince, ts)
+	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
+	return a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
+}
+
+func (a *attempt) deleteSpan(out *oldpb.Response) error {
+	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
+	out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, asked)
+	if a.sweeps() {
+		a.tracePiece(out)
+	}
+	return a.deleteKeys(asked.Intersect(a.bounds), a.s.Closed)
+}
+
+// deleteKeys deletes a few keys one by one, and more with a tombstone. Replicas
+// may choose differently, as garbage counts too, and no read can tell. That is
+// also why the response cannot say how many keys there were.
+func (a *attempt) deleteKeys(span keys.Span, ts int64) error {
+	live, few, err := a.b.LiveKeys(span, a.s.Tombstones, maxPointDeletes)
+	if err != nil {
+		return err
+	}
+	if few {
+		for _, k := range live {
+			if err := a.delete(k.Key, k.Size, 0, ts); err != nil {
+				return err
+			}
+		}
+	} else {
+		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true
+		a.s.addGarbage(0, ts)
+		if ts <= a.s.GCThreshold {
+			a.s.LateTombstones++
+		}
+	}
+	return nil
+}
+
+// resumeAfter returns where a span goes on after a range, or nil if it does not.
+func resumeAfter(bounds, span keys.Span) []byte {
+	if keys.CompareEnds(bounds.End, span.End) < 0 {
+		return bytes.Clone(bounds.End)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+// Package legacy is all that a store needs only because it once had format 13, that of commit 9dd52c34.
+//
+// After a kill, a range's replicas have applied different prefixes of its log, and nobody knows which
+// entries are committed. So a store cannot convert its replicas by itself. Their logs do:
+//
+//  1. When the store is first opened, [Adopt] marks each replica, in RangeState.Legacy.
+//  2. While a range has that mark, its entries of writes are old ones. [Apply] gives them to a frozen copy
+//     of the code that they were written for. Splits, merges and snapshots pass the mark on.
+//  3. Its next leader begins its term with an entry that has every replica [Convert], which ends the mark.
+//     A frozen range does not change, so its Thaw does that, and it merges no more until then.
+//
+// A range that serves is thus in the present format, and no new entry meets an old state.
+package legacy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
+	"github.com/seamkv/seam/internal/kv/legacy/internal/oldholds"
+	"github.com/seamkv/seam/internal/kv/legacy/internal/oldpb"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// Format is that of the stores which Adopt takes.
+const Format = 13
+
+// These begin the keys of a replica's records in that format.
+const rangeStateRecord, progressRecord = 'l', mvcc.Restless
+
+// Adopt marks all of a store's replicas. The same batch must raise the store's format. Stores
+// work together only if their lineages are equal, so a range's replicas get equal marks.
+func Adopt(e *mvcc.Engine, b *mvcc.Batch, lineage []uint64) error {
+	progress := map[string][]byte{}
+	if err := e.ScanMeta([]byte{progressRecord}, func(key, value []byte) error {
+		progress[string(key[1:])] = slices.Clone(value)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return e.ScanMeta([]byte{rangeStateRecord}, func(key, value []byte) error {
+		state, remains := new(wire.RangeState), new(oldpb.Remains)
+		if err := cmp.Or(decode(value, state), decode(progress[string(key[1:])], remains)); err != nil {
+			return err
+		}
+		remains.Format, remains.Forfeited = Format, lastForfeit(lineage)
+		state.Legacy = wire.Encode(remains)
+		b.SetMeta(key, wire.Encode(state))
+		return nil
+	})
+}
+
+// lastForfeit returns when "seam init --force" last gave up writes, or 0. The ID of such a recovery is a bit and its time.
+func lastForfeit(lineage []uint64) (at int64) {
+	const bit = 1 << 63
+	for _, id := range lineage {
+		if id&bit != 0 {
+			at = max(at, int64(id&^bit))
+		}
+	}
+	return at
+}
+
+// decode drops the fields that a message does not have.
+func decode(data []byte, m proto.Message) error {
+	return undecodable(proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m))
+}
+
+func undecodable(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: in format %d: %w", mvcc.ErrCorrupt, Format, err)
+	}
+	return nil
+}
+
+// Apply applies an entry of writes to a marked range, and returns the range's next state.
+func Apply(b *mvcc.Batch, data *eval.State, state rangestate.State, encoded []byte) (rangestate.State, error) {
+	if state.Frozen != nil {
+		return state, nil
+	}
+	old, remains, err := oldState(data, state)
+	entry := new(oldpb.Writes)
+	if err = cmp.Or(err, undecodable(entry.UnmarshalVT(encoded))); err != nil {
+		return state, err
+	}
+	if err := oldeval.Apply(b, old, state.Range.Span(), entry); err != nil {
+		return state, err
+	}
+	for present, earlier := range numbers(data, old) {
+		*present = *earlier
+	}
+	data.Tombstones, data.LateTombstones, data.SizeStale = old.Tombstones, old.LateTombstones, old.SizeStale
+	data.Holds, _, err = holds.Decode(old.Holds.Encode(nil))
+	old.GiveRemains(remains)
+	return marked(state, wire.Encode(remains)), undecodable(err)
+}
+
+// oldState returns a marked range's state as the frozen code has it.
+func oldState(data *eval.State, state rangestate.State) (_ *oldeval.State, _ *oldpb.Remains, err error) {
+	old := &oldeval.State{Tombstones: data.Tombstones, LateTombstones: data.LateTombstones, SizeStale: data.SizeStale}
+	for present, earlier := range numbers(data, old) {
+		*earlier = *present
+	}
+	old.Holds, _, err = oldholds.Decode(data.Holds.Encode(nil))
+	remains := new(oldpb.Remains)
+	err = cmp.Or(err, remains.UnmarshalVT(state.Legacy))
+	old.TakeRemains(remains, state.Range.Span())
+	return old, remains, undecodable(err)
+}
+
+// numbers pairs those that both formats have.
+func numbers(s *eval.State, o *oldeval.State) map[*int64]*int64 {
+	return map[*int64]*int64{
+		&s.Closed: &o.Closed, &s.GCThreshold: &o.GCThreshold, &s.RecordsUntil: &o.RecordsUntil, &s.Handled: &o.Handled,
+		&s.RequestThreshold: &o.RequestThreshold, &s.CallThreshold: &o.CallThreshold, &s.DatedThreshold: &o.DatedThreshold,
+		&s.LiveBytes: &o.LiveBytes, &s.GarbageBytes: &o.GarbageBytes, &s.GarbageSince: &o.GarbageSince,
+		&s.RequestsSince: &o.RequestsSince, &s.DatedSince: &o.DatedSince, &s.NamedBytes: &o.NamedBytes,
+		&s.StoredBytes: &o.StoredBytes, &s.DeletedBytes: &o.DeletedBytes, &s.DeletedSince: &o.DeletedSince, &s.VacantAt: &o.VacantAt,
+	}
+}
+
+func marked(state rangestate.State, mark []byte) rangestate.State {
+	if !slices.Equal(state.Legacy, mark) {
+		state = rangestate.State{RangeState: state.CloneVT()}
+		state.Legacy = mark
+	}
+	return state
+}
+
+// Reach returns the latest timestamp that an entry of a marked range brings to it, and how many writes it has.
+func Reach(encoded []byte) (latest int64, writes int) {
+	var entry oldpb.Writes
+	_ = entry.UnmarshalVTUnsafe(encoded) // Apply will say so
+	latest = max(entry.Proposed, entry.Forfeit.GetUntil())
+	for _, w := range entry.Writes {
+		if latest = max(latest, w.Txn.LatestNamed()); w.Txn == nil {
+			latest = max(latest, w.Born)
+		}
+	}
+	return latest, len(entry.Writes)
+}
+
+// ClipHolds returns what one half keeps of a marked range's holds. The present code would drop their old fields.
+func ClipHolds(all *holds.Table, half keys.Span) *holds.Table {
+	old, _, _ := oldholds.Decode(all.Encode(nil)) // both have been decoded before
+	part, _, _ := holds.Decode(old.Clip(half).Encode(nil))
+	return part
+}
+
+// Join gives a merged range the marks of its halves, of which both or neither have one. Their data must be as it was before.
+func Join(merged, left, right rangestate.State, leftData, rightData *eval.State) (rangestate.State, error) {
+	if left.Legacy == nil {
+		return merged, nil
+	}
+	s, remains, err := oldState(leftData, left)
+	o, _, other := oldState(rightData, right)
+	s.Lost, s.Proofs, s.Traces = s.Lost.Join(o.Lost...), s.Proofs.Join(o.Proofs...), s.Traces.Join(o.Traces...)
+	s.GiveRemains(remains)
+	return marked(merged, wire.Encode(remains)), cmp.Or(err, other)
+}
