@@ -336,7 +336,9 @@ type TxnCommand struct {
 	// client sends that, and lets it keep its age. No answer depends on it.
 	Fingerprint uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// PREPARE and COMMIT: the transaction has given up some of its age, and is not to be asked again. No answer depends on it.
-	StoodAside    bool `protobuf:"varint,26,opt,name=stood_aside,json=stoodAside,proto3" json:"stood_aside,omitempty"`
+	StoodAside bool `protobuf:"varint,26,opt,name=stood_aside,json=stoodAside,proto3" json:"stood_aside,omitempty"`
+	// PREPARE and COMMIT: the transaction has a request ID of its caller's. Only a salvage goes by it.
+	Named         bool `protobuf:"varint,120,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *TxnCommand) GetFingerprint() uint64 {
 func (x *TxnCommand) GetStoodAside() bool {
 	if x != nil {
 		return x.StoodAside
+	}
+	return false
+}
+
+func (x *TxnCommand) GetNamed() bool {
+	if x != nil {
+		return x.Named
 	}
 	return false
 }
@@ -1564,7 +1573,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xf2\x04\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x88\x05\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1589,7 +1598,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x04date\x18\x17 \x01(\x10R\x04date\x12 \n" +
 	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vstood_aside\x18\x1a \x01(\bR\n" +
-	"stoodAside\"O\n" +
+	"stoodAside\x12\x14\n" +
+	"\x05named\x18x \x01(\bR\x05named\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +

@@ -38,6 +38,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Date = m.Date
 	r.Fingerprint = m.Fingerprint
 	r.StoodAside = m.StoodAside
+	r.Named = m.Named
 	if rhs := m.Legs; rhs != nil {
 		tmpContainer := make([]*Leg, len(rhs))
 		for k, v := range rhs {
@@ -555,6 +556,9 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 		return false
 	}
 	if this.StoodAside != that.StoodAside {
+		return false
+	}
+	if this.Named != that.Named {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1162,6 +1166,18 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Named {
+		i--
+		if m.Named {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StoodAside {
 		i--
@@ -2384,6 +2400,9 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.StoodAside {
 		n += 3
 	}
+	if m.Named {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3192,6 +3211,26 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoodAside = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Named", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Named = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5969,6 +6008,26 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StoodAside = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Named", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Named = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

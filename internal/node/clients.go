@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/server"
@@ -62,6 +63,7 @@ func (n *Node) serveClients() error {
 		},
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 	})
+	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
 	n.wg.Go(func() { n.server.Serve(n.port) })
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -113,13 +114,22 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		return nil, err
 	}
 	in.links.Store(l)
+	if n.server.SetEnded(in.store.Ended()); in.store.Ended() {
+		cfg.Logger.Warn("refusing all requests", "why", salvage.ErrEnded)
+	} else {
+		in.startUpkeep()
+	}
+	n.server.Attach(served{in.store}, l.members)
+	return in, nil
+}
+
+// startUpkeep is not for an ended store, whose folder must stay as it is.
+func (in *instance) startUpkeep() {
 	in.wg.Go(in.watchSpace)
 	in.every(reclaimEvery, in.reclaim)
 	in.every(keptEvery, in.reviewKept)
 	in.every(retireEvery, in.retire)
 	in.every(disownEvery, in.disown)
-	n.server.Attach(served{in.store}, l.members)
-	return in, nil
 }
 
 // shutDown stops all that calls the store, and then the store.

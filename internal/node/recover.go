@@ -142,10 +142,14 @@ func (n *Node) supervise() {
 	}
 	for n.ctx.Err() == nil {
 		in := n.instance.Load()
+		fenced := in.members().Fenced()
+		if in.store.Ended() { // it can do no harm, and a salvage may need it
+			fenced = nil
+		}
 		var cause error
 		select {
 		case cause = <-in.store.Failed():
-		case cause = <-in.members().Fenced():
+		case cause = <-fenced:
 		case order := <-n.orders:
 			if cause = n.carryOut(in, order); cause == nil {
 				continue

@@ -154,7 +154,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 
 // explainName adds what goes with the request ID: little, unless a step has that among its legs (R32).
 func (a *attempt) explainName(step *seampb.TxnCommand) {
-	step.Fingerprint = a.fingerprint
+	step.Fingerprint, step.Named = a.fingerprint, a.fingerprint != 0 && !a.txn.Generated
 	if step.AsksForTraces() {
 		step.Scope = &seampb.Scope{Digest: a.scope.Digest, Legs: a.scope.Legs, RequestId: a.requestID}
 	} else if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {

@@ -27,6 +27,10 @@ func (s *Store) Receive(b *wire.Batch) {
 	if s.stopped.Load() {
 		return
 	}
+	if s.Ended() || b.EndedIn != 0 {
+		s.receiveAfterEnd(b)
+		return
+	}
 	if b.Via == s.env.Store && !b.Relayed {
 		b.Relayed = true
 		s.network.Send(b)

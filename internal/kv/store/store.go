@@ -43,6 +43,8 @@ type Store struct {
 	syncsAtOpen uint64
 	staging     *staging.Area
 	keeper      keeper
+	// endedIn is the incarnation that the store had ended in when it was opened, or 0.
+	endedIn uint64
 
 	// world is held shared by a worker in a round, and exclusively by one that
 	// runs steps involving several replicas. Those steps never wait for a sync.
@@ -173,6 +175,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		err = s.checkAffiliation(identity, cfg.Affiliation)
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.readEnded(); err != nil {
 		return err
 	}
 	if err := s.checkHalves(identity.Store); err != nil {
@@ -307,7 +312,7 @@ func (s *Store) Loops() int { return len(s.workers) + 1 }
 // Mono reaches next or after a Wake; never twice at once for one loop.
 func (s *Store) Run(loop int) (next time.Duration) {
 	switch {
-	case s.stopped.Load():
+	case s.stopped.Load(), s.Ended():
 		return s.runtime.Mono() + time.Hour
 	case loop < len(s.workers):
 		return s.workers[loop].run()

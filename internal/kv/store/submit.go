@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/salvage"
 )
 
 const (
@@ -27,6 +28,8 @@ func (s *Store) Submit(requests []*seampb.Request, to Responder) {
 		c := replica.Call{Request: request, To: to}
 		if invalid := eval.Validate(request); invalid != nil {
 			c.Respond(&seampb.Response{Error: invalid})
+		} else if s.Ended() {
+			c.Refuse(seampb.Error_REFUSED, nil, "%v", salvage.ErrEnded)
 		} else {
 			calls = append(calls, c)
 		}

@@ -232,8 +232,10 @@ type Batch struct {
 	// The sender is timing the round trip that this batch begins.
 	Timed bool `protobuf:"varint,80,opt,name=timed,proto3" json:"timed,omitempty"`
 	// When a timed batch was sent, plus the time that its receiver took to send this one.
-	TimedEcho         int64              `protobuf:"varint,81,opt,name=timed_echo,json=timedEcho,proto3" json:"timed_echo,omitempty"`
-	Pace              *Pace              `protobuf:"bytes,82,opt,name=pace,proto3" json:"pace,omitempty"`
+	TimedEcho int64 `protobuf:"varint,81,opt,name=timed_echo,json=timedEcho,proto3" json:"timed_echo,omitempty"`
+	Pace      *Pace `protobuf:"bytes,82,opt,name=pace,proto3" json:"pace,omitempty"`
+	// The sender has ended, in this incarnation. Such a batch has nothing else but from and to.
+	EndedIn           uint64             `protobuf:"fixed64,120,opt,name=ended_in,json=endedIn,proto3" json:"ended_in,omitempty"`
 	Messages          []*Message         `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
 	ReadIndexRequest  *ReadIndexRequest  `protobuf:"bytes,13,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
 	ReadIndexResponse *ReadIndexResponse `protobuf:"bytes,14,opt,name=read_index_response,json=readIndexResponse,proto3" json:"read_index_response,omitempty"`
@@ -488,6 +490,13 @@ func (x *Batch) GetPace() *Pace {
 		return x.Pace
 	}
 	return nil
+}
+
+func (x *Batch) GetEndedIn() uint64 {
+	if x != nil {
+		return x.EndedIn
+	}
+	return 0
 }
 
 func (x *Batch) GetMessages() []*Message {
@@ -2024,7 +2033,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x8f\t\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xaa\t\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -2064,7 +2073,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x05timed\x18P \x01(\bR\x05timed\x12\x1d\n" +
 	"\n" +
 	"timed_echo\x18Q \x01(\x03R\ttimedEcho\x12&\n" +
-	"\x04pace\x18R \x01(\v2\x12.seam.wire.v1.PaceR\x04pace\x121\n" +
+	"\x04pace\x18R \x01(\v2\x12.seam.wire.v1.PaceR\x04pace\x12\x19\n" +
+	"\bended_in\x18x \x01(\x06R\aendedIn\x121\n" +
 	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12L\n" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
 	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +

@@ -59,6 +59,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Timed = m.Timed
 	r.TimedEcho = m.TimedEcho
 	r.Pace = m.Pace.CloneVT()
+	r.EndedIn = m.EndedIn
 	r.ReadIndexRequest = m.ReadIndexRequest.CloneVT()
 	r.ReadIndexResponse = m.ReadIndexResponse.CloneVT()
 	r.Transfer = m.Transfer.CloneVT()
@@ -640,6 +641,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.HighWater != that.HighWater {
+		return false
+	}
+	if this.EndedIn != that.EndedIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1332,6 +1336,14 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedIn != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndedIn))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.HighWater != 0 {
 		i -= 8
@@ -3243,6 +3255,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.HighWater != 0 {
 		n += 10
 	}
+	if m.EndedIn != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4579,6 +4594,16 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HighWater = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedIn", wireType)
+			}
+			m.EndedIn = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndedIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -9162,6 +9187,16 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HighWater = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedIn", wireType)
+			}
+			m.EndedIn = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndedIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

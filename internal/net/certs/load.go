@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -101,6 +102,19 @@ func (s *Source) current() (*tls.Certificate, *trust) {
 	defer s.mu.Unlock()
 	_ = s.reload() // on failure the last good files stay
 	return s.cert, s.trust
+}
+
+// Authorities returns the SHA-256 of the public key of each authority that is trusted.
+func (s *Source) Authorities() (sums [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for block, rest := pem.Decode([]byte(s.files[0])); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil {
+			sum := sha256.Sum256(ca.RawSubjectPublicKeyInfo)
+			sums = append(sums, sum[:])
+		}
+	}
+	return sums
 }
 
 // Names reports whether the certificate is valid for a host name or an IP address.

@@ -112,6 +112,7 @@ type Server struct {
 	endEra context.CancelFunc
 
 	draining  atomic.Bool
+	ended     atomic.Bool
 	readiness readiness
 	writeOffs writeOffs
 	// removing makes one step of a removal's check and its record.
@@ -285,6 +286,8 @@ func (s *Server) Ready() error {
 	switch {
 	case !running:
 		return errNoStore
+	case s.ended.Load():
+		return errEnded
 	case stalled:
 		return errHung
 	case unrecorded > 0: // until then, the reboot of another node would stop those ranges

@@ -28,7 +28,7 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 		nodes[i] = describe(m)
 	}
 	status := health.Judge(nodes, s.cfg.Directory, view.Cluster)
-	if why := view.Refusal(); why != "" {
+	if why := s.refusal(view); why != "" {
 		status.Unavailable = max(status.Unavailable, status.Ranges)
 		status.Findings = slices.Insert(status.Findings, 0, &seampb.Finding{Effect: seampb.Finding_UNAVAILABLE, Reason: why, Count: status.Ranges})
 		for _, n := range status.Nodes {

@@ -144,7 +144,7 @@ func (t *ticket) submitGroup(reqs []*seampb.Request) {
 
 // submit hands requests to the store, or says why it will not.
 func (s *Server) submit(reqs []*seampb.Request, to Responder) (why string) {
-	if members := s.members.Load(); members != nil {
+	if members := s.members.Load(); members != nil && !s.ended.Load() { // an ended store says so itself
 		why = members.View().Refusal()
 	}
 	if why == "" && !s.withStore(func(st Store) { st.Submit(reqs, to) }) {

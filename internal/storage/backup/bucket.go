@@ -21,6 +21,7 @@ type Bucket interface {
 	// ReadAt fills p. If the file is too short, the error wraps io.ErrUnexpectedEOF.
 	ReadAt(ctx context.Context, name string, p []byte, offset int64) error
 	Size(ctx context.Context, name string) (int64, error)
+	Delete(ctx context.Context, name string) error
 	// List returns the names of the files, in any order.
 	List(ctx context.Context) ([]string, error)
 }
@@ -117,5 +118,7 @@ func (f folder) Size(_ context.Context, name string) (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+func (f folder) Delete(_ context.Context, name string) error { return f.disk.Remove(f.path(name)) }
 
 func (f folder) List(context.Context) ([]string, error) { return f.disk.List(f.dir) }

@@ -103,6 +103,12 @@ func ReadIndex(ctx context.Context, b Bucket, name string) ([]*Span, error) {
 	return index.Spans, nil
 }
 
+// ListSpans is ReadIndex for a file that has been checked already. It reads only the index.
+func ListSpans(ctx context.Context, b Bucket, name string) ([]*Span, error) {
+	index, err := readIndex(ctx, b, name)
+	return index.GetSpans(), err
+}
+
 // readIndex makes sure that the index and its chunks account for all of the file.
 func readIndex(ctx context.Context, b Bucket, name string) (*Index, error) {
 	size, err := b.Size(ctx, name)

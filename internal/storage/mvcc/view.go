@@ -25,21 +25,28 @@ type View struct {
 	lower, upper []byte // the span, as stored keys
 	tombstones   Tombstones
 	// gap is the one that the span began in just before it was pinned, or nil.
-	gap    *gap
-	export export
-	gc     gcPass
+	gap *gap
+	// uncommitted is set if it shows a batch's changes, so that its gaps are not the engine's.
+	uncommitted bool
+	export      export
+	gc          gcPass
 }
 
 // Pin opens a view, which must be closed.
 func (e *Engine) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
-	return e.pin(span, tombstones)
+	return e.pin(span, tombstones, nil)
+}
+
+// Pin opens a view, which must be closed, of what the engine would hold if the batch were committed.
+func (b *Batch) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
+	return b.e.pin(span, tombstones, &b.changes)
 }
 
 // PinForScan opens a view that can only Scan, and does so faster. It is for requests: it keeps
 // every table's filter and index in memory until it is closed.
 func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error) {
 	merge := e.tables.NewMerge()
-	v, err := e.pin(span, tombstones, merge.Filters()...)
+	v, err := e.pin(span, tombstones, nil, merge.Filters()...)
 	if err != nil {
 		merge.Close()
 		return nil, err
@@ -49,14 +56,17 @@ func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error
 	return v, nil
 }
 
-func (e *Engine) pin(span keys.Span, tombstones Tombstones, filters ...pebble.BlockPropertyFilter) (*View, error) {
+func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes, filters ...pebble.BlockPropertyFilter) (*View, error) {
 	lower, upper := storedSpan(span)
-	gap := e.gaps.at(lower)
-	it, err := e.iterateOften(lower, upper, nil, filters...)
+	var gap *gap
+	if uncommitted == nil {
+		gap = e.gaps.at(lower)
+	}
+	it, err := e.iterateOften(lower, upper, uncommitted, filters...)
 	if err != nil {
 		return nil, err
 	}
-	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap}, nil
+	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap, uncommitted: uncommitted != nil}, nil
 }
 
 // OwnBytes is the size of the view's copy of the commits that Pebble did not have yet.
@@ -89,7 +99,7 @@ func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 		v.gap.used.Store(v.e.gaps.ticks.Load())
 	}
 	c, before := v.cursor(), v.steps()
-	inGap := true
+	inGap := !v.uncommitted
 	err := c.eachKey(from, at, func(key []byte, version Version) bool {
 		live := v.tombstones.visible(key, version, at).Live()
 		if inGap && (live || c.newer) {

@@ -25,14 +25,14 @@ var layers = strings.Fields(`base api clientlogic storage kv net client ops ledg
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`version prefetch keys memory seampb retry scan txn witness settings wire quorum directory placement health inquiry peers pagecache enginefs pointread mvcc holds eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup controller replica readindex transfer store quarantine`)
+var core = strings.Fields(`version prefetch keys memory seampb retry scan txn witness settings wire quorum directory placement health inquiry peers pagecache enginefs pointread mvcc holds eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
 	"client":  "seampb directory frame hedge keys retry scan sleep socket txn witness",
 	"etcdapi": "seampb client certs keys memory rpc",
-	"admin":   "seampb directory hedge inquiry keys sleep",
+	"admin":   "seampb backup directory hedge inquiry keys salvage sleep",
 	"audit":   "seampb admin keys",
 	"console": "seampb admin keys",
 	"local":   "certs",
@@ -41,8 +41,8 @@ var outside = map[string]string{
 }
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The
-// first joins a store to them. The others only wait for Pebble, which has its own.
-var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/enginefs/backoff.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
+// first joins a store to them, and the second names unfinished files. The others only wait for Pebble, which has its own.
+var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/backup/bucket.go", "internal/storage/enginefs/backoff.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
 
 // A file is a source file that is neither a test nor generated.
 type file struct {

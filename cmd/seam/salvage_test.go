@@ -1,0 +1,163 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+const hasEnded = `ended by "seam salvage"`
+
+type salvageReport struct {
+	Nodes      []listedNode
+	Missing    []string
+	SoundSpans int `json:"sound_spans"`
+	Doubtful   []struct{ Start, End, Support string }
+	Done       bool
+}
+
+func (s shell) salvage(to string, flags ...string) salvageReport {
+	s.Helper()
+	return decode[salvageReport](s, "cluster nodes missing sound_spans doubtful transactions done", append([]string{"salvage", "--to", to}, flags...)...)
+}
+
+// supports lists how well each doubtful span is supported.
+func (r salvageReport) supports() string {
+	var all []string
+	for _, d := range r.Doubtful {
+		all = append(all, d.Support)
+	}
+	return strings.Join(all, " ")
+}
+
+// holds requires that the files in a folder have just some keys and values.
+func (s shell) holds(dir string, want map[string]string) {
+	s.Helper()
+	bucket, err := backup.Open(dir)
+	must(s.T, err)
+	manifest, err := backup.ReadManifest(s.Context(), bucket)
+	must(s.T, err)
+	got := map[string]string{}
+	for _, span := range manifest.Spans {
+		must(s.T, backup.ReadSpan(s.Context(), bucket, span, func(c *backup.Chunk) error {
+			for _, v := range c.Versions {
+				got[string(v.Key)] = string(v.Value)
+			}
+			return nil
+		}))
+	}
+	if !maps.Equal(got, want) {
+		s.Errorf("the files hold %v, want %v", got, want)
+	}
+}
+
+// fill makes three ranges, and returns what all their replicas hold.
+func (s shell) fill() map[string]string {
+	s.ok("range", "split", "f", "m")
+	s.ok("put", "g", "kept")
+	s.ok("transfer", "a", "z", "70", "--request-id", "rent")
+	s.check()
+	return map[string]string{"a": "-70", "g": "kept", "z": "70"}
+}
+
+func through(t *testing.T, n *local.Node) shell {
+	return newShell(t, "SEAM_INSECURE=1", "SEAM_ENDPOINTS="+n.Addr)
+}
+
+func TestSalvageFromOneSurvivor(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	want, dir := s.fill(), filepath.Join(t.TempDir(), "new folder")
+	if plan := s.salvage(dir); plan.Done || plan.SoundSpans != 3 {
+		t.Errorf("the plan of a healthy cluster is %+v", plan)
+	}
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	s.fails(1, "nothing was changed", "salvage", "--yes", "--to", filepath.Join(file, "folder"))
+	s.prints("kept\n", "get", "g")
+
+	a, b, survivor := c.Node(0), c.Node(1), c.Node(2)
+	a.Kill()
+	b.Kill()
+	s.mentions("WRITES MAY BE MISSING AFTER", "salvage", "--to", dir)
+	if r := s.salvage(dir, "--yes"); !r.Done || len(r.Nodes) != 1 || len(r.Missing) != 2 || r.supports() != "minority minority minority" {
+		t.Errorf("the report is %+v", r)
+	}
+	s.holds(dir, want)
+	s.mentions("seam restore --from "+dir, "salvage", "--to", dir, "--yes")
+
+	// A run that was interrupted before its manifest goes on, even after a reboot, and keeps its files.
+	files, err := filepath.Glob(filepath.Join(dir, "*"))
+	must(t, err)
+	must(t, os.Remove(files[slices.IndexFunc(files, func(f string) bool { return !strings.HasSuffix(f, ".data") })]))
+	survivor.Kill()
+	must(t, survivor.ForgetSyncCounter())
+	must(t, survivor.Start(t.Context()))
+	s.salvage(dir, "--yes")
+	if again, _ := filepath.Glob(filepath.Join(dir, "*")); !slices.Equal(again, files) {
+		t.Errorf("the files were %v, and are %v", files, again)
+	}
+	s.mentions(hasEnded, "status")
+	for _, call := range [][]string{{"get", "g"}, {"put", "g", "new"}, {"scan", "a", "z"}, {"transfer", "a", "z", "1"}} {
+		s.fails(1, hasEnded, call...)
+	}
+
+	// The lost disks turn up. They are a majority, but hear that the cluster has ended, and make for a better salvage.
+	must(t, a.Start(t.Context()))
+	must(t, b.Start(t.Context()))
+	for _, n := range []*local.Node{a, b} {
+		eventually(t, "a node that was away ended", func() bool {
+			out, _, _ := through(t, n).run("status")
+			return strings.Contains(out, hasEnded)
+		})
+	}
+	s.fails(1, "choose another folder", "salvage", "--to", dir, "--yes")
+	dir = t.TempDir()
+	if r := s.salvage(dir, "--yes"); r.SoundSpans != 3 {
+		t.Errorf("with all three disks, the report is %+v", r)
+	}
+	s.holds(dir, want)
+}
+
+// Only the dead disk and the rebooted one have the last writes.
+func TestSalvageAfterADeathAndARebootLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	want, dir := s.fill(), t.TempDir()
+	dead, rebooted, behind := c.Node(0), c.Node(1), c.Node(2)
+	behind.Kill()
+	s.ok("range", "merge", "a")
+	s.ok("transfer", "a", "z", "5")
+	want["a"], want["z"] = "-75", "75"
+	dead.Kill()
+	rebooted.Kill()
+	must(t, rebooted.ForgetSyncCounter())
+	must(t, rebooted.Start(t.Context()))
+	must(t, behind.Start(t.Context()))
+	if r := through(t, behind).salvage(dir, "--yes"); r.supports() != "unrecorded unrecorded" {
+		t.Errorf("the report is %+v", r)
+	}
+	s.holds(dir, want)
+}
+
+func TestSalvageOfALoneNodesCopiedFolder(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	want, dir, n := s.fill(), t.TempDir(), c.Node(0)
+	n.Kill()
+	copied, err := n.Copy()
+	must(t, err)
+	must(t, n.Restore(copied))
+	must(t, n.ForgetSyncCounter())
+	must(t, n.Start(t.Context()))
+	if r := s.salvage(dir, "--yes"); r.supports() != "unrecorded unrecorded unrecorded" {
+		t.Errorf("the report is %+v", r)
+	}
+	s.holds(dir, want)
+}

@@ -1,0 +1,205 @@
+package salvage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// Span returns the source's keys.
+func (s *Source) Span() keys.Span { return keys.Span{Start: s.Start, End: s.End} }
+
+// Doubtful reports whether the source may lack an acknowledged write.
+func (s *Source) Doubtful() bool { return s.Support != Support_SOUND }
+
+// Plan returns sources that tile the keys, in order. It uses no replica that an unreadable source names.
+// The plan is exact if all the survivors have ended, and otherwise only a forecast.
+func Plan(survivors []*Survivor, unreadable []*Source) (sources []*Source) {
+	p := newPlanner(survivors, unreadable)
+	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
+		p.elect(id)
+	}
+	var offers []offer
+	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
+		for _, c := range p.replicas[id] {
+			if p.readable(c) {
+				offers = append(offers, p.offersOf(c)...)
+			}
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return slices.Compare(a.merit, b.merit) })
+	best := keys.NewMap[*Source]().Assign(keys.Span{}, &Source{Reason: "no replica of it is left"})
+	for _, o := range offers {
+		best = best.Assign(o.Span(), o.Source)
+	}
+	for piece := range best.Overlapping(keys.Span{}) {
+		s := proto.CloneOf(piece.Value)
+		s.Start, s.End = piece.Start, piece.End
+		sources = append(sources, s)
+	}
+	return sources
+}
+
+type process struct{ store, incarnation uint64 }
+
+type planner struct {
+	stores     map[uint64]*Survivor
+	unreadable []*Source
+	outdated   bool
+	// reached is the most syncs that each process was heard to make.
+	reached map[process]uint64
+	// known has the newest committed descriptors.
+	known *directory.Table
+	// These are by range.
+	replicas map[uint64][]*candidate
+	elected  map[uint64]*candidate
+	// work is the bytes that each store is to export.
+	work map[uint64]int64
+}
+
+func newPlanner(survivors []*Survivor, unreadable []*Source) *planner {
+	p := &planner{
+		stores: map[uint64]*Survivor{}, unreadable: unreadable, reached: map[process]uint64{}, known: directory.New(),
+		replicas: map[uint64][]*candidate{}, elected: map[uint64]*candidate{}, work: map[uint64]int64{},
+	}
+	for _, s := range survivors {
+		p.stores[s.Store], p.outdated = s, p.outdated || s.Outdated
+	}
+	for _, store := range slices.Sorted(maps.Keys(p.stores)) {
+		s := p.stores[store]
+		for _, r := range s.Heard {
+			of := process{r.Store, r.Incarnation}
+			p.reached[of] = max(p.reached[of], r.Syncs)
+		}
+		for _, d := range s.Known {
+			p.known.Learn(&seampb.Route{Range: d})
+		}
+		for _, r := range s.Replicas {
+			d := r.at(r.Committed).State.Range
+			p.known.Learn(&seampb.Route{Range: d})
+			p.replicas[d.Id] = append(p.replicas[d.Id], &candidate{Replica: r, on: s})
+		}
+	}
+	return p
+}
+
+func (p *planner) readable(c *candidate) bool {
+	return !slices.ContainsFunc(p.unreadable, func(s *Source) bool { return s.Store == c.on.Store && s.Range == c.final().Range.Id })
+}
+
+// elect chooses a range's best replica. Among equals it spreads the work over the stores.
+func (p *planner) elect(rangeID uint64) {
+	rivals := p.replicas[rangeID]
+	latest := slices.MaxFunc(rivals, func(a, b *candidate) int { return compareLogs(a.Last, b.Last) }).final()
+	for _, c := range rivals {
+		for _, r := range rivals {
+			if c.holds(r.position(r.Committed)) {
+				c.known = max(c.known, r.Committed)
+			}
+		}
+		c.wrong = latest.Diverged == c.Id || latest.Tainted == c.Id
+		c.verdict = p.judge(c, rivals)
+	}
+	rivals = slices.DeleteFunc(slices.Clone(rivals), func(c *candidate) bool { return !p.readable(c) })
+	if len(rivals) == 0 {
+		return
+	}
+	best := slices.MaxFunc(rivals, func(a, b *candidate) int {
+		return cmp.Or(
+			cmp.Compare(a.support, b.support), cmp.Compare(flag(!a.wrong), flag(!b.wrong)),
+			compareLogs(a.position(a.known), b.position(b.known)), compareLogs(a.position(a.Usable), b.position(b.Usable)),
+			cmp.Compare(flag(!a.on.Damaged), flag(!b.on.Damaged)), cmp.Compare(p.work[b.on.Store], p.work[a.on.Store]))
+	})
+	p.elected[rangeID] = best
+	p.work[best.on.Store] += best.LiveBytes + 1
+}
+
+func flag(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// An offer is a source for all the keys of one range, as one replica has it. Where offers overlap, the greatest merit wins.
+type offer struct {
+	*Source
+	merit []uint64
+}
+
+// offersOf returns a replica's range as its tail leaves it, and each right half that the tail splits off.
+func (p *planner) offersOf(c *candidate) (offers []offer) {
+	id, through := c.final().Range.Id, c.Usable
+	// Generations order the replicas of a key only if they are committed (R6).
+	generation := c.at(c.known).State.Range.Generation
+	add := func(d *seampb.Descriptor, through uint64, elected bool, v verdict) {
+		if !elected {
+			v = verdict{Support_MINORITY, "its best replica has missed a split, a merge or a move"}
+		}
+		offers = append(offers, offer{
+			&Source{
+				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
+				Through: through, Committed: c.known, Complete: c.Complete, LiveBytes: c.LiveBytes,
+			},
+			[]uint64{uint64(v.support), flag(!c.wrong), min(generation, d.Generation), flag(elected), d.Generation, flag(d.Id == id), c.at(through).Term, through},
+		})
+	}
+	for i, s := range c.Stages[1:] {
+		before := c.Stages[i].State
+		if merge := before.Merge; keys.CompareEnds(s.State.Range.End, before.Range.End) > 0 {
+			if p.thawed(merge.Attempt) {
+				through = s.Index - 1
+				break
+			}
+			generation = max(generation, merge.Attempt.Generation)
+		} else if len(s.State.Splits) > len(before.Splits) {
+			v, needed := p.judgeRightHalf(rangestate.State{RangeState: s.State}, c)
+			add(s.State.Splits[len(before.Splits)].Right, s.Index-1, needed, v)
+		}
+	}
+	v := c.verdict
+	if frozen := c.final().Frozen; frozen != nil {
+		v.limit(p.judgeFreeze(frozen.Attempt))
+	}
+	add(c.at(through).State.Range, through, p.elected[id] == c && through == c.Usable, v)
+	return offers
+}
+
+// thawed reports whether a merge's right range is known to have gone on, so that no Commit of it is committed (R10).
+func (p *planner) thawed(a *wire.Attempt) bool {
+	right := p.elected[a.Right]
+	return right != nil && right.at(right.known).State.Range.Generation > a.Generation
+}
+
+// judgeFreeze says whether a frozen range still has its keys. Only the left range's log can tell (R10).
+func (p *planner) judgeFreeze(a *wire.Attempt) verdict {
+	if left := p.elected[a.Left]; left != nil && left.final().GetMerge().GetAttempt().EqualVT(a) {
+		return left.verdict
+	}
+	return verdict{Support_MINORITY, "its best replica may have missed a merge"}
+}
+
+// judgeRightHalf is for a right half that a store has only as an entry in the left half's tail. That is needed
+// if the elected left half has the split open (R12), and no store has a replica of the right half that can be read.
+func (p *planner) judgeRightHalf(split rangestate.State, of *candidate) (_ verdict, needed bool) {
+	right := split.RightHalf()
+	left := p.elected[right.Parent]
+	if p.elected[right.Range.Id] != nil || !slices.ContainsFunc(left.final().Splits, split.Splits[len(split.Splits)-1].EqualVT) {
+		return verdict{}, false
+	}
+	origin := rangestate.Origin
+	c := &candidate{on: of.on, wrong: of.wrong, known: origin.Index, Replica: &Replica{
+		Stages: []*Stage{{Index: origin.Index, Term: origin.Term, State: right.RangeState}}, Usable: origin.Index,
+	}}
+	v := p.judge(c, p.replicas[right.Range.Id])
+	v.limit(left.verdict)
+	return v, true
+}

@@ -1,0 +1,149 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// A file takes no more sources once it has this much live data, or this many.
+const fileBytes, fileSources = 32 << 20, 256
+
+// Stores takes requests to the ended stores, all at once if it can, and returns the responses in their order.
+type Stores interface {
+	Examine([]*Request) ([]*Response, error)
+	Export([]*Request) ([]*Response, error)
+}
+
+// Result is a salvage that lacks only its manifest.
+type Result struct {
+	Sources []*Source
+	Doubts  []*Doubt
+	Files   []string
+	// Unreadable are the sources that were passed over for damage.
+	Unreadable []*Source
+}
+
+var errUnreadable = errors.New("a source is unreadable")
+
+// Run plans, settles and exports what some ended stores hold. If a replica proves to be damaged, it begins again without it.
+func Run(survivors []*Survivor, stores Stores) (*Result, error) {
+	if slices.ContainsFunc(survivors, func(s *Survivor) bool { return !s.Ended }) {
+		return nil, errors.New("a store has not ended")
+	}
+	r, err := &Result{}, errUnreadable
+	for errors.Is(err, errUnreadable) {
+		r = &Result{Sources: Plan(survivors, r.Unreadable), Unreadable: r.Unreadable}
+		err = r.carryOut(survivors, stores)
+	}
+	return r, err
+}
+
+func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
+	requests := assign(r.Sources, survivors)
+	if err := r.settle(requests, stores, nil); err != nil {
+		return err
+	}
+	// The record of a request ID proves a decision too, but finding one takes a pass over all the data.
+	var sought []*seampb.Attempt
+	for _, d := range r.Doubts {
+		if d.Fate != Partial {
+			sought = append(sought, &seampb.Attempt{Nonce: d.Nonce, Born: d.Born})
+		}
+	}
+	if len(sought) > 0 {
+		if err := r.settle(requests, stores, sought); err != nil {
+			return err
+		}
+	}
+	responses, err := r.check(stores.Export(requests))
+	for _, response := range responses {
+		r.Files = append(r.Files, response.File)
+	}
+	return err
+}
+
+// Finishing returns the request that writes the manifest.
+func (r *Result) Finishing(cluster string, about *backup.Salvage) *FinishRequest {
+	m := &backup.Manifest{Number: 1, Cluster: cluster, Salvage: about}
+	for _, s := range r.Sources {
+		if s.Support == Support_NONE {
+			m.Spans = append(m.Spans, &backup.Span{Start: s.Start, End: s.End, Doubtful: true})
+		}
+	}
+	return &FinishRequest{Manifest: m, Files: r.Files}
+}
+
+// Finish completes a request's manifest, and writes it.
+func Finish(ctx context.Context, req *FinishRequest, to backup.Bucket) error {
+	if req.Manifest == nil {
+		return errors.New("the request has no manifest")
+	}
+	for _, name := range req.Files {
+		spans, err := backup.ListSpans(ctx, to, name)
+		if err != nil {
+			return err
+		}
+		req.Manifest.Spans = append(req.Manifest.Spans, spans...)
+	}
+	return backup.WriteManifest(ctx, to, req.Manifest)
+}
+
+func (r *Result) settle(requests []*Request, stores Stores, sought []*seampb.Attempt) error {
+	var questions []*Request
+	for _, req := range requests {
+		questions = append(questions, &Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts, Sought: sought})
+	}
+	responses, err := r.check(stores.Examine(questions))
+	if err != nil {
+		return err
+	}
+	var parts []Examined
+	for i, req := range requests {
+		for j, part := range req.Parts {
+			parts = append(parts, Examined{part, responses[i].Attempts[j]})
+		}
+	}
+	for _, s := range r.Sources {
+		if s.Support == Support_NONE {
+			parts = append(parts, Examined{Part: &Part{Source: s}})
+		}
+	}
+	r.Doubts = Settle(parts)
+	return nil
+}
+
+// check notes the sources that could not be read.
+func (r *Result) check(responses []*Response, err error) ([]*Response, error) {
+	if err != nil {
+		return nil, err
+	}
+	for _, response := range responses {
+		if response.Unreadable != nil {
+			r.Unreadable, err = append(r.Unreadable, response.Unreadable), errUnreadable
+		}
+	}
+	return responses, err
+}
+
+// assign returns one request for each file.
+func assign(sources []*Source, survivors []*Survivor) (requests []*Request) {
+	for _, survivor := range survivors {
+		var file *Request
+		var size int64
+		for _, s := range sources {
+			if s.Store != survivor.Store {
+				continue
+			}
+			if file == nil || size >= fileBytes || len(file.Parts) == fileSources {
+				file, size = &Request{Store: s.Store, Incarnation: survivor.Incarnation}, 0
+				requests = append(requests, file)
+			}
+			file.Parts, size = append(file.Parts, &Part{Source: s}), size+s.LiveBytes
+		}
+	}
+	return requests
+}

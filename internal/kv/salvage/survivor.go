@@ -1,0 +1,47 @@
+package salvage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// ErrEnded stops a store that has just ended, and is its answer to every request once it is opened again.
+var ErrEnded = errors.New(`the cluster was ended by "seam salvage": use the one that is restored from its files`)
+
+// AddTombstone notes a replica that the store no longer has.
+func (s *Survivor) AddTombstone(rangeID uint64, t *wire.ReplicaTombstone) {
+	if s.Removed == nil {
+		s.Removed = map[uint64]uint64{}
+	}
+	if s.Removed[rangeID] = max(s.Removed[rangeID], t.Replica); t.Proof != nil {
+		s.Known = append(s.Known, t.Proof)
+	}
+}
+
+// Follow fills in the stages that lead from the applied state, up to any entry at which the replica would halt.
+func (r *Replica) Follow(state rangestate.State, applied rangestate.Position, tail []raftgroup.Entry) {
+	r.Stages, r.Usable = []*Stage{{Index: applied.Index, Term: applied.Term, State: state.RangeState}}, applied.Index
+	for _, e := range tail {
+		if e.Change != nil {
+			state = state.Apply(e.Change, e.Position)
+		} else if e.Writes != nil && !applicable(e.Writes) {
+			break
+		}
+		if last := r.Stages[len(r.Stages)-1]; state.RangeState != last.State || e.Term != last.Term {
+			r.Stages = append(r.Stages, &Stage{Index: e.Index, Term: e.Term, State: state.RangeState})
+		}
+		r.Usable = e.Index
+	}
+	r.Committed = max(min(r.Committed, r.Usable), applied.Index)
+}
+
+func applicable(entry []byte) bool {
+	writes, err := new(wire.WritesDecoder).Decode(entry)
+	return err == nil && wire.Intact(entry) && !slices.ContainsFunc(writes.Writes, func(w *seampb.Write) bool { return eval.ValidateWrite(w) != nil })
+}

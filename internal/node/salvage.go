@@ -1,0 +1,155 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// salvageService is the node's part in "seam salvage". It needs no peer, and answers even while clients are refused.
+type salvageService struct {
+	salvage.UnimplementedSalvageServer
+	n *Node
+}
+
+func (s salvageService) instance() (*instance, error) {
+	switch in := s.n.instance.Load(); {
+	case in == nil:
+		return nil, status.Error(codes.Unavailable, "the node's store is not running")
+	case in.members().ClusterID() == "":
+		return nil, status.Error(codes.FailedPrecondition, "the node is in no cluster")
+	default:
+		return in, nil
+	}
+}
+
+func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*salvage.Description, error) {
+	in, err := s.instance()
+	if err != nil {
+		return nil, err
+	}
+	d := &salvage.Description{Cluster: in.members().ClusterID(), Boot: in.store.Boot(), Members: map[uint64]string{}}
+	if d.Survivor, err = in.store.Survivor(); err != nil {
+		return nil, err
+	}
+	view := in.members().View()
+	for _, m := range view.Members {
+		if addr := m.Facts.GetAddr(); addr != "" && m.Status != placement.Gone {
+			d.Members[m.Store] = addr
+		}
+	}
+	if d.Members[in.id], d.Survivor.Outdated = s.n.addr, view.Outdated != nil; s.n.certs != nil {
+		d.Authorities = s.n.certs.Authorities()
+	}
+	return d, nil
+}
+
+func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*salvage.ProbeResponse, error) {
+	bucket, err := backup.Open(req.To)
+	if err != nil {
+		return nil, err
+	}
+	resp, name := &salvage.ProbeResponse{}, fmt.Sprintf("probe-%016x", req.Nonce)
+	switch req.Step {
+	case salvage.ProbeRequest_WRITE:
+		if err := bucket.Create(ctx, name, func(w io.Writer) error { _, err := io.WriteString(w, s.n.addr); return err }); err != nil {
+			return nil, fmt.Errorf("the node cannot write to %s: %w", req.To, err)
+		}
+		if resp.Manifest, err = backup.ReadManifest(ctx, bucket); err == nil {
+			resp.Manifest.Spans = nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		return resp, nil
+	case salvage.ProbeRequest_READ:
+		if _, err := bucket.Size(ctx, name); err != nil {
+			return nil, fmt.Errorf("the node does not see what another has written to %s, so they do not share it: %w", req.To, err)
+		}
+		return resp, nil
+	}
+	return resp, bucket.Delete(ctx, name)
+}
+
+func (s salvageService) End(ctx context.Context, req *salvage.EndRequest) (*salvage.EndResponse, error) {
+	in, err := s.instance()
+	if err != nil {
+		return nil, err
+	} else if in.id != req.Store {
+		return nil, status.Errorf(codes.FailedPrecondition, "the node no longer runs store %d", req.Store)
+	}
+	s.n.cfg.Logger.Info("admin action", "action", "Salvage", "by", certs.GrantIn(ctx).Name)
+	return &salvage.EndResponse{}, in.store.End()
+}
+
+type salvageStream = grpc.ClientStreamingServer[salvage.Piece, salvage.Response]
+
+// answer puts an admin's request together, and sends what fn makes of it.
+func answer(stream salvageStream, req proto.Message, fn func(context.Context) (*salvage.Response, error)) error {
+	if err := server.RequireAdmin(stream.Context()); err != nil {
+		return err
+	}
+	var data []byte
+	piece, err := stream.Recv()
+	for ; err == nil; piece, err = stream.Recv() {
+		data = append(data, piece.Data...)
+	}
+	if err != io.EOF {
+		return err
+	} else if err := proto.Unmarshal(data, req); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	resp, err := fn(stream.Context())
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(resp)
+}
+
+func (s salvageService) Examine(stream salvageStream) error {
+	return s.read(stream, salvage.Disk.Examine)
+}
+
+func (s salvageService) Export(stream salvageStream) error {
+	return s.read(stream, func(d salvage.Disk, ctx context.Context, req *salvage.Request) (*salvage.Response, error) {
+		bucket, err := backup.Open(req.To)
+		if err != nil {
+			return nil, err
+		}
+		return d.Export(ctx, req, bucket)
+	})
+}
+
+func (s salvageService) read(stream salvageStream, read func(salvage.Disk, context.Context, *salvage.Request) (*salvage.Response, error)) error {
+	req := new(salvage.Request)
+	return answer(stream, req, func(ctx context.Context) (*salvage.Response, error) {
+		in, err := s.instance()
+		if err != nil {
+			return nil, err
+		}
+		return in.store.Salvage(req, func(d salvage.Disk) (*salvage.Response, error) { return read(d, ctx, req) })
+	})
+}
+
+func (salvageService) Finish(stream salvageStream) error {
+	req := new(salvage.FinishRequest)
+	return answer(stream, req, func(ctx context.Context) (*salvage.Response, error) {
+		bucket, err := backup.Open(req.To)
+		if err != nil {
+			return nil, err
+		}
+		return &salvage.Response{}, salvage.Finish(ctx, req, bucket)
+	})
+}

@@ -1,0 +1,240 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+const (
+	// describeWithin is how long a node has to show that it has survived.
+	describeWithin = 10 * time.Second
+	// endWithin is how long a store has to stop and open again.
+	endWithin = 2 * time.Minute
+	// filesAtOnce is how many files each node works on.
+	filesAtOnce = 4
+	pieceBytes  = 1 << 20
+)
+
+// Salvage is one run of "seam salvage". Its methods are its steps, in order.
+type Salvage struct {
+	Cluster string
+	// Survivors are the stores that have answered, by ID.
+	Survivors []*salvage.Survivor
+	// Addrs has the address of every store that is not known to be gone.
+	Addrs map[uint64]string
+	// Silent says why each of the other addresses gave no answer.
+	Silent map[string]error
+
+	client      *Client
+	to          string
+	authorities [][]byte
+	// reachedAt is where each survivor answered, which need not be the address that it advertises.
+	reachedAt map[uint64]string
+	boots     map[uint64]uint64
+}
+
+// FindSurvivors asks the endpoints, and every node that any answer names. It changes nothing. to is the destination of the files.
+func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error) {
+	s := &Salvage{client: c, to: to, Addrs: map[uint64]string{}, Silent: map[string]error{}, reachedAt: map[uint64]string{}, boots: map[uint64]uint64{}}
+	var asked []string
+	for next := c.endpoints; len(next) > 0; {
+		answers, failures := make([]*salvage.Description, len(next)), make([]error, len(next))
+		var wg sync.WaitGroup
+		for i, addr := range next {
+			wg.Go(func() { answers[i], failures[i] = s.describe(ctx, addr) })
+		}
+		wg.Wait()
+		for i, addr := range next {
+			if failures[i] != nil {
+				s.Silent[addr] = failures[i]
+			} else if err := s.take(addr, answers[i], len(asked) == 0); err != nil {
+				return nil, err
+			}
+		}
+		asked = append(asked, next...)
+		next = slices.DeleteFunc(s.addresses(), func(addr string) bool { return slices.Contains(asked, addr) })
+	}
+	if len(s.Survivors) == 0 {
+		return nil, cmp.Or(append(slices.Collect(maps.Values(s.Silent)), errors.New("there are no endpoints"))...)
+	}
+	slices.SortFunc(s.Survivors, func(a, b *salvage.Survivor) int { return cmp.Compare(a.Store, b.Store) })
+	return s, ctx.Err()
+}
+
+func (s *Salvage) addresses() []string { return slices.Compact(slices.Sorted(maps.Values(s.Addrs))) }
+
+func (s *Salvage) take(addr string, d *salvage.Description, isEndpoint bool) error {
+	store := d.Survivor.Store
+	switch s.Cluster = cmp.Or(s.Cluster, d.Cluster); {
+	case d.Cluster != s.Cluster && isEndpoint:
+		return fmt.Errorf("the endpoints are in two clusters, %s and %s", s.Cluster, d.Cluster)
+	case d.Cluster != s.Cluster:
+		s.Silent[addr] = fmt.Errorf("%s: the node is in cluster %s", addr, d.Cluster)
+	case s.boots[store] == 0:
+		s.Survivors, s.reachedAt[store], s.boots[store] = append(s.Survivors, d.Survivor), addr, d.Boot
+		s.authorities = append(s.authorities, d.Authorities...)
+		for member, at := range d.Members {
+			if member == store || s.boots[member] == 0 {
+				s.Addrs[member] = at
+			}
+		}
+	case s.boots[store] != d.Boot:
+		return fmt.Errorf("%s and %s run on copies of one folder: stop the one that is not wanted", s.reachedAt[store], addr)
+	}
+	return nil
+}
+
+// ask makes one call of the service.
+func ask[Req, Resp any](ctx context.Context, s *Salvage, addr string,
+	method func(salvage.SalvageClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (Resp, error) {
+	return call(s.client, addr, func(conn *grpc.ClientConn) (Resp, error) { return method(salvage.NewSalvageClient(conn), ctx, req) })
+}
+
+func (s *Salvage) describe(ctx context.Context, addr string) (*salvage.Description, error) {
+	ctx, cancel := context.WithTimeout(ctx, describeWithin)
+	defer cancel()
+	return ask(ctx, s, addr, salvage.SalvageClient.Describe, &salvage.DescribeRequest{})
+}
+
+// eachSurvivor calls fn for all at once.
+func (s *Salvage) eachSurvivor(fn func(i int, addr string) error) error {
+	var g errgroup.Group
+	for i, survivor := range s.Survivors {
+		g.Go(func() error { return fn(i, s.reachedAt[survivor.Store]) })
+	}
+	return g.Wait()
+}
+
+// Probe makes sure that every survivor can write to the destination, and sees there what the next one has written.
+// It returns the manifest that is there already, if any.
+func (s *Salvage) Probe(ctx context.Context) (*backup.Manifest, error) {
+	first, found := rand.Uint64(), make([]*backup.Manifest, len(s.Survivors))
+	round := func(ctx context.Context, step salvage.ProbeRequest_Step, shift int) error {
+		ctx, cancel := context.WithTimeout(ctx, endWithin)
+		defer cancel()
+		return s.eachSurvivor(func(i int, addr string) error {
+			req := &salvage.ProbeRequest{To: s.to, Step: step, Nonce: first + uint64((i+shift)%len(found))}
+			resp, err := ask(ctx, s, addr, salvage.SalvageClient.Probe, req)
+			found[i] = cmp.Or(found[i], resp.GetManifest())
+			return err
+		})
+	}
+	defer round(ctx, salvage.ProbeRequest_DELETE, 0) // an empty file that stays does no harm
+	if err := round(ctx, salvage.ProbeRequest_WRITE, 0); err != nil {
+		return nil, err
+	}
+	return found[0], round(ctx, salvage.ProbeRequest_READ, 1)
+}
+
+// End ends every survivor, and takes its description anew. It leaves none out, since the operator has agreed to a plan with them all.
+func (s *Salvage) End(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, endWithin)
+	defer cancel()
+	return s.eachSurvivor(func(i int, addr string) error {
+		store := s.Survivors[i].Store
+		for {
+			d, err := s.describe(ctx, addr)
+			if v := d.GetSurvivor(); v.GetEnded() && v.Store == store {
+				v.Outdated = v.Outdated || s.Survivors[i].Outdated
+				s.Survivors[i] = v
+				return nil
+			} else if err == nil {
+				_, err = ask(ctx, s, addr, salvage.SalvageClient.End, &salvage.EndRequest{Store: store})
+			}
+			if Code(err) == codes.FailedPrecondition || !sleep.For(ctx, surveyPause) {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+	})
+}
+
+// Export has the survivors write their files. progress is told of each step of each pass.
+func (s *Salvage) Export(ctx context.Context, progress func(pass string, done, left int)) (*salvage.Result, error) {
+	return salvage.Run(s.Survivors, endedStores{s, ctx, progress})
+}
+
+type endedStores struct {
+	salvage  *Salvage
+	ctx      context.Context
+	progress func(pass string, done, left int)
+}
+
+func (e endedStores) Examine(requests []*salvage.Request) ([]*salvage.Response, error) {
+	return e.askAll("settling", salvage.SalvageClient.Examine, requests)
+}
+
+func (e endedStores) Export(requests []*salvage.Request) ([]*salvage.Response, error) {
+	for _, req := range requests {
+		req.To = e.salvage.to
+	}
+	return e.askAll("writing files", salvage.SalvageClient.Export, requests)
+}
+
+func (e endedStores) askAll(pass string, method piecewise, requests []*salvage.Request) ([]*salvage.Response, error) {
+	var mu sync.Mutex
+	responses, done, slots := make([]*salvage.Response, len(requests)), 0, map[uint64]chan struct{}{}
+	for store := range e.salvage.reachedAt {
+		slots[store] = make(chan struct{}, filesAtOnce)
+	}
+	g, ctx := errgroup.WithContext(e.ctx)
+	for i, req := range requests {
+		g.Go(func() (err error) {
+			slots[req.Store] <- struct{}{}
+			defer func() { <-slots[req.Store] }()
+			if responses[i], err = e.salvage.send(ctx, req.Store, method, req); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			done++
+			e.progress(pass, done, len(requests)-done)
+			return nil
+		})
+	}
+	return responses, g.Wait()
+}
+
+// Finish writes the manifest, with the report that the new cluster will keep.
+func (s *Salvage) Finish(ctx context.Context, result *salvage.Result, report []byte) error {
+	slices.SortFunc(s.authorities, slices.Compare)
+	req := result.Finishing(s.Cluster, &backup.Salvage{Report: report, Addresses: s.addresses(), Authorities: slices.CompactFunc(s.authorities, slices.Equal)})
+	req.To = s.to
+	_, err := s.send(ctx, s.Survivors[0].Store, salvage.SalvageClient.Finish, req)
+	return err
+}
+
+type piecewise = func(salvage.SalvageClient, context.Context, ...grpc.CallOption) (grpc.ClientStreamingClient[salvage.Piece, salvage.Response], error)
+
+// send makes a call whose request goes in pieces.
+func (s *Salvage) send(ctx context.Context, store uint64, method piecewise, req proto.Message) (*salvage.Response, error) {
+	data, err := proto.Marshal(req)
+	if err != nil {
+		return nil, err
+	}
+	return call(s.client, s.reachedAt[store], func(conn *grpc.ClientConn) (*salvage.Response, error) {
+		stream, err := method(salvage.NewSalvageClient(conn), ctx)
+		if err != nil {
+			return nil, err
+		}
+		for piece := range slices.Chunk(data, pieceBytes) {
+			_ = stream.Send(&salvage.Piece{Data: piece}) // CloseAndRecv tells why it failed.
+		}
+		return stream.CloseAndRecv()
+	})
+}
