@@ -22,7 +22,6 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -144,7 +143,6 @@ type Client struct {
 	stop     context.CancelFunc
 
 	cluster atomic.Pointer[string]
-	lineage lineage
 
 	routes *directory.Table
 	nodes  addressBook
@@ -198,18 +196,12 @@ func New(config Config) (*Client, error) {
 }
 
 // Connect checks that some node answers. Unlike a request, it gives up as soon
-// as every known node has refused, but for a few seconds' wait if they are on
-// two sides of a recovery. Calling it is optional.
+// as every known node has refused. Calling it is optional.
 func (c *Client) Connect(ctx context.Context) error {
-	for began := c.mono(); ; time.Sleep(searchPause) {
-		_, err := c.fetchRoutes(ctx, keys.Span{}, 1, 0)
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, errTwoSides) || ctx.Err() != nil || c.mono()-began > sidesSettleWithin {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
+	if _, err := c.fetchRoutes(ctx, keys.Span{}, 1, 0); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	return nil
 }
 
 // Close closes all connections. Unfinished requests fail with [ErrClosed].

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,8 +41,6 @@ type conn struct {
 	opened chan struct{} // closed once link is set and has answered a ping
 	link   *link
 	work   chan struct{} // wakes the writer
-	// lineage is the node's, once it has shown it.
-	lineage atomic.Pointer[[]uint64]
 
 	mu      sync.Mutex
 	closed  *seampb.Error
@@ -170,10 +167,6 @@ func (cn *conn) handshake() error {
 	}
 	if err == nil {
 		err = cn.n.checkAdmitted(cn.ctx, pong.Process)
-	}
-	if err == nil {
-		cn.lineage.Store(new(pong.Process.GetLineage()))
-		err = cn.n.checkLineage(cn.ctx, pong.Process)
 	}
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -194,8 +193,7 @@ func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip in
 		return nodes[i].routes(ctx, req)
 	})
 	if failures != nil {
-		telling := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errTwoSides) })
-		return false, failures[max(telling, 0)]
+		return false, failures[0]
 	}
 	return c.learn(resp), nil
 }
@@ -204,7 +202,6 @@ func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip in
 // has gone back to an earlier state, whose ranges would seem older than those it knows.
 func (c *Client) ForgetRoutes() {
 	c.routes.Forget()
-	c.lineage.forget()
 }
 
 // learn takes in a node's answer. The clock and the addresses come first, as a

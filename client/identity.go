@@ -13,10 +13,9 @@ import (
 
 const (
 	// A new client asks up to maxSeconds other endpoints. It waits secondWithin for one of
-	// them to name its cluster, and then stragglersWithin for the rest.
-	maxSeconds       = 16
-	secondWithin     = time.Second
-	stragglersWithin = 500 * time.Millisecond
+	// them to name its cluster.
+	maxSeconds   = 16
+	secondWithin = time.Second
 )
 
 var errEndpointsDisagree = errors.New("the endpoints are in different clusters")
@@ -35,12 +34,10 @@ func (c *Client) recognize(cluster string) error {
 }
 
 // checkSeconded comes before recognize, since the first endpoint to answer may have passed to another
-// cluster. Its word stands if a second endpoint agrees, or if none that answers disagrees. But no number
-// of them outweighs one on the other side of a recovery, since the side that was left behind is the larger.
+// cluster. Its word stands if a second endpoint agrees, or if none that answers disagrees.
 func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (verdict error) {
 	c := n.c
-	settled, sided := c.cluster.Load() != nil, c.config.Local != nil || c.lineage.chosen()
-	if pong.Cluster == "" || settled && sided {
+	if pong.Cluster == "" || c.cluster.Load() != nil {
 		return nil
 	}
 	others := slices.DeleteFunc(c.nodes.inOrder(0), func(other *node) bool { return other == n })
@@ -58,23 +55,13 @@ func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (v
 	for _, other := range others {
 		go func() { opinions <- opinion{other.addr, c.ping(ctx, other.addr)} }()
 	}
-	var enough <-chan time.Time
 	for range others {
-		if settled && enough == nil {
-			enough = time.After(stragglersWithin)
-		}
-		select {
-		case <-enough:
+		switch o := <-opinions; o.GetCluster() {
+		case pong.Cluster:
 			return nil
-		case o := <-opinions:
-			switch theirs := o.GetCluster(); {
-			case theirs == pong.Cluster && !sided && !slices.Equal(o.Process.GetLineage(), pong.Process.GetLineage()):
-				return fmt.Errorf("%w, this one and %s: stop one side, or leave it out", errTwoSides, o.addr)
-			case theirs == pong.Cluster:
-				settled, verdict = true, nil
-			case theirs != "" && !settled:
-				verdict = fmt.Errorf("%w: this one is in %s, and %s in %s", errEndpointsDisagree, pong.Cluster, o.addr, theirs)
-			}
+		case "":
+		default:
+			verdict = fmt.Errorf("%w: this one is in %s, and %s in %s", errEndpointsDisagree, pong.Cluster, o.addr, o.Cluster)
 		}
 	}
 	return verdict

@@ -107,7 +107,6 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.addr, err)
 	}
-	n.c.lineage.hear(resp.Process, resp.Addresses...)
 	return resp, nil
 }
 

@@ -45,8 +45,6 @@ func (n *node) checkAdmitted(ctx context.Context, p *seampb.Process) error {
 			err = errNoView
 		} else if err == nil && !*resp.Admitted {
 			err = errNotAdmitted
-		} else if err == nil {
-			c.lineage.hear(resp.Process, &seampb.Address{Store: p.GetStore(), Incarnation: p.GetIncarnation(), Live: true})
 		}
 		return struct{}{}, err
 	})

@@ -41,7 +41,7 @@ replays() {
 	replay mixed --nodes 5 --duration 2m --faults damage,replace,hail,clone,forgetful,reboot-all,clock-one,flap,long-pause
 	replay limited --nodes 3 --duration 90s --certs "$out/certs" --odd-keys --faults hail,long-pause,partition,restore,stop
 	replay clocks --nodes 3 --duration 90s --faults clock-most,clock-all,kill,pause-all,hail
-	replay recover --nodes 4 --duration 90s --largest-value 1400000 --faults recover,kill,replace,pause
+	replay large-values --nodes 4 --duration 90s --largest-value 1400000 --faults kill,replace,pause
 }
 
 disks() {

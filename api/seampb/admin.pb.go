@@ -321,10 +321,8 @@ func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
 
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nodes that answer are all that there are: found a cluster, or let a sole voter go on, without the rest.
-	Force bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
-	// The node's lineage, if the command has just begun it with a forfeit. Only then may the node give up writes.
-	Lineage       []uint64 `protobuf:"fixed64,2,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// The nodes that answer are all that there are: found a cluster without the rest.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,13 +364,6 @@ func (x *InitRequest) GetForce() bool {
 	return false
 }
 
-func (x *InitRequest) GetLineage() []uint64 {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
-}
-
 type InitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -380,11 +371,7 @@ type InitResponse struct {
 	Nodes  uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Voters uint32 `protobuf:"varint,3,opt,name=voters,proto3" json:"voters,omitempty"`
 	// The seeds that did not answer.
-	Missing []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
-	// Nothing was founded. The node took the word that its ranges may go on with its old disk.
-	Accepted bool `protobuf:"varint,10,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// Nothing was changed. The word could give up writes, so the command must first begin a lineage.
-	NeedsForfeit  bool `protobuf:"varint,11,opt,name=needs_forfeit,json=needsForfeit,proto3" json:"needs_forfeit,omitempty"`
+	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,20 +434,6 @@ func (x *InitResponse) GetMissing() []string {
 	return nil
 }
 
-func (x *InitResponse) GetAccepted() bool {
-	if x != nil {
-		return x.Accepted
-	}
-	return false
-}
-
-func (x *InitResponse) GetNeedsForfeit() bool {
-	if x != nil {
-		return x.NeedsForfeit
-	}
-	return false
-}
-
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -518,9 +491,7 @@ type StatusResponse struct {
 	// The nodes that were left out.
 	Departed []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
 	// The cluster's version, which says what formats its nodes may use.
-	Version uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
-	// The recoveries that the cluster has been through: see Process.
-	Lineage       []uint64 `protobuf:"fixed64,35,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Version       uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,13 +601,6 @@ func (x *StatusResponse) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *StatusResponse) GetLineage() []uint64 {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
 }
 
 // Finding is some ranges that fall short in the same way, for the same reason.
@@ -1118,11 +1082,7 @@ type InspectRequest struct {
 	// the node lists it as written off.
 	WriteOff uint64 `protobuf:"varint,30,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
 	// Leave the replicas out.
-	Brief bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
-	// Also list the transactions that are under way, for an admin. The store pauses to do so.
-	Transactions bool `protobuf:"varint,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	// Also list the remnants.
-	Remnants      bool `protobuf:"varint,51,opt,name=remnants,proto3" json:"remnants,omitempty"`
+	Brief         bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,20 +1138,6 @@ func (x *InspectRequest) GetBrief() bool {
 	return false
 }
 
-func (x *InspectRequest) GetTransactions() bool {
-	if x != nil {
-		return x.Transactions
-	}
-	return false
-}
-
-func (x *InspectRequest) GetRemnants() bool {
-	if x != nil {
-		return x.Remnants
-	}
-	return false
-}
-
 type InspectResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1215,7 +1161,6 @@ type InspectResponse struct {
 	ClockOffsetSeconds float64 `protobuf:"fixed64,43,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	// The keys that the node was lately asked for most, estimated from a sample.
 	HotKeys       []*HotKey     `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	Lineage       []uint64      `protobuf:"fixed64,45,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	Transactions  *Transactions `protobuf:"bytes,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	Remnants      []*Remnant    `protobuf:"bytes,51,rep,name=remnants,proto3" json:"remnants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1353,13 +1298,6 @@ func (x *InspectResponse) GetClockOffsetSeconds() float64 {
 func (x *InspectResponse) GetHotKeys() []*HotKey {
 	if x != nil {
 		return x.HotKeys
-	}
-	return nil
-}
-
-func (x *InspectResponse) GetLineage() []uint64 {
-	if x != nil {
-		return x.Lineage
 	}
 	return nil
 }
@@ -2076,9 +2014,8 @@ type RemoveRequest struct {
 	// With force or write_off: the stores that the caller has found the ranges to do without, this one among them. If there are any, the
 	// node answers Aborted unless it was lately told of this write-off, and knows of no other store that is gone or about to be.
 	WrittenOff []uint64 `protobuf:"varint,90,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
-	// The cluster and the lineage whose answers the caller goes by. If it names a cluster, a node of any other refuses.
-	Cluster       string   `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Lineage       []uint64 `protobuf:"fixed64,51,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// The cluster whose answers the caller goes by. If it names one, a node of any other refuses.
+	Cluster       string `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2167,13 +2104,6 @@ func (x *RemoveRequest) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
-}
-
-func (x *RemoveRequest) GetLineage() []uint64 {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
 }
 
 type RemoveResponse struct {
@@ -2398,59 +2328,20 @@ func (x *Rebuild) GetComplete() int64 {
 	return 0
 }
 
-type RecoverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverResponse) Reset() {
-	*x = RecoverResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverResponse) ProtoMessage() {}
-
-func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
-func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{25}
-}
-
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\"=\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\")\n" +
 	"\vInitRequest\x12\x14\n" +
-	"\x05force\x18\x01 \x01(\bR\x05force\x12\x18\n" +
-	"\alineage\x18\x02 \x03(\x06R\alineage\"\xb1\x01\n" +
+	"\x05force\x18\x01 \x01(\bR\x05forceJ\x04\b\x02\x10\x03\"|\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
-	"\amissing\x18\x04 \x03(\tR\amissing\x12\x1a\n" +
-	"\baccepted\x18\n" +
-	" \x01(\bR\baccepted\x12#\n" +
-	"\rneeds_forfeit\x18\v \x01(\bR\fneedsForfeit\"\x0f\n" +
-	"\rStatusRequest\"\x9a\x03\n" +
+	"\amissing\x18\x04 \x03(\tR\amissingJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x0f\n" +
+	"\rStatusRequest\"\x86\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
@@ -2462,8 +2353,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04full\x18\x1f \x01(\rR\x04full\x12,\n" +
 	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12/\n" +
 	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\x12\x18\n" +
-	"\aversion\x18\" \x01(\rR\aversion\x12\x18\n" +
-	"\alineage\x18# \x03(\x06R\alineage\"\xcd\x01\n" +
+	"\aversion\x18\" \x01(\rR\aversionJ\x04\b#\x10$\"\xcd\x01\n" +
 	"\aFinding\x12/\n" +
 	"\x06effect\x18\x01 \x01(\x0e2\x17.seam.v1.Finding.EffectR\x06effect\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2545,13 +2435,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05Cause\x12\v\n" +
 	"\aNETWORK\x10\x00\x12\b\n" +
 	"\x04DISK\x10\x01\x12\a\n" +
-	"\x03CPU\x10\x02\"\x99\x01\n" +
+	"\x03CPU\x10\x02\"e\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05brief\x12\"\n" +
-	"\ftransactions\x182 \x01(\bR\ftransactions\x12\x1a\n" +
-	"\bremnants\x183 \x01(\bR\bremnants\"\x92\x05\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xfe\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2570,10 +2458,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"free_bytes\x18) \x01(\x03R\tfreeBytes\x12!\n" +
 	"\fsync_seconds\x18* \x01(\x01R\vsyncSeconds\x120\n" +
 	"\x14clock_offset_seconds\x18+ \x01(\x01R\x12clockOffsetSeconds\x12*\n" +
-	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\x12\x18\n" +
-	"\alineage\x18- \x03(\x06R\alineage\x129\n" +
+	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\x129\n" +
 	"\ftransactions\x182 \x01(\v2\x15.seam.v1.TransactionsR\ftransactions\x12,\n" +
-	"\bremnants\x183 \x03(\v2\x10.seam.v1.RemnantR\bremnants\"C\n" +
+	"\bremnants\x183 \x03(\v2\x10.seam.v1.RemnantR\bremnantsJ\x04\b-\x10.\"C\n" +
 	"\aRemnant\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12$\n" +
 	"\x02of\x18\x02 \x01(\v2\x14.seam.v1.ReplicaInfoR\x02of\"d\n" +
@@ -2618,7 +2505,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
-	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xf9\x01\n" +
+	"\aleaders\x18\x01 \x01(\rR\aleaders\"\xe5\x01\n" +
 	"\rRemoveRequest\x12\x14\n" +
 	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
@@ -2628,8 +2515,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\twrite_off\x18d \x01(\bR\bwriteOff\x12\x1f\n" +
 	"\vwritten_off\x18Z \x03(\x04R\n" +
 	"writtenOff\x12\x18\n" +
-	"\acluster\x182 \x01(\tR\acluster\x12\x18\n" +
-	"\alineage\x183 \x03(\x06R\alineageJ\x04\b\x01\x10\x02\"\x10\n" +
+	"\acluster\x182 \x01(\tR\aclusterJ\x04\b\x01\x10\x02J\x04\b3\x104\"\x10\n" +
 	"\x0eRemoveResponse\"\xd5\x02\n" +
 	"\x0eRecoverRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2651,16 +2537,14 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\x12\x18\n" +
 	"\aremnant\x18\x03 \x01(\tR\aremnant\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\x10R\bcomplete\"\x11\n" +
-	"\x0fRecoverResponse2\xa4\x03\n" +
+	"\bcomplete\x18\x04 \x01(\x10R\bcomplete2\xe6\x02\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.seam.v1.StatusRequest\x1a\x17.seam.v1.StatusResponse\x12<\n" +
 	"\aInspect\x12\x17.seam.v1.InspectRequest\x1a\x18.seam.v1.InspectResponse\x12<\n" +
 	"\aHistory\x12\x17.seam.v1.HistoryRequest\x1a\x18.seam.v1.HistoryResponse\x126\n" +
 	"\x05Drain\x12\x15.seam.v1.DrainRequest\x1a\x16.seam.v1.DrainResponse\x129\n" +
-	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponse\x12<\n" +
-	"\aRecover\x12\x17.seam.v1.RecoverRequest\x1a\x18.seam.v1.RecoverResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_admin_proto_rawDescOnce sync.Once
@@ -2675,7 +2559,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),      // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),        // 1: seam.v1.Trouble.Kind
@@ -2707,11 +2591,10 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*RemoveResponse)(nil),   // 27: seam.v1.RemoveResponse
 	(*RecoverRequest)(nil),   // 28: seam.v1.RecoverRequest
 	(*Rebuild)(nil),          // 29: seam.v1.Rebuild
-	(*RecoverResponse)(nil),  // 30: seam.v1.RecoverResponse
-	(*ReplicaInfo)(nil),      // 31: seam.v1.ReplicaInfo
-	(*Hold)(nil),             // 32: seam.v1.Hold
-	(*Decision)(nil),         // 33: seam.v1.Decision
-	(*Descriptor)(nil),       // 34: seam.v1.Descriptor
+	(*ReplicaInfo)(nil),      // 30: seam.v1.ReplicaInfo
+	(*Hold)(nil),             // 31: seam.v1.Hold
+	(*Decision)(nil),         // 32: seam.v1.Decision
+	(*Descriptor)(nil),       // 33: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	11, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -2722,38 +2605,36 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
 	12, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	31, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	30, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
 	22, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
 	17, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
 	16, // 11: seam.v1.InspectResponse.transactions:type_name -> seam.v1.Transactions
 	15, // 12: seam.v1.InspectResponse.remnants:type_name -> seam.v1.Remnant
-	31, // 13: seam.v1.Remnant.of:type_name -> seam.v1.ReplicaInfo
-	32, // 14: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
-	33, // 15: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
+	30, // 13: seam.v1.Remnant.of:type_name -> seam.v1.ReplicaInfo
+	31, // 14: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
+	32, // 15: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
 	20, // 16: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
 	21, // 17: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
 	23, // 18: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
 	23, // 19: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
 	29, // 20: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
 	4,  // 21: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
-	34, // 22: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	34, // 23: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	33, // 22: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	33, // 23: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
 	5,  // 24: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
 	7,  // 25: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
 	13, // 26: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
 	18, // 27: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
 	24, // 28: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
 	26, // 29: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	28, // 30: seam.v1.Admin.Recover:input_type -> seam.v1.RecoverRequest
-	6,  // 31: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	8,  // 32: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	14, // 33: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	19, // 34: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	25, // 35: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	27, // 36: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	30, // 37: seam.v1.Admin.Recover:output_type -> seam.v1.RecoverResponse
-	31, // [31:38] is the sub-list for method output_type
-	24, // [24:31] is the sub-list for method input_type
+	6,  // 30: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	8,  // 31: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	14, // 32: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	19, // 33: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	25, // 34: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	27, // 35: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	30, // [30:36] is the sub-list for method output_type
+	24, // [24:30] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2772,7 +2653,7 @@ func file_api_seampb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,7 +28,6 @@ const (
 	Admin_History_FullMethodName = "/seam.v1.Admin/History"
 	Admin_Drain_FullMethodName   = "/seam.v1.Admin/Drain"
 	Admin_Remove_FullMethodName  = "/seam.v1.Admin/Remove"
-	Admin_Recover_FullMethodName = "/seam.v1.Admin/Recover"
 )
 
 // AdminClient is the client API for Admin service.
@@ -52,9 +51,6 @@ type AdminClient interface {
 	// Remove records, through any node, that a store is leaving or gone. It only
 	// records: "seam node remove" first proves that the ranges can do without it.
 	Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*RemoveResponse, error)
-	// Recover has the node that is called restart its store, and rebuild spans whose
-	// ranges have lost their majority. It trusts the plan of "seam range recover".
-	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 }
 
 type adminClient struct {
@@ -125,16 +121,6 @@ func (c *adminClient) Remove(ctx context.Context, in *RemoveRequest, opts ...grp
 	return out, nil
 }
 
-func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RecoverResponse)
-	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -156,9 +142,6 @@ type AdminServer interface {
 	// Remove records, through any node, that a store is leaving or gone. It only
 	// records: "seam node remove" first proves that the ranges can do without it.
 	Remove(context.Context, *RemoveRequest) (*RemoveResponse, error)
-	// Recover has the node that is called restart its store, and rebuild spans whose
-	// ranges have lost their majority. It trusts the plan of "seam range recover".
-	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -186,9 +169,6 @@ func (UnimplementedAdminServer) Drain(context.Context, *DrainRequest) (*DrainRes
 }
 func (UnimplementedAdminServer) Remove(context.Context, *RemoveRequest) (*RemoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Remove not implemented")
-}
-func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -319,24 +299,6 @@ func _Admin_Remove_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RecoverRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).Recover(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_Recover_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Recover(ctx, req.(*RecoverRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -367,10 +329,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Remove",
 			Handler:    _Admin_Remove_Handler,
-		},
-		{
-			MethodName: "Recover",
-			Handler:    _Admin_Recover_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -2564,11 +2564,9 @@ func (x *RoutesRequest) GetHighWater() uint64 {
 
 // Process is a store in one incarnation. A copy of its folder runs in another.
 type Process struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Store       uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// A random ID for each recovery that its cluster has been through, oldest first.
-	Lineage       []uint64 `protobuf:"fixed64,3,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2615,13 +2613,6 @@ func (x *Process) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
-}
-
-func (x *Process) GetLineage() []uint64 {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
 }
 
 type RoutesResponse struct {
@@ -3227,11 +3218,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\beveryone\x182 \x01(\bR\beveryone\x12\"\n" +
 	"\n" +
 	"high_water\x18\x14 \x01(\x06H\x00R\thighWater\x88\x01\x01B\r\n" +
-	"\v_high_water\"[\n" +
+	"\v_high_water\"G\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\alineage\x18\x03 \x03(\x06R\alineage\"\xc2\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xc2\x02\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +

@@ -14,7 +14,7 @@ func TestFlagBeforeACommandNeverRunsAnother(t *testing.T) {
 		"--json --escaped get del":         "--escaped" + misplaced,
 		"--timeout 1s --escaped get del":   "--escaped" + misplaced,
 		"--escaped --escaped=true get del": "--escaped" + misplaced,
-		"range --yes list recover":         "--yes" + misplaced,
+		"node --no-wait list remove":       "--no-wait" + misplaced,
 		"node --force drain remove":        "--force" + misplaced,
 		"--force range node remove":        "--force" + misplaced,
 		"-5 get put":                       "-5" + misplaced,

@@ -34,17 +34,16 @@ func newNodeList() *cobra.Command {
 	})
 }
 
-// findNode returns the node that a command names, or else the one that it is aimed at. The command
-// then keeps to the side of any recovery on which that was found.
+// findNode returns the node that a command names, or else the one that it is aimed at.
 func (s *session) findNode(ctx context.Context, args []string, find func(*seampb.StatusResponse, string) (*seampb.NodeStatus, error)) (*seampb.NodeStatus, error) {
 	if len(args) == 0 && len(s.endpoints) > 1 {
 		return nil, invalid(errors.New("there are several endpoints: name the node"))
 	}
-	sided, status, err := s.admin.StatusAndSide(ctx)
+	status, err := s.admin.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if s.admin = sided; len(args) == 0 {
+	if len(args) == 0 {
 		args = []string{fmt.Sprint(status.Store)}
 	}
 	return find(status, args[0])

@@ -22,7 +22,7 @@ import (
 )
 
 func newRange() *cobra.Command {
-	return group("range", "List, split, merge or recover ranges", []*cobra.Command{newRangeList(), newRangeSplit(), newRangeMerge(), newRangeRecover()})
+	return group("range", "List, split or merge ranges", []*cobra.Command{newRangeList(), newRangeSplit(), newRangeMerge()})
 }
 
 type rangeJSON struct {

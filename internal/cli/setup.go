@@ -26,11 +26,8 @@ It fails harmlessly on a node that is in a cluster or can see one.
 
 A node in --join that does not answer may be a stopped or cut-off member of a
 cluster. So all must answer that they are in none. --force is your word that the
-nodes which answer are all that hold data. If "seam status" asks for it, it also
-lets a range's only voter go on, or gives up the writes that an old copy of a
-node's disk has lost. That counts as a recovery, unless the cluster has one node:
-every node must be up, and restarts its store. See "An old disk waits" in
-docs/operations.md.`,
+nodes which answer are all that hold data. It changes nothing in a cluster that
+exists: for one that has lost a majority, see "seam salvage".`,
 	}, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		r, err := s.admin.Init(ctx, force)
 		for admin.Code(err) == codes.Unavailable && sleep.For(ctx, 100*time.Millisecond) {
@@ -44,18 +41,13 @@ docs/operations.md.`,
 			return err
 		}
 		text := fmt.Sprintf("Cluster %s is ready, with %s.", r.Cluster, plural(r.Nodes, "node"))
-		if r.Accepted {
-			text = `The writes that the old disks have lost are given up. Any transaction from before may be left half applied, and its repeat may get an unknown outcome.
-"seam status" says whether any ranges wait for anything else.`
-		}
 		if len(r.Missing) > 0 {
 			text += fmt.Sprintf("\nThere was no answer from %s. A node joins when it starts, unless it has another cluster's data.", strings.Join(r.Missing, ", "))
 		}
 		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
-	// --force ends a wait that only an operator can end. It is off by default, as it can found a second cluster or
-	// give up acknowledged writes. Give it only if the nodes that answer are all that hold data, or status asks for
-	// it. No gain was measured (journal/f20-init-on-a-wiped-node.md, journal/bug-accepted-old-disks.md).
+	// --force founds a cluster without the --join nodes that are missing. It is off by default, as it can found a second
+	// cluster. Give it only if the nodes that answer are all that hold data. No gain was measured (journal/f20-init-on-a-wiped-node.md).
 	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if some --join nodes do not answer, another cluster knows their addresses, or their clocks are behind")
 	return cmd
 }

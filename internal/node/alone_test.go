@@ -17,7 +17,7 @@ const soleVotersWait = 6 * time.Second
 func (m *machine) awaitDoubt(why string) {
 	m.site.t.Helper()
 	m.awaitNode("status to say that "+why, func(n *seampb.NodeStatus) bool { return strings.Contains(n.Doubt, why) })
-	if line := m.site.warned(why); !strings.Contains(line, "seam init --force") {
+	if line := m.site.warned(why); !strings.Contains(line, "seam salvage") {
 		m.site.t.Errorf("it logged %q", line)
 	}
 }
@@ -96,30 +96,6 @@ func TestFoundersOldDiskDoesNotServeWithANewNode(t *testing.T) {
 	s.expect("new", spare)
 }
 
-// recoveredBackup recovers a cluster from its first node, and copies that while it is the only voter.
-func (s *site) recoveredBackup(all []*machine) string {
-	lost := storesOf(all[1:]...)
-	for _, m := range all[1:] {
-		m.replaceDisk("")
-	}
-	must(s.t, s.operator(all[0]).Recover(s.t.Context(), lost, nil))
-	return all[0].backUp()
-}
-
-func TestSurvivorsOldDiskDoesNotServeAlone(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	all := s.found(3)
-	backup := s.recoveredBackup(all)
-	s.outgrow(all[0], all[1:])
-	all[0].replaceDisk(backup)
-	s.start(all[0])
-	s.expectOnly("new", soleVotersWait, all[0])
-	s.start(all[1:]...)
-	s.awaitWhole(all...)
-	s.expect("new", all[0])
-}
-
 // A disk image that was rolled back looks just the same.
 func TestSoleVoterWaitsForItsSeedsAfterAReboot(t *testing.T) {
 	t.Parallel()
@@ -137,7 +113,7 @@ func TestSoleVoterWaitsForItsSeedsAfterAReboot(t *testing.T) {
 	s.expect("old", all[0])
 }
 
-func TestLoneNodeServesAfterARebootAndOnAWordAfterARestore(t *testing.T) {
+func TestLoneNodeServesAfterARebootAndWaitsAfterARestore(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	lone := s.found(1)[0]
@@ -151,14 +127,8 @@ func TestLoneNodeServesAfterARebootAndOnAWordAfterARestore(t *testing.T) {
 	lone.replaceDisk(lone.backUp())
 	s.start(lone)
 	lone.awaitDoubt("is a copy")
-	if _, err := s.operator(lone).Init(t.Context(), false); err == nil {
-		t.Error("init passed without --force")
-	}
-	_, err := s.operator(lone).Init(t.Context(), true)
-	must(t, err)
-	s.expect("old", lone)
-	reboot()
-	s.expect("old", lone)
+	lone.refuseInit()
+	s.expectOnly("no answer", soleVotersWait, lone)
 }
 
 func TestInitOnAWipedNodeFoundsNoSecondCluster(t *testing.T) {
@@ -246,24 +216,4 @@ func TestClusterOnWipedSeedsAndTheOldOneBothTellOfEachOtherAndKeepTheirData(t *t
 	}
 	s.expect("old", old...)
 	s.expect("new", seed)
-}
-
-// Running it again would not help.
-func TestRecoveryNamesTheWordThatARebootedSurvivorWaitsFor(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	all := s.found(3)
-	survivor, lost := all[0], storesOf(all[1:]...)
-	s.kill(all[1:]...)
-	must(t, s.operator(survivor).Recover(t.Context(), lost, nil))
-	s.powerOff(survivor)
-	s.start(survivor)
-	survivor.awaitDoubt("has answered at")
-	err := s.operator(survivor).Recover(t.Context(), lost, nil)
-	if err == nil || !strings.Contains(err.Error(), "seam init --force --endpoints "+survivor.addr) {
-		t.Fatalf("the recovery said: %v", err)
-	}
-	_, err = s.operator(survivor).Init(t.Context(), true)
-	must(t, err)
-	s.put("new", survivor)
 }

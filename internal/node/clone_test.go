@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -128,18 +127,10 @@ func TestCopyOfAWholeClusterStaysApart(t *testing.T) {
 	_, err := connect(t, b.oldAddrs, nil).Put(t.Context(), []byte("k"), []byte("copy"))
 	must(t, err)
 	b.openDoors()
-	b.expectOriginals()
-	for _, copied := range copies {
-		awaitOutdated(t, copied)
-	}
-	operator := admin.New(b.oldAddrs, nil)
-	defer operator.Close()
-	_, err = operator.Init(t.Context(), true) // they have lost nothing of their own, and serve on an operator's word
-	must(t, err)
 	meet := func() {
 		b.expectOriginals()
-		if got, err := connect(t, b.oldAddrs, nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "copy" {
-			t.Fatalf("the copies: got %q, %v", got.Value, err)
+		for _, copied := range copies {
+			awaitOutdated(t, copied)
 		}
 	}
 	meet()
@@ -210,17 +201,6 @@ func reboot(t *testing.T, c *testcluster.Cluster, i int) {
 	c.Restart(i)
 }
 
-func TestRecoveryOfABackupSparesTheOriginals(t *testing.T) {
-	t.Parallel()
-	b := startBackedUp(t)
-	copied := b.startCopy(0, "127.0.0.1:0")
-	operator := admin.New([]string{copied.Addr()}, nil)
-	defer operator.Close()
-	must(t, operator.Recover(t.Context(), b.stores[1:], nil))
-	b.openDoors()
-	b.expectOriginals()
-}
-
 // killOnceHeard stops an original whose peers have had time to hear of its last syncs.
 func (b *backedUp) killOnceHeard(i int) {
 	time.Sleep(2 * time.Second)
@@ -230,41 +210,6 @@ func (b *backedUp) killOnceHeard(i int) {
 		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.State != seampb.NodeStatus_LIVE })
 	})
 	time.Sleep(6 * time.Second) // for the failure detector too
-}
-
-func TestRecoveredBackupIsKeptOutThoughItsOriginalIsDown(t *testing.T) {
-	t.Parallel()
-	b := startBackedUp(t)
-	copied := b.startCopy(0, "127.0.0.1:0")
-	operator := admin.New([]string{copied.Addr()}, nil)
-	defer operator.Close()
-	must(t, operator.Recover(t.Context(), b.stores[1:], nil))
-	b.killOnceHeard(0)
-	b.openDoors()
-	b.expectOriginals()
-}
-
-func TestClientsKeepAwayFromARecoveredBackupAtItsOriginalsAddress(t *testing.T) {
-	t.Parallel()
-	b := startBackedUp(t)
-	addr, lost := b.Node(0).Addr(), slices.Clone(b.stores[1:])
-	copied := b.startCopy(0, "127.0.0.1:0")
-	operator := admin.New([]string{copied.Addr()}, nil)
-	defer operator.Close()
-	must(t, operator.Recover(t.Context(), lost, nil))
-	copied.Close()
-	known := connect(t, b.Endpoints()[1:], nil)
-	b.killOnceHeard(0)
-	b.startCopy(0, addr)
-	for _, c := range []*client.Client{known, connect(t, b.Endpoints()[1:], nil)} {
-		for i := range 200 { // follower reads go to every replica, and a failure makes a client ask around
-			option := []client.ReadOption{{}, client.Recent()}[i%2]
-			if got, err := c.Get(t.Context(), []byte("k"), option); err != nil || string(got.Value) != "new" {
-				t.Fatalf("read %d: got %q, %v", i, got.Value, err)
-			}
-			time.Sleep(5 * time.Millisecond)
-		}
-	}
 }
 
 func TestNodeThatJoinedSinceTheCopyJoinsNoClustersTogether(t *testing.T) {
@@ -352,4 +297,21 @@ func TestCopyThatHasLostItsClustersNameSparesTheOriginal(t *testing.T) {
 	b.openDoors()
 	b.startCopy(0, b.oldAddrs[0])
 	b.expectOriginals()
+}
+
+func TestStoreThatWasRemovedAndThenDamagedIsNotReleased(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	old := c.Node(0).StoreID()
+	c.Kill(0)
+	operator := admin.New(c.Endpoints(), nil)
+	defer operator.Close()
+	must(t, operator.DeclareGone(t.Context(), &seampb.NodeStatus{Store: old}))
+	scribble(t, filepath.Join(c.Dir(0), "store"))
+	c.Restart(0)
+	c.WaitHealthy()
+	time.Sleep(time.Second)
+	if names, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {
+		t.Errorf("it has %v", names)
+	}
 }

@@ -85,11 +85,11 @@ func (in *instance) explainDoubt(usage *membership.Usage, unrecorded int) {
 	}
 	if usage.Doubt != in.doubt && usage.Doubt != "" {
 		in.n.cfg.Logger.Warn(`this node is the only voter of some ranges, which wait in case they have since moved to nodes that it does not know. `+
-			`Start those nodes. If there are none, run "seam init --force" on this one`, "why", usage.Doubt)
+			`Start those nodes. If there are none, take them out of --join; a copied folder needs "seam salvage"`, "why", usage.Doubt)
 	}
 	if len(usage.OldDisks) > 0 && !slices.Equal(usage.OldDisks, in.oldDisks) {
 		in.n.cfg.Logger.Warn(`ranges wait, and some of their voters run on old copies of their disks. Start every voter on its newest disk, `+
-			`or give up what a copy has lost by running "seam init --force" on its node`, "stores", usage.OldDisks)
+			`or move what survives to a new cluster with "seam salvage"`, "stores", usage.OldDisks)
 	}
 	in.doubt, in.oldDisks = usage.Doubt, usage.OldDisks
 }

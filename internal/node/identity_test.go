@@ -87,23 +87,22 @@ func TestFounderThatWasToldOfOneOtherNodeDoesNotServeAlone(t *testing.T) {
 
 func TestHistoryOfAFounderThatServedAloneReplacesNothing(t *testing.T) {
 	t.Parallel()
-	c := restoredFounder(t, func(*testcluster.Cluster) []string { return nil })
-	eventually(t, "an operator's mistake", func() bool {
-		_, err := c.Admin(0).Init(t.Context(), &seampb.InitRequest{Force: true})
-		return err == nil
-	})
-	alone, copied := connect(t, c.Endpoints()[:1], nil), c.Node(0).StoreID()
+	s := newSite(t)
+	founder := s.found(1)[0]
+	founder.kill()
+	image := founder.image()
+	s.start(founder)
+	all := s.outgrow(founder, s.add(2, founder))
+	s.startOn([]string{image}, founder)
+	alone, copied := s.client(founder), founder.node.StoreID()
 	for _, key := range "zyxwvutsrqponm" { // its generations overtake the cluster's
 		must(t, alone.Split(t.Context(), []byte{byte(key)}))
 	}
-	c.Restart(1)
-	c.Restart(2)
-	eventually(t, "the copy to be set aside", func() bool { return c.Node(0).StoreID() != copied })
-	c.WaitHealthy()
-	for i := range 3 {
-		if got, err := connect(t, c.Endpoints()[i:i+1], nil).Get(t.Context(), []byte("k")); err != nil || string(got.Value) != "new" {
-			t.Errorf("node %d: got %q, %v", i, got.Value, err)
-		}
+	s.start(all[1:]...)
+	eventually(t, "the copy to be set aside", func() bool { return founder.node.StoreID() != copied })
+	s.awaitWhole(all...)
+	for _, m := range all {
+		s.expect("new", m)
 	}
 }
 
@@ -180,9 +179,6 @@ func TestCommandsTellAWipedStoreFromItsSuccessor(t *testing.T) {
 	defer operator.Close()
 	if err := operator.MayStop(t.Context(), old); err == nil {
 		t.Error("the old store's address may be stopped")
-	}
-	if _, _, err := operator.PlanRecovery(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "may hold newer data") {
-		t.Errorf("a recovery that does not name the old store: %v", err)
 	}
 }
 

@@ -86,7 +86,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
-		Rebuild: n.rebuilding, Halted: n.halted, LostSector: n.lostSector, Recoverer: n.client,
+		Halted: n.halted, LostSector: n.lostSector, Recoverer: n.client,
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 	})
 	if err != nil {
@@ -105,7 +105,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: cfg.Dir, Saved: saved, Endpoint: endpoint, Directory: n.directory,
 		Self: membership.Self{
 			Incarnation: in.store.Incarnation(), Boot: in.store.Boot(), Syncs: in.store.SyncsAtOpen(), Rewound: in.store.Rewound(),
-			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(), PastFounding: in.store.PastFounding(), Followed: n.following,
+			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(), PastFounding: in.store.PastFounding(),
 			Seeds: cfg.Join, Company: n.company(), Cluster: cfg.Cluster, Versions: cfg.versions(),
 		},
 		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
@@ -241,12 +241,6 @@ func (s served) Inspect(req *seampb.InspectRequest) (resp *seampb.InspectRespons
 	}
 	if req.Audit {
 		resp.Problems, err = s.Audit()
-	}
-	if req.Remnants && err == nil {
-		resp.Remnants, err = s.Remnants()
-	}
-	if req.Transactions && err == nil {
-		resp.Transactions, err = s.Transactions()
 	}
 	return resp, err
 }

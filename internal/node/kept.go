@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quarantine"
@@ -49,10 +48,10 @@ func (in *instance) reviewKept() {
 	}
 	var now kept
 	tiling := sync.OnceValue(in.confirmRanges)
-	forfeit, _ := seampb.LastForfeit(in.links.Load().members.Lineage())
+	recovered := in.members().Recovered()
 	for i, k := range all {
 		if quarantine.Due(all, i, time.Now(), short) {
-			if err = errForfeited; forfeit == 0 {
+			if err = errRecovered; !recovered {
 				err = n.folder().Delete(k, tiling(), soundIn(in.cluster()))
 			}
 			if err == nil {
@@ -71,8 +70,8 @@ func (in *instance) reviewKept() {
 	n.lastKept.Store(&now)
 }
 
-// errForfeited is why ranges speak for nothing after a forfeit, as rebuilt ones do. Their descriptors do not show it.
-var errForfeited = errors.New(`it may hold writes that "seam init --force" gave up, so only an operator may delete it`)
+// errRecovered is why ranges speak for nothing in a cluster that an earlier version recovered in place.
+var errRecovered = errors.New("it may hold writes that a recovery gave up, so only an operator may delete it")
 
 // confirmRanges leaves gaps where it gets no answer.
 func (in *instance) confirmRanges() *inquiry.Tiling {

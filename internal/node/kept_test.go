@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"encoding/base64"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -101,7 +99,7 @@ func TestStoreThatCannotBeReadIsRebuilt(t *testing.T) {
 	check()
 }
 
-func TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites(t *testing.T) {
+func TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority(t *testing.T) {
 	t.Parallel()
 	disk := &sizedDisk{FS: vfs.Default}
 	disk.free.Store(20 << 30)
@@ -111,63 +109,18 @@ func TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites(t *testing.T) {
 	c.Kill(2)
 	_, err := connect(t, c.Endpoints()[:2], nil).Put(t.Context(), []byte("late"), []byte("only on two"))
 	must(t, err)
-	lost := []uint64{c.Node(0).StoreID(), c.Node(1).StoreID()}
-	for i := range lost {
+	for i := range 2 {
 		c.Kill(i)
 		scribble(t, filepath.Join(c.Dir(i), "store"))
 	}
 	for i := range 3 {
 		c.Restart(i)
 	}
-	operator := admin.New(c.Endpoints()[2:], nil)
-	defer operator.Close()
-	eventually(t, "the recovery", func() bool { return operator.Recover(t.Context(), lost, nil) == nil })
-	c.WaitHealthy()
 
 	// Room is short, so the folders are due, and are looked at every three seconds.
 	time.Sleep(7 * time.Second)
 	if !exists(0, "store.aside") || !exists(1, "store.aside") {
 		t.Fatal("the last copy of a write was deleted")
-	}
-}
-
-// The copy may be the last of keys whose range has gone back.
-func TestCopyOfAReplicaOutlastsAForfeit(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	s.gated = true
-	all, disk := s.found(3), halfEmptyDisk()
-	all[2].kill()
-	all[2].fs = disk
-	s.start(all[2])
-	copied := filepath.Join(all[2].dir, "store", "diverged", "range-1-replica-9.jsonl")
-	must(t, os.MkdirAll(filepath.Dir(copied), 0o700))
-	must(t, os.WriteFile(copied, nil, 0o600))
-	for i, backup := range s.leaveThirdBehind(all) {
-		all[i].replaceDisk(backup)
-	}
-	s.isolate()
-	s.start(all[:2]...)
-	all[1].accept()
-	s.awaitWhole(all...)
-
-	disk.free.Store(20 << 30)
-	time.Sleep(7 * time.Second) // room is short, so the copy is due
-	if _, err := os.Stat(copied); err != nil {
-		t.Errorf("the copy was deleted: %v", err)
-	}
-}
-
-func TestReplicaThatARecoveryPassesOverIsCopied(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte("last"))
-	must(t, err)
-	_, err = c.Admin(0).Recover(t.Context(), &seampb.RecoverRequest{Store: c.Node(0).StoreID(), Keep: []uint64{1}})
-	must(t, err)
-	copied, err := os.ReadFile(filepath.Join(c.Dir(0), "store", "diverged", "range-1-replica-1.jsonl"))
-	if err != nil || !strings.Contains(string(copied), base64.StdEncoding.EncodeToString([]byte("last"))) {
-		t.Errorf("got %s, %v", copied, err)
 	}
 }
 
@@ -192,20 +145,5 @@ func TestDamagedStoreIsNotDeletedOnAnotherClustersWord(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(c.Dir(i), "store.aside")); err != nil {
 			t.Errorf("the old cluster's data was deleted: %v", err)
 		}
-	}
-}
-
-func TestSecondCopyOfAReplicaLeavesTheFirst(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	for _, value := range []string{"first!", "second"} {
-		_, err := connect(t, c.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte(value))
-		must(t, err)
-		_, err = c.Admin(0).Recover(t.Context(), &seampb.RecoverRequest{Store: c.Node(0).StoreID(), Keep: []uint64{1}})
-		must(t, err)
-	}
-	copied, err := os.ReadFile(filepath.Join(c.Dir(0), "store", "diverged", "range-1-replica-1.jsonl"))
-	if err != nil || !strings.Contains(string(copied), base64.StdEncoding.EncodeToString([]byte("first!"))) {
-		t.Errorf("got %s, %v", copied, err)
 	}
 }

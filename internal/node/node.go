@@ -19,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/directory"
@@ -67,12 +66,6 @@ type Node struct {
 	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
 	halted     []*store.ReplicaError
 	lostSector *store.ReadError
-	// following is set while supervise opens the store again for a new lineage.
-	following bool
-
-	// orders go to supervise, which sets rebuilding while it opens the store for one.
-	orders     chan rebuildOrder
-	rebuilding *seampb.RecoverRequest
 
 	failed chan error
 	ctx    context.Context
@@ -87,7 +80,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), orders: make(chan rebuildOrder), failed: make(chan error, 1)}
+	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), failed: make(chan error, 1)}
 	n.cfg.Logger, n.disk.take = n.history.Logger(cfg.Logger), n.diskUsage
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
@@ -134,7 +127,7 @@ func (n *Node) listen() (err error) {
 	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Memory: plan,
-		Certs: n.certs, Logger: n.cfg.Logger, History: n.history, Relay: n.relay, Rebuild: n.rebuild,
+		Certs: n.certs, Logger: n.cfg.Logger, History: n.history, Relay: n.relay,
 		Disk: func() (total, free int64) {
 			usage := n.disk.get()
 			return int64(usage.TotalBytes), int64(usage.AvailBytes)

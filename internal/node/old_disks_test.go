@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,17 +21,12 @@ import (
 
 // These tests restore or lose two of a range's three disks, where some node or machine can tell.
 
-// accept gives up what the machine's old disk has lost, as "seam status" says to.
-func (m *machine) accept() {
-	t, operator := m.site.t, m.site.operator(m)
-	t.Helper()
-	eventually(t, "the word for an old disk to be taken", func() bool {
-		answer, err := operator.Init(t.Context(), true)
-		if err != nil && admin.Code(err) != codes.AlreadyExists { // which only means that no range waits yet
-			t.Log(err)
-		}
-		return answer.GetAccepted()
-	})
+// refuseInit fails the test unless "seam init --force" is refused, as on any node of a cluster.
+func (m *machine) refuseInit() {
+	m.site.t.Helper()
+	if _, err := m.site.operator(m).Init(m.site.t.Context(), true); admin.Code(err) != codes.AlreadyExists {
+		m.site.t.Fatalf("init --force ended with %v", err)
+	}
 }
 
 // hearGoOn waits until the machine knows that the others are past any backup from before they started.
@@ -71,11 +65,8 @@ func TestTwoDisksThatAreKnownToBeOldGiveNoAnswer(t *testing.T) {
 	s.isolate()
 	s.start(all[:2]...)
 	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) == 2 })
+	all[1].refuseInit()
 	s.expectOnly("new", electionsWait, all...)
-
-	// An operator may give the write up.
-	all[1].accept()
-	s.expect("later", all[2])
 }
 
 func TestOldDiskAndDamagedDiskGiveNoAnswer(t *testing.T) {
@@ -169,65 +160,13 @@ func TestOldDisksGiveNoAnswerThoughOlderOnesRanBeforeThem(t *testing.T) {
 	s.expectOnly("new", 2*electionsWait, all...)
 }
 
-// The reboot has left no count to displace.
-func TestDiskThatAnOperatorGaveUpAfterARebootGivesNoAnswer(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	lone := s.found(1)[0]
-	backup, givenUp := lone.backUp(), lone.dir
-	for range 200 {
-		s.put("given up", lone)
-	}
-	lone.replaceDisk(backup)
-	s.start(lone)
-	lone.awaitDoubt("is a copy")
-	_, err := s.operator(lone).Init(t.Context(), true)
-	must(t, err)
-	s.put("new", lone)
-	lone.kill()
-	lone.dir = givenUp
-	s.start(lone)
-	s.expectOnly("new", electionsWait, lone)
-}
-
-// The disks that the copies displaced have made more syncs, and lack what the copies then acknowledged.
-func TestDisksThatAnOperatorGaveUpGiveNoAnswer(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	all := s.found(3)
-	s.kill(all...)
-	var other []string
-	for _, m := range all {
-		other = append(other, t.TempDir())
-		must(t, os.CopyFS(other[len(other)-1], os.DirFS(m.dir)))
-	}
-	swap := func() {
-		s.kill(all...)
-		for i, m := range all {
-			m.dir, other[i] = other[i], m.dir
-		}
-		s.start(all...)
-	}
-	s.start(all...)
-	s.awaitWhole(all...)
-	for range 200 {
-		s.put("given up", all...)
-	}
-	swap()
-	all[0].accept()
-	all[1].accept()
-	s.put("new", all...)
-	swap()
-	s.expectOnly("new", 2*electionsWait, all...)
-}
-
 // The third node has heard the first get past its backup, so the operator is told.
 func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	s.gated = true
 	all := s.found(3)
-	old, dead := all[0].node.StoreID(), all[1].node.StoreID()
+	dead := all[1].node.StoreID()
 	all[0].replaceDisk(s.leaveThirdBehind(all)[0])
 	all[1].kill()
 	s.isolate()
@@ -238,18 +177,12 @@ func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 	}
 	s.expectOnly("new", electionsWait, all[2])
 
-	if _, err := s.operator(all[0]).Init(t.Context(), true); !errors.Is(err, admin.ErrNodeAway) {
-		t.Fatalf("the word, with a node away, gave %v", err)
-	}
+	all[0].refuseInit()
 	s.expectOnly("new", time.Second, all[2])
-
-	all[0].kill()
-	must(t, s.operator(all[2]).Recover(t.Context(), []uint64{old, dead}, nil))
-	s.expect("later", all[2])
 }
 
 // Each machine knows that its folder was put back. The first two have since rebooted too.
-func TestClusterThatWasPutBackWholeGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
+func TestClusterThatWasPutBackWholeWaits(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	all := s.putBackWhole()
@@ -258,30 +191,13 @@ func TestClusterThatWasPutBackWholeGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
 		s.powerOff(m)
 	}
 	s.start(all...)
-	all[0].accept()
+	for _, m := range all {
+		m.refuseInit()
+	}
 	s.expectOnly("new", electionsWait, all...)
 	if s.warned("old copies of their disks") == "" {
 		t.Error("no log says why the range waits")
 	}
-	all[1].accept()
-	s.expect("old", all...)
-	s.awaitWhole(all...)
-}
-
-// Each word restarts every store, which is then a new incarnation, and the range needs two words.
-func TestWordsAddUpOnMachinesWithNoSyncCounter(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	all := s.putBackWhole()
-	for _, m := range all {
-		s.start(m) // to note that its disk is old
-		m.kill()
-		m.memory = ""
-	}
-	s.start(all...)
-	all[0].accept()
-	all[1].accept()
-	s.expect("old", all...)
 }
 
 // putBackWhole returns three machines that are stopped, and have lost the write of "new". Their sync counters have not.
@@ -318,8 +234,6 @@ func TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer(t *testing.T) {
 	s.isolate()
 	s.start(all[0])
 	s.expectOnly("new", electionsWait, all[2])
-	all[0].accept()
-	s.expect("later", all[2])
 }
 
 // Two rebooted nodes save their lists of peers once, can then save them no more, and lose power again.

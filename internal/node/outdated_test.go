@@ -107,14 +107,9 @@ func TestBackupsStopServingOnceTheyAreShownToBeOld(t *testing.T) {
 				t.Error("the witness has stopped")
 			}
 
-			leftOut := storesOf(witness)
 			s.powerOff(all...)
 			s.start(voters...)
 			s.expectRefusal(voters...)
-			s.removeByForce(leftOut, voters...) // the word needs every node that is not gone
-			voters[0].accept()
-			s.expect("old", voters...)
-			s.awaitWhole(voters...)
 		})
 	}
 }
@@ -181,11 +176,6 @@ func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
 	}
 	s.isolate()
 	s.expectRefusal(voters...)
-	leftOut := storesOf(witness) // it keeps the backups out, and so cannot follow them
-	witness.kill()
-	s.removeByForce(leftOut, voters...)
-	voters[2].accept()
-	s.expect("new", voters...)
 }
 
 // Each voter is restored while the other two are recorded, and only the witness has heard it get further.
@@ -240,8 +230,6 @@ func TestOneLaterBackupDoesNotStopARestoredCluster(t *testing.T) {
 	voters[0].replaceDisk(later)
 	s.start(voters[0])
 	s.expectRefusal(voters[1:]...)
-	voters[1].accept()
-	s.expect("new", voters[1:]...)
 }
 
 // The third voter knows one disk to be old, and takes the other for sound. Only the witness knows better.

@@ -150,18 +150,10 @@ func (n *Node) supervise() {
 		select {
 		case cause = <-in.store.Failed():
 		case cause = <-fenced:
-		case order := <-n.orders:
-			if cause = n.carryOut(in, order); cause == nil {
-				continue
-			}
 		case <-n.ctx.Done():
 			return
 		}
-		if errors.Is(cause, membership.ErrNewLineage) {
-			n.cfg.Logger.Warn("restarting the store, to take part in a recovery")
-		} else {
-			n.cfg.Logger.Error("the store has stopped", "store", in.id, "cause", cause)
-		}
+		n.cfg.Logger.Error("the store has stopped", "store", in.id, "cause", cause)
 		if err := n.replace(in, cause); err != nil {
 			n.failed <- err
 			return
@@ -215,8 +207,6 @@ func (n *Node) replace(old *instance, cause error) error {
 	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {
 		return fmt.Errorf("data folder %s: %w", n.cfg.Dir, cause)
 	}
-	n.following = errors.Is(cause, membership.ErrNewLineage)
-	defer func() { n.following = false }()
 	var err error
 	for pause := firstReopenPause; n.rest(pause); pause = nextPause(pause, err) {
 		err = nil

@@ -13,13 +13,11 @@ import (
 // are not rolled back with it: the command line, and what the machine knows of the folder's files.
 //
 // So a sole voter that has not proved its disk goes on only if every --join address has led to a store
-// that its survey asks, and its folder is not known to be a copy. Otherwise it takes an operator's word.
+// that its survey asks, and its folder is not known to be a copy. Otherwise it waits, or is salvaged.
 
 // Doubt says why a sole voter may not trust a survey of the stores in a view, or returns "".
 func (s *Protocol) Doubt(v *View) string {
-	if s.vouched {
-		return ""
-	} else if s.copied {
+	if s.copied {
 		return "its data folder is a copy, or has lost its list of peers"
 	}
 	asked := func(m Member) bool { return m.Store != s.self.Store && m.Status != placement.Gone }
@@ -34,12 +32,6 @@ func (s *Protocol) Doubt(v *View) string {
 		return ""
 	}
 	return fmt.Sprintf("no member of its cluster has answered at %s", strings.Join(missing, ", "))
-}
-
-// Vouch takes an operator's word that the cluster has no stores but those that this process knows.
-func (s *Protocol) Vouch() {
-	s.vouched, s.copied = true, false
-	s.roster.position++
 }
 
 // Recorded notes that every range of the store has recorded its incarnation, so that it no
@@ -66,21 +58,6 @@ func (m *Membership) Doubt() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.protocol.Doubt(m.View())
-}
-
-// Vouch ends a sole voter's wait on an operator's word. It reports false if there is no such wait.
-func (m *Membership) Vouch() bool {
-	m.mu.Lock()
-	waits := m.own.GetUsage().GetDoubt() != ""
-	if waits {
-		m.protocol.Vouch()
-	}
-	m.mu.Unlock()
-	if waits {
-		m.cfg.Logger.Warn("going on as the only voter, on an operator's word")
-		_ = m.save() // or the word is needed again after a reboot
-	}
-	return waits
 }
 
 // Recorded is the Protocol's.

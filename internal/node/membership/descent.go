@@ -3,7 +3,6 @@ package membership
 import (
 	"slices"
 
-	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
@@ -20,8 +19,6 @@ func (s *Protocol) Descent(store, incarnation, recorded uint64) quorum.Descent {
 		return quorum.Unproven
 	case left == nil && noteOf(recorded, r.Lost) == nil:
 		return quorum.Rival
-	case t.Accepted:
-		return quorum.Unproven
 	case left.GetSyncs() < r.reached(recorded), left.GetSyncs() <= t.RewoundAt: // which includes a disk that holds none of it
 		return quorum.Forgetful
 	}
@@ -66,15 +63,6 @@ func (s *Protocol) weighOverheard(store uint64) {
 	}
 }
 
-// Accept takes an operator's word that the ranges may go on with this process's disk, old as it is.
-// It holds for this incarnation, since the next may be on yet another copy, unless that is Self.Followed.
-func (s *Protocol) Accept() {
-	s.tenure = s.tenure.CloneVT()
-	s.tenure.Accepted = true
-	s.succeed(s.tenure)
-	s.mustSave()
-}
-
 // Descent is the Protocol's.
 func (m *Membership) Descent(store, incarnation, recorded uint64) quorum.Descent {
 	m.mu.Lock()
@@ -96,39 +84,4 @@ func (m *Membership) Witness(store, incarnation, syncs uint64) {
 	before := m.roster.position
 	m.protocol.Witness(store, incarnation, syncs)
 	m.followUp(before)
-}
-
-// Accept takes an operator's word to go on with old disks. It does nothing, and reports false, unless the node
-// is outdated, or some range waits and knows this disk to be old.
-func (m *Membership) Accept() bool {
-	view := m.View()
-	awaited := view.ReportsOld(m.self.store)
-	if !awaited && view.Outdated == nil {
-		return false
-	}
-	m.mu.Lock()
-	before := m.roster.position
-	if m.protocol.Forgive(); awaited {
-		m.protocol.Accept()
-	}
-	m.followUp(before)
-	m.mu.Unlock()
-	m.cfg.Logger.Warn("going on without what old copies of disks have lost, on an operator's word")
-	_ = m.save() // or the word is needed again after a restart
-	return true
-}
-
-// AwaitsWord reports whether Accept or Vouch would take an operator's word.
-func (m *Membership) AwaitsWord() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	view := m.View()
-	return view.ReportsOld(m.self.store) || view.Outdated != nil || m.own.GetUsage().GetDoubt() != ""
-}
-
-// ReportsOld reports whether some live store has a range that waits, and knows a store's disk to be old.
-func (v *View) ReportsOld(store uint64) bool {
-	return slices.ContainsFunc(v.Members, func(m Member) bool {
-		return m.Status == placement.Live && slices.Contains(m.Facts.GetUsage().GetOldDisks(), store)
-	})
 }

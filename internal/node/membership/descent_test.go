@@ -165,22 +165,20 @@ func TestLineOutlastsTheListOfPeers(t *testing.T) {
 	}
 }
 
-func TestOperatorsWordForAnOldDiskHoldsForOneIncarnation(t *testing.T) {
+func TestOldDiskStaysOldThroughRestartsAndReboots(t *testing.T) {
 	peer, s := started(2, 2), rebooted(started(1, 1), 99)
 	call(s, peer)
 	peer.Witness(1, 1, 100)
-	expect := func(when string, want quorum.Descent) {
-		if !call(s, peer) || peer.Descent(1, s.self.Incarnation, 1) != want {
+	expectOld := func(when string) {
+		if !call(s, peer) || peer.Descent(1, s.self.Incarnation, 1) != quorum.Forgetful {
 			t.Errorf("%s, the peer knows %v", when, peer.record(1))
 		}
 	}
-	expect("before the word", quorum.Forgetful)
-	s.Accept()
-	expect("after it", quorum.Unproven)
+	expectOld("at first")
 	s = started(1, s.self.Incarnation, s.Records()...)
-	expect("after a restart", quorum.Unproven)
+	expectOld("after a restart")
 	s = rebooted(s, 200)
-	expect("after a reboot", quorum.Forgetful)
+	expectOld("after a reboot")
 }
 
 // Only the later of two backups has heard the other's store get further, and no news is exchanged.

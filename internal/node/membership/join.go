@@ -100,7 +100,7 @@ func (m *Membership) greet(ctx context.Context, addr string, g *Greeting) (Peer,
 	c.SetDeadline(time.Now().Add(greetingTimeout))
 	peer, w := peerOf(c.Peer), new(Welcome)
 	m.checkOldCopy(peer)
-	m.checkLineage(peer)
+	m.checkLeftOut(peer)
 	m.checkVersion(peer)
 	m.mu.Lock()
 	m.protocol.Address(g, peer, addr)
@@ -132,7 +132,7 @@ func (m *Membership) welcome(c *transport.Conn) {
 		return
 	}
 	m.checkOldCopy(peer)
-	m.checkLineage(peer)
+	m.checkLeftOut(peer)
 	m.hearOfSelf(peer, g.Yours)
 	m.mu.Lock()
 	accepted := m.protocol.Visit(peer, g, time.Now())

@@ -8,7 +8,7 @@
 //
 // All of that is hints. The decisions that cannot be undone are Protocol's: which
 // cluster a node is in, which process speaks for a store, and which stores are gone
-// (protocol.go, lobby.go, tenure.go, vet.go, lineage.go).
+// (protocol.go, lobby.go, tenure.go, vet.go, leftout.go).
 package membership
 
 import (
@@ -196,12 +196,12 @@ func (m *Membership) ClusterID() string { return m.identity.Load().GetCluster() 
 
 // Process names this one to clients.
 func (m *Membership) Process() *seampb.Process {
-	return &seampb.Process{Store: m.self.store, Incarnation: m.cfg.Self.Incarnation, Lineage: m.Lineage()}
+	return &seampb.Process{Store: m.self.store, Incarnation: m.cfg.Self.Incarnation}
 }
 
 // Fenced delivers the reason if this store turns out to be gone, ousted or an old copy. Its
 // ranges may have gone on without it, so it must never take part again. It also delivers ErrCopy, ErrVersion,
-// ErrWrongFolder, ErrLeftBehind and ErrNewLineage, for which nothing is set aside.
+// ErrWrongFolder and ErrLeftBehind, for which nothing is set aside.
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
 // Mark records an operator's word about a store, durably, and spreads it.

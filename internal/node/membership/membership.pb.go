@@ -91,7 +91,7 @@ const (
 	Trust_SHARED Trust_Kind = 2
 	// They could not, since one was known to be old, or was gone.
 	Trust_SOLE Trust_Kind = 3
-	// It was mistaken, and an operator has given up what was lost.
+	// It was mistaken, and an operator gave up what was lost. Only earlier versions wrote this.
 	Trust_FORGIVEN Trust_Kind = 4
 )
 
@@ -153,10 +153,8 @@ type Identity struct {
 	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 	// The store that founded the cluster, and so the only one that can begin a history.
 	Founder uint64 `protobuf:"varint,5,opt,name=founder,proto3" json:"founder,omitempty"`
-	// A random ID for each recovery that the cluster has been through, oldest first.
-	Lineage []uint64 `protobuf:"fixed64,6,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
-	// The recoveries that may come next, on an operator's word.
-	Invitations   []uint64 `protobuf:"fixed64,7,rep,packed,name=invitations,proto3" json:"invitations,omitempty"`
+	// The recoveries in place that earlier versions put the cluster through (leftout.go).
+	Lineage       []uint64 `protobuf:"fixed64,6,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,13 +227,6 @@ func (x *Identity) GetFounder() uint64 {
 func (x *Identity) GetLineage() []uint64 {
 	if x != nil {
 		return x.Lineage
-	}
-	return nil
-}
-
-func (x *Identity) GetInvitations() []uint64 {
-	if x != nil {
-		return x.Invitations
 	}
 	return nil
 }
@@ -743,9 +734,7 @@ type Tenure struct {
 	// The boot at which the store began its list of peers. One that has lost the list has another.
 	Memory uint64 `protobuf:"fixed64,7,opt,name=memory,proto3" json:"memory,omitempty"`
 	// The syncs that the disk held when its machine last showed it to be an old copy, or 0.
-	RewoundAt uint64 `protobuf:"varint,8,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
-	// An operator has given up whatever this incarnation's disk has forgotten.
-	Accepted      bool `protobuf:"varint,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	RewoundAt     uint64 `protobuf:"varint,8,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,13 +816,6 @@ func (x *Tenure) GetRewoundAt() uint64 {
 		return x.RewoundAt
 	}
 	return 0
-}
-
-func (x *Tenure) GetAccepted() bool {
-	if x != nil {
-		return x.Accepted
-	}
-	return false
 }
 
 // Ended is an incarnation that a tenure follows.
@@ -1786,15 +1768,14 @@ var File_internal_node_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"\xc2\x01\n" +
+	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"\xa6\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
 	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
-	"\alineage\x18\x06 \x03(\x06R\alineage\x12 \n" +
-	"\vinvitations\x18\a \x03(\x06R\vinvitations\"\xe0\x02\n" +
+	"\alineage\x18\x06 \x03(\x06R\alineageJ\x04\b\a\x10\b\"\xe0\x02\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1852,7 +1833,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\aRETIRED\x10\x03\"<\n" +
 	"\bWriteOff\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x16\n" +
-	"\x06stands\x18\x02 \x01(\bR\x06stands\"\xf9\x01\n" +
+	"\x06stands\x18\x02 \x01(\bR\x06stands\"\xe3\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1862,8 +1843,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x03(\v2\x19.seam.membership.v1.EndedR\x05ended\x12\x16\n" +
 	"\x06memory\x18\a \x01(\x06R\x06memory\x12\x1d\n" +
 	"\n" +
-	"rewound_at\x18\b \x01(\x04R\trewoundAt\x12\x1a\n" +
-	"\baccepted\x18\t \x01(\bR\baccepted\"?\n" +
+	"rewound_at\x18\b \x01(\x04R\trewoundAtJ\x04\b\t\x10\n" +
+	"\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xf6\x01\n" +

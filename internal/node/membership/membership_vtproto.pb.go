@@ -41,11 +41,6 @@ func (m *Identity) CloneVT() *Identity {
 		copy(tmpContainer, rhs)
 		r.Lineage = tmpContainer
 	}
-	if rhs := m.Invitations; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Invitations = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -203,7 +198,6 @@ func (m *Tenure) CloneVT() *Tenure {
 	r.Incarnation = m.Incarnation
 	r.Memory = m.Memory
 	r.RewoundAt = m.RewoundAt
-	r.Accepted = m.Accepted
 	if rhs := m.EndedBoots; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -562,15 +556,6 @@ func (this *Identity) EqualVT(that *Identity) bool {
 			return false
 		}
 	}
-	if len(this.Invitations) != len(that.Invitations) {
-		return false
-	}
-	for i, vx := range this.Invitations {
-		vy := that.Invitations[i]
-		if vx != vy {
-			return false
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -856,9 +841,6 @@ func (this *Tenure) EqualVT(that *Tenure) bool {
 		return false
 	}
 	if this.RewoundAt != that.RewoundAt {
-		return false
-	}
-	if this.Accepted != that.Accepted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1391,15 +1373,6 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Invitations) > 0 {
-		for iNdEx := len(m.Invitations) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Invitations[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Invitations)*8))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if len(m.Lineage) > 0 {
 		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
@@ -1982,16 +1955,6 @@ func (m *Tenure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Accepted {
-		i--
-		if m.Accepted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.RewoundAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewoundAt))
@@ -2978,9 +2941,6 @@ func (m *Identity) SizeVT() (n int) {
 	if len(m.Lineage) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*8)) + len(m.Lineage)*8
 	}
-	if len(m.Invitations) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Invitations)*8)) + len(m.Invitations)*8
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3212,9 +3172,6 @@ func (m *Tenure) SizeVT() (n int) {
 	}
 	if m.RewoundAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewoundAt))
-	}
-	if m.Accepted {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3769,58 +3726,6 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
-			}
-		case 7:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Invitations = append(m.Invitations, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Invitations) == 0 {
-					m.Invitations = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Invitations = append(m.Invitations, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Invitations", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -5299,26 +5204,6 @@ func (m *Tenure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Accepted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Accepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7695,58 +7580,6 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
-		case 7:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Invitations = append(m.Invitations, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Invitations) == 0 {
-					m.Invitations = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Invitations = append(m.Invitations, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Invitations", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9252,26 +9085,6 @@ func (m *Tenure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Accepted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Accepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

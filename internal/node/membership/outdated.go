@@ -23,7 +23,7 @@ func (s *Protocol) Trust(store, incarnation, recorded uint64, how quorum.Relianc
 		return
 	}
 	r, kind := &Record{Store: store}, Trust_SHARED
-	if how == quorum.Wary || t.Accepted || s.Descent(store, incarnation, recorded) != quorum.Unproven {
+	if how == quorum.Wary || s.Descent(store, incarnation, recorded) != quorum.Unproven {
 		kind = Trust_WARY
 	} else if how == quorum.Sole {
 		kind = Trust_SOLE
@@ -60,7 +60,7 @@ func (r *Record) tookIn(theirs *Record) bool {
 	return slices.ContainsFunc(theirs.GetTrusts(), needless.EqualVT)
 }
 
-// mistaken returns the trusts in a store that its counts of syncs refute, and that no operator has forgiven.
+// mistaken returns the trusts in a store that its counts of syncs refute.
 func (r *Record) mistaken() (trusts []*Trust) {
 	for _, t := range r.Trusts {
 		if (t.Kind == Trust_SHARED || t.Kind == Trust_SOLE) && t.Syncs < r.reached(t.Incarnation) {
@@ -86,21 +86,9 @@ func (r *roster) outdated() (stores []uint64) {
 	return stores
 }
 
-// Forgive takes an operator's word that the cluster may go on without what the outdated stores are known to have lost.
-func (s *Protocol) Forgive() {
-	for _, store := range s.roster.outdated() {
-		for _, t := range s.record(store).mistaken() {
-			s.hear(&Record{Store: store, Trusts: []*Trust{{Incarnation: t.Incarnation, Syncs: t.Syncs, Kind: Trust_FORGIVEN}}})
-		}
-	}
-}
-
 // Refusal says why the node answers no client, and what ends that, or returns "".
 func (v *View) Refusal() string {
-	if v.SupersededBy != "" {
-		return fmt.Sprintf("%s has been through a recovery without this node, which misses too many stores to take that for a stray copy; "+
-			"if the recovery was meant, stop this node and empty its folder; if not, bring the missing nodes back, or stop the copy and restart this node", v.SupersededBy)
-	} else if v.Outdated == nil {
+	if v.Outdated == nil {
 		return ""
 	}
 	var names []string
@@ -109,7 +97,7 @@ func (v *View) Refusal() string {
 		names = append(names, fmt.Sprintf("store %d (%s)", store, m.Facts.GetAddr()))
 	}
 	return fmt.Sprintf("old copies of disks were taken for sound, for %s, so acknowledged writes may be missing; "+
-		`"seam init --force" on this node gives those up, and goes on`, strings.Join(names, " and "))
+		`start those nodes on their newest disks, or move what survives to a new cluster with "seam salvage"`, strings.Join(names, " and "))
 }
 
 // mergeTrusts keeps the highest kind of each.

@@ -16,7 +16,7 @@ func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
 		// syncs is what the disks hold. A range trusts those of some stores, after it knows others to be old.
 		syncs                [3]uint64
 		known, trusted, want []uint64
-		sole, accepted       bool
+		sole                 bool
 	}{
 		"three backups":                  {syncs: old, trusted: all, want: all},
 		"one of them known to be old":    {syncs: old, known: all[:1], trusted: all, want: all[1:]},
@@ -26,7 +26,6 @@ func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
 		"one beside a voter that's gone": {syncs: [3]uint64{99, 100, 100}, trusted: all[:2], sole: true, want: all[:1]},
 		"restores in turn":               {syncs: old},
 		"restores that were known of":    {syncs: old, known: all, trusted: all},
-		"disks that were accepted":       {syncs: old, trusted: all, accepted: true},
 	} {
 		leader, how := started(9, 9), quorum.Shared
 		if c.sole {
@@ -38,9 +37,6 @@ func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
 			original := started(store, store)
 			call(original, leader)
 			restored := rebooted(original, syncs)
-			if c.accepted {
-				restored.Accept()
-			}
 			if call(restored, leader); slices.Contains(c.known, store) {
 				leader.Witness(store, store, 100)
 			}
@@ -61,7 +57,9 @@ func TestOnlyBackupsThatPassedForSoundAreOutdated(t *testing.T) {
 			if got := rebooted(s, 1).View(time.Time{}).Outdated; !slices.Equal(got, c.want) {
 				t.Fatalf("%s: %v are outdated, after %v", name, got, news)
 			}
-			s.Forgive()
+			for _, store := range c.want { // as in the folder of an earlier version
+				s.Hear(&Record{Store: store, Trusts: []*Trust{{Incarnation: store, Syncs: 99, Kind: Trust_FORGIVEN}}})
+			}
 			if s.Hear(news...); s.View(time.Time{}).Outdated != nil {
 				t.Fatalf("%s: old news undoes an operator's word", name)
 			}

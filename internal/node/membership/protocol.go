@@ -34,8 +34,6 @@ type Self struct {
 	Syncs uint64
 	// Rewound is set if the machine's sync counter showed more than that.
 	Rewound bool
-	// Followed is set if the process has just closed this very store, to enter a new lineage. An operator's word then stands.
-	Followed bool
 	// PastFounding is set if the store made its cluster's first range, and is no longer alone with it.
 	PastFounding bool
 	// Past and RewoundAt are the store's own account of its disk, which outlasts the list of peers.
@@ -74,8 +72,8 @@ type Protocol struct {
 	overheard map[uint64][]*Ended
 	// left is where the disk ended, if this process began the incarnation, until the ranges have recorded that.
 	left *Ended
-	// copied is Records.Copied, and vouched an operator's word (alone.go).
-	copied, vouched bool
+	// copied is Records.Copied (alone.go).
+	copied bool
 	// unheard and connected are those of Records.
 	unheard   bool
 	connected uint64
@@ -143,7 +141,7 @@ func (s *Protocol) inherit(last *Tenure) *Tenure {
 		syncs, astray = past[0].Syncs, !same && last.GetIncarnation() != past[0].Incarnation
 	}
 	if last != nil {
-		s.connected, s.tenure.Memory, s.tenure.Accepted = records.Connected, last.Memory, (same || s.self.Followed) && last.Accepted
+		s.connected, s.tenure.Memory = records.Connected, last.Memory
 		s.unheard = s.self.Incarnation != s.self.Store && (records.Unheard || !same)
 		s.savedUnheard = records.Unheard && same
 	}

@@ -28,8 +28,6 @@ type roster struct {
 	version version.Version
 	// rival is the highest version of any facts about our store or our address.
 	rival int64
-	// otherSides are the recoveries that this process has met and takes no part in, by the store that showed each.
-	otherSides map[uint64]otherSide
 }
 
 // place is a store at an address.
@@ -74,7 +72,7 @@ const (
 )
 
 func newRoster(self place, deadAfter time.Duration) *roster {
-	return &roster{self: self, deadAfter: deadAfter, entries: map[uint64]*entry{}, alive: map[place]bool{}, otherSides: map[uint64]otherSide{}}
+	return &roster{self: self, deadAfter: deadAfter, entries: map[uint64]*entry{}, alive: map[place]bool{}}
 }
 
 // mention makes sure that a store has an entry, so that one known only by its ID
@@ -199,8 +197,6 @@ type View struct {
 	// Outdated are the stores that ranges took for sound, and that ran on old copies of their disks. The node
 	// answers no client while there are any.
 	Outdated []uint64
-	// SupersededBy is the address of a node that may have gone on in this one's place. It answers no client then either.
-	SupersededBy string
 	// expires is when time alone will next change it, or zero.
 	expires time.Time
 }
@@ -316,6 +312,6 @@ func (r *roster) view(now time.Time) *View {
 			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),
 		}
 	}
-	v.Cluster, v.SupersededBy = placement.NewCluster(stores), r.supersededBy(v)
+	v.Cluster = placement.NewCluster(stores)
 	return v
 }

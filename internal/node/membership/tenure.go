@@ -90,7 +90,7 @@ func (t *Tenure) recall(past []*wire.Reach) {
 
 // succeed returns the tenure in which t's holder follows that of last. It claims no syncs that t does not.
 func (t *Tenure) succeed(last *Tenure) *Tenure {
-	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation, Memory: t.Memory, RewoundAt: t.RewoundAt, Accepted: t.Accepted}
+	next := &Tenure{Epoch: max(t.Epoch, last.GetEpoch()) + 1, Boot: t.Boot, Incarnation: t.Incarnation, Memory: t.Memory, RewoundAt: t.RewoundAt}
 	for _, boot := range slices.Concat([]uint64{last.GetBoot()}, last.GetEndedBoots(), t.EndedBoots) {
 		if boot != 0 && boot != t.Boot && len(next.EndedBoots) < maxEndedBoots && !slices.Contains(next.EndedBoots, boot) {
 			next.EndedBoots = append(next.EndedBoots, boot)

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,22 +42,6 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 	if members == nil {
 		return nil, errNoStore
 	}
-	// A word that can give up writes counts only in a lineage that was begun for it, so that every range learns of
-	// the loss. The disk of a cluster's only store has each request whole or not at all, however old it is.
-	forfeited := len(req.Lineage) > 0 && slices.Equal(req.Lineage, members.Lineage())
-	alone := count(members.View().Members, func(m membership.Member) bool { return m.Status != placement.Gone }) == 1
-	if req.Force && (forfeited || alone) {
-		s.withStore(Store.Prevail)
-	}
-	switch {
-	case !req.Force:
-	case (forfeited || alone) && members.Vouch():
-		return s.resume(ctx, members)
-	case forfeited && members.Accept():
-		return &seampb.InitResponse{Cluster: members.ClusterID(), Accepted: true}, nil
-	case members.AwaitsWord():
-		return &seampb.InitResponse{Cluster: members.ClusterID(), NeedsForfeit: true}, nil
-	}
 	founding, err := members.Found(ctx, req.Force)
 	switch {
 	case errors.Is(err, membership.ErrInCluster):
@@ -93,20 +76,6 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 		return nil, status.Errorf(codes.DeadlineExceeded, "the cluster was founded, but its first range has only %d voters so far", resp.Voters)
 	}
 	return resp, nil
-}
-
-// resume waits until a sole voter has gone on, now that an operator has vouched for its disk.
-func (s *Server) resume(ctx context.Context, members *membership.Membership) (*seampb.InitResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, initTimeout)
-	defer cancel()
-	if await(ctx, func() bool {
-		self, _ := members.View().Member(members.Process().Store)
-		return self.Facts.GetUsage().GetWaiting() == 0
-	}) != nil {
-		return nil, status.Error(codes.DeadlineExceeded, `the node took your word, but still waits for nodes that it knows: see "seam status"`)
-	}
-	live := count(members.View().Members, func(m membership.Member) bool { return m.Status == placement.Live })
-	return &seampb.InitResponse{Cluster: members.ClusterID(), Nodes: uint32(live)}, nil
 }
 
 // Draining reports whether the node has been asked to shed its leaders.

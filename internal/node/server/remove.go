@@ -23,8 +23,8 @@ func (s *Server) Remove(_ context.Context, req *seampb.RemoveRequest) (*seampb.R
 	} else if !s.withStore(func(Store) {}) {
 		return nil, errNoStore
 	}
-	if req.Cluster != "" && (req.Cluster != members.ClusterID() || !slices.Equal(req.Lineage, members.Lineage())) {
-		return nil, errOtherLineage
+	if req.Cluster != "" && req.Cluster != members.ClusterID() {
+		return nil, status.Errorf(codes.Unavailable, "the node is in cluster %s, not %s", members.ClusterID(), req.Cluster)
 	}
 	s.removing.Lock()
 	defer s.removing.Unlock()

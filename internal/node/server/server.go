@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,8 +41,6 @@ type Store interface {
 	Slow() bool
 	Hung() bool
 	Stalled() bool
-	// Prevail notes that an operator prefers this disk to any that it displaced.
-	Prevail()
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
 	Unrecorded() int
 	// UnrecordedAsFarAsKnown does not count the ranges that the directory lacks.
@@ -72,8 +69,6 @@ type Config struct {
 	History *history.History
 	// Disk returns the size and the free space of the data folder's disk.
 	Disk func() (total, free int64)
-	// Rebuild restarts the store, which carries out the request as it opens.
-	Rebuild func(context.Context, *seampb.RecoverRequest) error
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
 	Relay func(*seampb.Read, *seampb.Response)
 }
@@ -107,9 +102,6 @@ type Server struct {
 	mu      sync.RWMutex
 	store   Store
 	members atomic.Pointer[membership.Membership]
-	// era ends with closing, or when the node enters another lineage, which a client sees only as it connects.
-	era    context.Context
-	endEra context.CancelFunc
 
 	draining  atomic.Bool
 	ended     atomic.Bool
@@ -134,7 +126,6 @@ func New(cfg Config) *Server {
 	s.large.places = placesFor(cfg.Memory.Reads)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.era, s.endEra = context.WithCancel(s.closing)
 	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{})
 	go func() {
@@ -167,16 +158,7 @@ func (s *Server) Attach(st Store, members *membership.Membership) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.store = st
-	if old := s.members.Swap(members); old != nil && !slices.Equal(old.Lineage(), members.Lineage()) {
-		s.endEra()
-		s.era, s.endEra = context.WithCancel(s.closing)
-	}
-}
-
-func (s *Server) presentEra() context.Context {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.era
+	s.members.Store(members)
 }
 
 // Detach returns once no call to the store is under way, and none can begin. The

@@ -104,7 +104,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 		return nil, err
 	}
 	resp := s.judge(members.View())
-	resp.Cluster, resp.Version, resp.Lineage = members.ClusterID(), members.View().Version, members.Lineage()
+	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
 	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
 		return nil, errNoStore // its view of the cluster has stopped too
 	}
@@ -113,7 +113,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 
 // Inspect describes this node's replicas.
 func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
-	if (req.WriteOff != 0 || req.Transactions || req.Remnants) && certs.GrantIn(ctx).Role != certs.Admin {
+	if req.WriteOff != 0 && certs.GrantIn(ctx).Role != certs.Admin {
 		return nil, errNotAdmin
 	}
 	if !s.withStore(func(st Store) { resp, err = st.Inspect(req) }) {
@@ -131,7 +131,6 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), s.ClockOffset().Seconds()
 	members := s.members.Load()
 	resp.WrittenOff = s.writeOffs.all(req.WriteOff, members.View(), time.Now())
-	resp.Lineage = members.Lineage()
 	for _, m := range members.View().Members {
 		if m.Leaving || m.Status == placement.Gone {
 			resp.Departing = append(resp.Departing, m.Store)

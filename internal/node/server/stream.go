@@ -93,7 +93,7 @@ func (s *Server) serveStream(conn batches) error {
 		st.turn = new(rpc.TurnIn(st.ctx))
 	}
 	defer st.discard()
-	defer context.AfterFunc(s.presentEra(), func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
+	defer context.AfterFunc(s.closing, func() { st.end(status.Error(codes.Unavailable, "the node is stopping")) })()
 	go func() { st.end(st.receive(conn)) }()
 	if err := st.send(conn); !errors.Is(err, io.EOF) {
 		return err

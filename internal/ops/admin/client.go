@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -37,18 +36,6 @@ const (
 
 // Client connects to nodes as it needs them. It is safe for concurrent use.
 type Client struct {
-	*pool
-	// side, if it is set, is all that the client hears.
-	side *side
-}
-
-// A side is the nodes of a cluster that have been through the same recoveries.
-type side struct {
-	cluster string
-	lineage []uint64
-}
-
-type pool struct {
 	endpoints []string
 	creds     credentials.TransportCredentials
 
@@ -61,7 +48,7 @@ type pool struct {
 // New returns a client that asks endpoints about the cluster. Without a TLS
 // configuration it connects in the clear.
 func New(endpoints []string, config *tls.Config) *Client {
-	c := &Client{pool: &pool{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}}
+	c := &Client{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}
 	if config != nil {
 		c.creds = watchful{credentials.NewTLS(config), config.VerifyConnection}
 	}
@@ -154,7 +141,7 @@ func callAny[T any](ctx context.Context, c *Client, fn func(context.Context, *gr
 	return result, cmp.Or(failures...)
 }
 
-// Init founds a cluster, or with force ends a wait for an operator's word. Only one node is ever asked to: the first that answers.
+// Init founds a cluster. Only one node is ever asked to: the first that answers.
 func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, error) {
 	addr, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (string, error) {
 		_, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
@@ -166,16 +153,8 @@ func (c *Client) Init(ctx context.Context, force bool) (*seampb.InitResponse, er
 	if err != nil {
 		return nil, err
 	}
-	resp, err := c.initAt(ctx, addr, &seampb.InitRequest{Force: force})
-	if resp.GetNeedsForfeit() {
-		return c.forfeit(ctx, addr)
-	}
-	return resp, err
-}
-
-func (c *Client) initAt(ctx context.Context, addr string, req *seampb.InitRequest) (*seampb.InitResponse, error) {
 	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.InitResponse, error) {
-		return seampb.NewAdminClient(conn).Init(ctx, req)
+		return seampb.NewAdminClient(conn).Init(ctx, &seampb.InitRequest{Force: force})
 	})
 }
 
@@ -183,40 +162,26 @@ func (c *Client) initAt(ctx context.Context, addr string, req *seampb.InitReques
 func (c *Client) Status(ctx context.Context) (*seampb.StatusResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.StatusResponse, error) {
 		resp, err := seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
-		return resp, cmp.Or(err, c.recognize(resp.GetCluster(), resp.GetLineage()))
+		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
 	})
 }
 
 // recognize makes an endpoint in another cluster count as silent. Its address may have been
 // reused, and that cluster's ranges would confirm that they need none of this one's stores.
-// So would those on the other side of a recovery.
-func (c *Client) recognize(cluster string, lineage []uint64) error {
+func (c *Client) recognize(cluster string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cluster = cmp.Or(c.cluster, cluster); cluster != c.cluster {
 		return status.Errorf(codes.Unavailable, "the node is in cluster %s, not %s", cluster, c.cluster)
 	}
-	if c.side != nil && !slices.Equal(lineage, c.side.lineage) {
-		return status.Error(codes.Unavailable, "the node is on the other side of a recovery")
-	}
 	return nil
 }
 
-// takeSide returns a client that hears only the lineage of the first endpoint to answer. Whatever
-// draws a conclusion from several answers begins with it.
-func (c *Client) takeSide(ctx context.Context) (*Client, error) {
-	if c.side != nil {
-		return c, nil
-	}
-	c, _, err := c.StatusAndSide(ctx)
-	return c, err
-}
-
-// StatusAndSide is Status, with a client that hears only the side which gave it. That is for a command
-// of several calls, each of which might otherwise take another side.
-func (c *Client) StatusAndSide(ctx context.Context) (*Client, *seampb.StatusResponse, error) {
-	status, err := c.Status(ctx)
-	return &Client{c.pool, &side{status.GetCluster(), status.GetLineage()}}, status, err
+// knownCluster returns the cluster that recognize has settled on, or "".
+func (c *Client) knownCluster() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cluster
 }
 
 // Inspect describes the replicas of the node at addr.
@@ -247,12 +212,10 @@ func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.R
 		if err != nil {
 			return nil, err
 		}
-		if c.side != nil {
-			_ = stream.Send(&seampb.RequestBatch{}) // a ping
-			pong, err := stream.Recv()
-			if err := cmp.Or(err, c.recognize(pong.GetCluster(), pong.GetProcess().GetLineage())); err != nil {
-				return nil, err
-			}
+		_ = stream.Send(&seampb.RequestBatch{}) // a ping
+		pong, err := stream.Recv()
+		if err := cmp.Or(err, c.recognize(pong.GetCluster())); err != nil {
+			return nil, err
 		}
 		for i, r := range requests {
 			r.Tag = uint64(i)
@@ -278,7 +241,7 @@ func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.R
 func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
 		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
-		return resp, cmp.Or(err, c.recognize(resp.GetCluster(), resp.GetProcess().GetLineage()))
+		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
 	})
 }
 

@@ -2,14 +2,12 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/ops/inquiry"
@@ -53,31 +51,6 @@ func TestEndpointOfAnotherClusterCountsAsSilent(t *testing.T) {
 		if _, err := c.Status(t.Context()); Code(err) != step.want {
 			t.Errorf("from cluster %q: got %v, want %v", step.cluster, err, step.want)
 		}
-	}
-}
-
-// overtaken is a node that another recovery has taken to a later lineage.
-type overtaken struct {
-	seampb.UnimplementedAdminServer
-	asked atomic.Int64
-}
-
-func (n *overtaken) Remove(context.Context, *seampb.RemoveRequest) (*seampb.RemoveResponse, error) {
-	if n.asked.Add(1) > 1 {
-		return nil, status.Error(codes.Internal, "asked again")
-	}
-	return nil, status.Error(codes.Aborted, "the node has been through other recoveries than the command knows of")
-}
-
-// No number of tries could help, and the command has no timeout.
-func TestRecoveryThatAnotherHasOvertakenEnds(t *testing.T) {
-	addr := serve(t, new(overtaken))
-	c := New([]string{addr}, nil)
-	defer c.Close()
-	c.side = &side{cluster: "c"}
-	err := c.fence(t.Context(), &seampb.StatusResponse{Nodes: []*seampb.NodeStatus{{Store: 1, Addr: addr}}}, []uint64{2})
-	if !errors.Is(err, inquiry.ErrPlanChanged) {
-		t.Errorf("got %v", err)
 	}
 }
 
@@ -130,7 +103,6 @@ func TestWriteOffCountsTheVotersThatARangeHasAfterIt(t *testing.T) {
 		canvass := &inquiry.Canvass{Nodes: status.Nodes, Answers: map[uint64]*seampb.InspectResponse{1: holds, 2: holds}}
 		c := New([]string{Addr(status, 1)}, nil)
 		defer c.Close()
-		c.side = &side{cluster: "c"}
 		if err := c.writeOff(t.Context(), 3, status, canvass); (err == nil) != enough {
 			t.Errorf("with the range on %v, the write-off ends with %v", after.Range.Voters(), err)
 		}

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,10 +27,6 @@ const (
 func (c *Client) Confirm(ctx context.Context, span keys.Span) (*inquiry.Tiling, error) {
 	limited, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
-	c, err := c.takeSide(limited)
-	if err != nil {
-		return nil, err
-	}
 	tiling, hints, addrs := inquiry.NewTiling(), directory.New(), map[uint64]string{}
 	for round := 0; len(tiling.Gaps(span)) > 0 && limited.Err() == nil; round++ {
 		if round > 0 {
@@ -96,12 +91,11 @@ func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inqui
 	wg.Wait()
 }
 
-// canvass puts a request to every store that is not gone, whatever gossip says of it. One that answers from the
-// other side of a recovery is neither a witness nor silent, and nothing shows which side is the real one.
+// canvass puts a request to every store that is not gone, whatever gossip says of it.
 func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req *seampb.InspectRequest) (*inquiry.Canvass, error) {
 	// Status leaves out a displaced store that the directory knows no replica of, and both are hints.
 	nodes := slices.Concat(status.Nodes, status.Departed)
-	canvass := &inquiry.Canvass{Cluster: status.Cluster, Lineage: status.Lineage, Nodes: nodes, Answers: map[uint64]*seampb.InspectResponse{}}
+	canvass := &inquiry.Canvass{Cluster: status.Cluster, Nodes: nodes, Answers: map[uint64]*seampb.InspectResponse{}}
 	if !req.Brief {
 		hints, err := c.routes(ctx)
 		if err != nil {
@@ -126,11 +120,6 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 		})
 	}
 	wg.Wait()
-	for _, n := range nodes {
-		if answer := canvass.Answers[n.Store]; answer != nil && !slices.Equal(answer.Lineage, status.Lineage) {
-			return nil, fmt.Errorf("%s is running on the other side of a recovery from the endpoint: stop the side that is not wanted", n.Addr)
-		}
-	}
 	return canvass, ctx.Err()
 }
 

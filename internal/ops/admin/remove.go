@@ -48,10 +48,6 @@ func (c *Client) inquire(ctx context.Context) (*inquiry.Tiling, *inquiry.Canvass
 // MayStop returns nil if every range would go on serving without a node. It waits a
 // few seconds for other replicas to catch up.
 func (c *Client) MayStop(ctx context.Context, node *seampb.NodeStatus) error {
-	c, err := c.takeSide(ctx)
-	if err != nil {
-		return err
-	}
 	// It is the address that gets drained and stopped, so the answer must be about its store.
 	if other := c.inspectNode(ctx, node, brief).GetStore(); other != 0 && other != node.Store {
 		return fmt.Errorf("%s now runs store %d, not %d", node.Addr, other, node.Store)
@@ -77,7 +73,7 @@ func (c *Client) Drain(ctx context.Context, addr string, req *seampb.DrainReques
 func (c *Client) markAt(ctx context.Context, addr string, req *seampb.RemoveRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
-	req.Cluster, req.Lineage = c.side.cluster, c.side.lineage
+	req.Cluster = c.knownCluster()
 	_, err := call(c, addr, func(conn *grpc.ClientConn) (*seampb.RemoveResponse, error) {
 		return seampb.NewAdminClient(conn).Remove(ctx, req)
 	})
@@ -100,10 +96,6 @@ func (c *Client) mark(ctx context.Context, node *seampb.NodeStatus, req *seampb.
 
 // Stay calls off a removal. For a forced one that was left unfinished, it is the operator's word that no node has recorded it.
 func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
-	c, err := c.takeSide(ctx)
-	if err != nil {
-		return err
-	}
 	return c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true, WriteOff: true})
 }
 
@@ -111,10 +103,6 @@ func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
 func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 	if node.Leaving || node.State == seampb.NodeStatus_GONE {
 		return nil
-	}
-	c, err := c.takeSide(ctx)
-	if err != nil {
-		return err
 	}
 	// Removing nobody fails either way, but tells a caller with no right to it that first.
 	if err := c.mark(ctx, &seampb.NodeStatus{}, &seampb.RemoveRequest{}); Code(err) == codes.PermissionDenied {
@@ -131,7 +119,7 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 		return err
 	}
 	// Another operator may have counted on this node meanwhile.
-	if canvass, err = c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes, Lineage: canvass.Lineage}, brief); err != nil {
+	if canvass, err = c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes}, brief); err != nil {
 		return err
 	}
 	if err := inquiry.MayLeave(node.Store, tiling, canvass); err != nil {
@@ -144,10 +132,6 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 // removal. It tells progress how many replicas are left. If ctx ends first, it returns
 // what it was waiting for.
 func (c *Client) Retire(ctx context.Context, node *seampb.NodeStatus, progress func(left uint32)) error {
-	c, err := c.takeSide(ctx)
-	if err != nil {
-		return err
-	}
 	for waiting := error(nil); ; sleep.For(ctx, pollEvery) {
 		over, err := c.tryRetire(ctx, node, progress)
 		if over {
@@ -250,10 +234,6 @@ func (c *Client) spreadMark(ctx context.Context, status *seampb.StatusResponse, 
 func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error {
 	if node.State == seampb.NodeStatus_GONE {
 		return nil
-	}
-	c, err := c.takeSide(ctx)
-	if err != nil {
-		return err
 	}
 	// The first round tells nobody, so that a refusal gets in no other operator's way.
 	if _, _, err := c.mayDeclareGone(ctx, node.Store, 0); err != nil {
@@ -370,14 +350,6 @@ func (c *Client) mayDeclareGone(ctx context.Context, store, writeOff uint64) (*s
 			return status, canvass, err
 		}
 	}
-}
-
-func (c *Client) markGone(ctx context.Context, addr string, store uint64, status *seampb.StatusResponse) error {
-	err := c.markAt(ctx, addr, &seampb.RemoveRequest{Store: store, Force: true, Known: known(status)})
-	if Code(err) == codes.Aborted { // by a later recovery, so another try would get the same answer
-		return fmt.Errorf("%w: %v", inquiry.ErrPlanChanged, err)
-	}
-	return err
 }
 
 // untilMissed gives a node time to notice that a store has stopped. It also tries again, however late, if the answers were out of date.

@@ -48,13 +48,13 @@ func TestCopyRestoreAndWipe(t *testing.T) {
 	must(t, n.Restore(backup))
 	must(t, n.ForgetSyncCounter())
 	must(t, n.Start(ctx))
-	for deadline := time.Now().Add(time.Minute); ; { // a lone node's copy serves only on an operator's word
-		if _, err = c.Run(ctx, "init", "--force"); err == nil || time.Now().After(deadline) {
+	for deadline := time.Now().Add(time.Minute); ; { // a lone node's copy does not serve
+		if out, _ := c.Run(ctx, "status"); strings.Contains(string(out), "is a copy") {
 			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the node does not run on the copy: %s", out)
 		}
 	}
-	must(t, err)
-	add("2")
 
 	n.Kill()
 	must(t, n.Wipe())

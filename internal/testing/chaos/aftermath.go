@@ -23,14 +23,14 @@ const (
 	allCountUpTo = 25
 )
 
-// insist repeats an operation until it is answered, or blames a recovery, which the checker
-// verifies. Each attempt is recorded, and each attempt at a put has a value of its own.
+// insist repeats an operation until it is answered. Each attempt is recorded,
+// and each attempt at a put has a value of its own.
 func (r *run) insist(ctx context.Context, via api, op checker.Op) (done *checker.Op, err error) {
 	err = await(ctx, settleLimit, func(ctx context.Context) error {
 		if done != nil && op.Value != "" {
 			op.Value = r.newLabel(len(expand(op.Value)))
 		}
-		if done = r.do(ctx, via, 5*requestTimeout, op); done.Err != "" && !(r.recovers && checker.BlamesRecovery(done.Err)) {
+		if done = r.do(ctx, via, 5*requestTimeout, op); done.Err != "" {
 			return errors.New(done.String())
 		}
 		return nil
@@ -41,7 +41,7 @@ func (r *run) insist(ctx context.Context, via api, op checker.Op) (done *checker
 // examine waits for a cluster whose faults have ended to serve and to settle,
 // reads everything back, and reports on it.
 func (r *run) examine(ctx context.Context) *checker.Aftermath {
-	after, healed := &checker.Aftermath{Counters: map[string]int64{}, Unasked: len(r.meters) - len(r.etcd), Rebuilt: r.recovered}, r.now()
+	after, healed := &checker.Aftermath{Counters: map[string]int64{}, Unasked: len(r.meters) - len(r.etcd)}, r.now()
 	err := r.awaitService(ctx)
 	after.Recovery = r.now() - healed
 	if err == nil {

@@ -7,9 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/local"
-	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 // furtherFaults are dealt only by a replay, and only if they are named.
@@ -26,7 +24,6 @@ var furtherFaults = map[string]func(strike) error{
 	"hail":       func(s strike) error { return s.hail(harry) },
 	"slow-hail":  func(s strike) error { return s.hail(harrySlowDisk) },
 	"replace":    strike.replace,
-	"recover":    strike.loseTwoAndRecover,
 	"clock-one":  func(s strike) error { return s.skewClocks(1) },
 	"clock-most": func(s strike) error { return s.skewClocks(s.majority()) },
 	"clock-all":  func(s strike) error { return s.skewClocks(len(s.nodes)) },
@@ -130,67 +127,6 @@ func (s strike) replace() error {
 		err = n.Wipe()
 	}
 	return errors.Join(err, s.start(n))
-}
-
-// loseTwoAndRecover destroys two disks, and runs seam range recover. The first has been down for
-// a while by the time that the second goes, so the others have all that was committed, and nothing may be lost.
-func (s strike) loseTwoAndRecover() error {
-	a, b := s.nodes[0], s.nodes[1]
-	first, errA := s.storeOn(a)
-	second, errB := s.storeOn(b)
-	if err := errors.Join(errA, errB, s.awaitWhole()); err != nil {
-		return err
-	}
-	for _, id := range s.lost { // or the command would wait for them
-		await(s.ctx, 10*time.Second, func(ctx context.Context) error { return s.seam(ctx, nil, "node", "remove", "--force", id) })
-	}
-	s.lost = nil
-	var status struct{ Missing []string } // such as a damaged store, if its node restarted before it was replaced
-	if err := s.seam(s.ctx, &status, "status"); err != nil {
-		return err
-	}
-	s.kill(a)
-	sleep(s.ctx, 3*time.Second)
-	s.kill(b)
-	shown, err := s.recoverRanges(append([]string{first, second}, status.Missing...)...)
-	if err != nil {
-		return err // with both disks intact, so that everything can still be read back
-	}
-	return errors.Join(s.noteRebuilt(shown), a.Wipe(), b.Wipe(), s.start(a, b), s.awaitWhole())
-}
-
-// A shownSpan is a row of what "seam range recover" shows. Its keys are escaped.
-type shownSpan struct {
-	Start, End string
-	Rebuilt    bool
-	Until      int64 `json:"until,string"`
-}
-
-// recoverRanges runs "seam range recover" until it succeeds, and returns all that it showed.
-func (r *run) recoverRanges(lost ...string) (shown []shownSpan, err error) {
-	err = await(r.ctx, settleLimit, func(ctx context.Context) error {
-		var report struct{ Spans []shownSpan } // if the command stops halfway, its next run shows only what is left
-		err := r.seam(ctx, &report, append([]string{"range", "recover", "--yes"}, lost...)...)
-		shown = append(shown, report.Spans...)
-		r.note("the recovery showed %d spans: %v", len(report.Spans), err)
-		return err
-	})
-	return shown, err
-}
-
-// noteRebuilt tells the judges of a recovery that has just ended.
-func (r *run) noteRebuilt(shown []shownSpan) error {
-	for _, span := range shown {
-		start, errStart := keys.Unescape(span.Start)
-		end, errEnd := keys.Unescape(span.End)
-		if err := errors.Join(errStart, errEnd); err != nil {
-			return err
-		}
-		if span.Rebuilt {
-			r.recovered = append(r.recovered, checker.Rebuilt{Range: checker.Range{Start: string(start), End: string(end)}, Until: span.Until, Ended: r.now()})
-		}
-	}
-	return nil
 }
 
 // cutPower makes nodes lose whatever they have not synced. It needs root, since each node's

@@ -78,7 +78,6 @@ func (p ReplayPlan) has(faults ...string) bool {
 }
 
 func (p ReplayPlan) play(r *run, deck []fault) error {
-	r.recovers = p.has("recover")
 	cfg, err := p.config(r)
 	if err != nil {
 		return err
@@ -95,7 +94,7 @@ func (p ReplayPlan) play(r *run, deck []fault) error {
 		}
 	}
 	r.findings = func() []checker.Finding {
-		found := append(recorder.Judge(r.recovered), r.alarms(p.has(damageName))...)
+		found := append(recorder.Judge(), r.alarms(p.has(damageName))...)
 		r.note("%s", recorder.Summary())
 		if len(found) > 0 {
 			if err := writeFile(filepath.Join(r.cfg.Dir, replayedFile), recorder.Write); err != nil {
@@ -110,7 +109,7 @@ func (p ReplayPlan) play(r *run, deck []fault) error {
 func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 	cfg = replay.Config{
 		Endpoints: r.endpoints, TLS: r.secure, Admin: r.goClients[0].Client, Seed: r.cfg.Seed, Began: r.began,
-		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.has("clock-most", "clock-all", "recover"), Recovers: r.recovers,
+		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.has("clock-most", "clock-all"),
 		Etcd: func(endpoint int, f func(etcdserverpb.KVClient)) {
 			if e := r.etcd[endpoint]; e.withdrawn.TryRLock() {
 				defer e.withdrawn.RUnlock()

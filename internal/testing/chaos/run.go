@@ -98,9 +98,6 @@ type run struct {
 	brief bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
 	lost []string
-	// recovers is set if the script may run "seam range recover", and recovered is what that has shown.
-	recovers  bool
-	recovered []checker.Rebuilt
 	// findings, if the script sets it, gives those of a judge of its own, once the cluster has been examined.
 	findings func() []checker.Finding
 

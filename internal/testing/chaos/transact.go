@@ -149,9 +149,7 @@ func (w *worker) transfer() checker.Op {
 	case 2:
 		op.Then, op.RequestID = append(op.Then, receipt), w.newID()
 	default:
-		if op.RequestID = keys[0] + "/" + w.newLabel(0); w.recovers { // or its fate might never be known
-			op.Then = append(op.Then, receipt)
-		}
+		op.RequestID = keys[0] + "/" + w.newLabel(0)
 	}
 	return op
 }

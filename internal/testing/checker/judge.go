@@ -79,7 +79,7 @@ func Judge(h *History, timeout time.Duration) *Verdict {
 		v.Outcomes[class][op.Outcome]++
 	}
 	v.checkRun(h)
-	keys := byKey(v.checkReads(h.Began, v.splitTxns(h.Ops, cmp.Or(h.Aftermath, &Aftermath{}).Rebuilt)))
+	keys := byKey(v.checkReads(h.Began, v.splitTxns(h.Ops)))
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {

@@ -40,8 +40,6 @@ type Aftermath struct {
 	Holds int64 `json:"holds"`
 	// Decisions counts those that transactions' homes still keep, over all replicas.
 	Decisions int64 `json:"decisions"`
-	// Rebuilt is what the recoveries of ranges showed, if there were any.
-	Rebuilt []Rebuilt `json:"rebuilt,omitempty"`
 	// Findings are those of another judge, whose record is not in this history.
 	Findings []Finding `json:"findings,omitempty"`
 }

@@ -100,7 +100,7 @@ type fate struct {
 }
 
 // splitTxns replaces each transaction by its legs.
-func (v *Verdict) splitTxns(ops []*Op, rebuilt []Rebuilt) (split []*Op) {
+func (v *Verdict) splitTxns(ops []*Op) (split []*Op) {
 	var txns [][]*Op
 	index := map[[2]string]int{}
 	for _, op := range ops {
@@ -131,7 +131,6 @@ func (v *Verdict) splitTxns(ops []*Op, rebuilt []Rebuilt) (split []*Op) {
 			named[id] = f.by
 		}
 		v.checkRefusal(f.by)
-		v.checkBlame(rebuilt, attempts, f)
 		split = append(split, f.legs()...)
 	}
 	return split

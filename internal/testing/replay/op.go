@@ -2,13 +2,11 @@ package replay
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 type kind int
@@ -74,19 +72,6 @@ func (o *op) deleting(start, end []byte) *op {
 	p := *o
 	p.txn = &seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: start, End: end}}}
 	return &p
-}
-
-// touched returns the keys of a transaction, among them the one that is spelled like its request ID.
-func (o *op) touched() []checker.Range {
-	spans := []checker.Range{checker.Only(o.name)}
-	add := func(s span) { spans = append(spans, checker.Range{Start: s.start, End: s.end}) }
-	for _, check := range o.txn.Checks {
-		add(spanOf(check.Key, check.End))
-	}
-	for _, s := range slices.Concat(o.txn.Then, o.txn.Otherwise) {
-		add(spanOf(s.Key, s.End))
-	}
-	return spans
 }
 
 // naming returns the option that gives a write its request ID, if it has one.

@@ -86,10 +86,8 @@ type Config struct {
 	// LargestValue bounds the rare large values, in bytes.
 	LargestValue int
 	// TimeMayJump says that the faults may move the cluster's time, or take its past away, as
-	// wrong clocks on most machines and the recovery of a range do. One wrong clock may not.
+	// wrong clocks on most machines do. One wrong clock may not.
 	TimeMayJump bool
-	// Recovers says that the faults include the recovery of ranges.
-	Recovers bool
 }
 
 // A Recorder is the callers of one run, and what they have seen.
@@ -107,11 +105,9 @@ type Recorder struct {
 	doubtful []*op // never answered: their receipts will tell
 	// undecided were never answered either, and have no receipts.
 	undecided []*op
-	// unconfirmed were told that a recovery has left them unknown for good.
-	unconfirmed map[*op]error
-	lastSeen    map[string]row
-	counts      map[string]int
-	findings    []checker.Finding
+	lastSeen  map[string]row
+	counts    map[string]int
+	findings  []checker.Finding
 }
 
 // A caller sends one request after another.
@@ -124,7 +120,7 @@ type caller struct {
 
 // Start sets the callers going.
 func Start(ctx context.Context, cfg Config) *Recorder {
-	r := &Recorder{cfg: cfg, ctx: ctx, entries: plainEntries(), unconfirmed: map[*op]error{}, lastSeen: map[string]row{}, counts: map[string]int{}}
+	r := &Recorder{cfg: cfg, ctx: ctx, entries: plainEntries(), lastSeen: map[string]row{}, counts: map[string]int{}}
 	if cfg.OddKeys {
 		r.entries = oddEntries(r.newCaller(0).Rand)
 	}
@@ -165,18 +161,13 @@ func (r *Recorder) Stop() {
 	r.callers.Wait()
 }
 
-// Judge returns all that was wrong, given what any recoveries showed. It follows ReadBack.
-func (r *Recorder) Judge(rebuilt []checker.Rebuilt) []checker.Finding {
+// Judge returns all that was wrong. It follows ReadBack.
+func (r *Recorder) Judge() []checker.Finding {
 	// A write that was never answered happened if its receipt is there, and at that timestamp.
 	for _, o := range r.doubtful {
 		if o.ts = r.lastSeen[o.receipt].modified; o.ts != 0 {
 			o.how += ", never answered"
 			r.keep(o)
-		}
-	}
-	for o, err := range r.unconfirmed {
-		if !checker.MayStayUnknown(rebuilt, o.touched(), o.call, o.ts) {
-			r.fail(checkUndecided, "no recovery showed its keys and its time: %v\n%v", o, err)
 		}
 	}
 	for _, class := range []string{"write named", "commit named", "commit dated", "etcd txn", "repeat", "current scan", "at get", "recent get", "etcd range"} {

@@ -8,7 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// A write whose fate was never learnt fails the run by itself, unless it is a span delete that a recovery refused.
+// A write whose fate was never learnt fails the run by itself.
 // But if it happened, the model lacks it, and right answers look wrong.
 // So this one case takes a search, which only proposes: what it finds is judged as any record is.
 // If it misses the explanation, too much is reported, and never too little.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 // surelyKept is how long after its first call an undated request ID is used again.
@@ -44,9 +43,7 @@ func (c caller) transact() {
 	defer c.readAfter(o)
 	o.txn = c.transaction(true)
 	if c.IntN(4) > 0 {
-		if c.giveName(o); c.cfg.Recovers {
-			c.giveReceipt(o)
-		}
+		c.giveName(o)
 		c.insist(o)
 		return
 	}
@@ -106,27 +103,11 @@ func (c caller) insist(o *op) {
 		case !doubt && c.IntN(2) == 0:
 			c.tally("given up, as nothing changed")
 			return
-		case c.blamesRecovery(o, answers[0].err):
-			c.tally("left to its receipt by a recovery")
-			c.conclude(o, answer{}, true)
-			return
 		case c.now()-o.call > RequestKeep || c.ctx.Err() != nil:
 			c.giveUp(o, answers[0].err)
 			return
 		}
 	}
-}
-
-// blamesRecovery reports whether a transaction was told that a recovery has left it unknown for good.
-// The command may still be running, so it is the judge that holds this to what was shown.
-func (c caller) blamesRecovery(o *op, err error) bool {
-	if o.receipt == "" || !errors.Is(err, client.ErrUnknownOutcome) || !checker.BlamesRecovery(err.Error()) {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.unconfirmed[o] = err
-	return true
 }
 
 // sendOnceOrTwice now and then sends a write from two callers at once.
@@ -169,8 +150,6 @@ func (c caller) repeatOld() {
 		c.fail(checkError, "%v\nrepeated after %v: %v", o, age, a.err)
 	case age > RequestKeep:
 		c.tally("repeat of a dated ID that has expired")
-	case age < surelyKept && c.blamesRecovery(o, a.err):
-		c.tally("repeat that a recovery left unconfirmed")
 	}
 }
 
@@ -201,7 +180,7 @@ func (c caller) archive() {
 	c.giveName(o)
 	pieces, err := c.deleteSpan(o, nil)
 	if err != nil {
-		c.leaveUnfinished(o, o.call, pieces, err)
+		c.giveUp(o.after(pieces), err)
 		return
 	}
 	if len(pieces) < 2 || c.now()-o.call > RequestKeep/2 {
@@ -212,32 +191,7 @@ func (c caller) archive() {
 	if again, err := c.deleteSpan(rest, pieces); errors.Is(err, client.ErrInvalid) {
 		c.tally("reuse of a span's ID")
 	} else if err != nil {
-		c.leaveUnfinished(rest, o.call, again, err)
-	}
-}
-
-// refusedPiece is the error of a dated span delete that a recovery has left unknown for good, from some key on.
-type refusedPiece struct {
-	error
-	start []byte
-}
-
-// leaveUnfinished takes a span delete that will not be repeated. That fails the run, unless a recovery
-// has refused a piece, and the judge finds that it showed that piece's key and time. named is when its ID was first used.
-func (c caller) leaveUnfinished(o *op, named time.Duration, pieces map[string]client.Piece, err error) {
-	refused, ok := errors.AsType[refusedPiece](err)
-	if !ok {
-		c.giveUp(o.after(pieces), err)
-		return
-	}
-	c.tally("span delete left unknown by a recovery")
-	first := o.deleting(refused.start, nil)
-	first.name, first.call, first.ts = string(refused.start), named, pieces[string(refused.start)].Timestamp
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.unconfirmed[first] = err
-	if rest := o.after(pieces); string(rest.txn.Then[0].Key) != o.span.end {
-		c.undecided = append(c.undecided, rest)
+		c.giveUp(rest.after(again), err)
 	}
 }
 
@@ -254,10 +208,9 @@ func (o *op) after(pieces map[string]client.Piece) *op {
 // Every repeat must find the same ones, and none of those of another delete that had its ID.
 func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]client.Piece, error) {
 	pieces := map[string]client.Piece{}
-	var next []byte
 	each := client.EachPiece(func(p client.Piece) error {
 		was, seen := pieces[string(p.Start)]
-		pieces[string(p.Start)], next = p, p.End
+		pieces[string(p.Start)] = p
 		switch {
 		case seen && (was.Timestamp != p.Timestamp || string(was.End) != string(p.End)):
 			c.fail(checkOnce, "%v\nthe piece from %q was to %q at %d, and then to %q at %d", o, p.Start, was.End, was.Timestamp, p.End, p.Timestamp)
@@ -273,15 +226,12 @@ func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]cl
 	})
 	for successes := 0; successes < 2; {
 		var err error
-		next = []byte(o.span.start)
 		c.within(1+c.upTo(1<<c.IntN(32)), o, func(ctx context.Context) {
 			_, err = c.client().DeleteSpan(ctx, []byte(o.span.start), []byte(o.span.end), append(o.naming(), each)...)
 		})
 		if err == nil {
 			successes++
 			c.pause(300 * time.Millisecond)
-		} else if o.date != 0 && errors.Is(err, client.ErrUnknownOutcome) && checker.BlamesRecovery(err.Error()) {
-			return pieces, refusedPiece{err, next}
 		} else if !mayHappen(err) || c.now()-o.call > RequestKeep || c.ctx.Err() != nil {
 			return pieces, err
 		}

@@ -7,22 +7,19 @@ import (
 
 func TestLineagesDoNotMix(t *testing.T) {
 	for _, test := range []struct {
-		theirs, beyond []uint64
-		admitted       bool
+		theirs            []uint64
+		admitted, leftOut bool
 	}{
 		{theirs: []uint64{7}, admitted: true},
 		{theirs: nil},
 		{theirs: []uint64{8}},
 		{theirs: []uint64{8, 9}},
-		{theirs: []uint64{7, 9}, beyond: []uint64{9}},
+		{theirs: []uint64{7, 9}, leftOut: true},
 	} {
 		s, peer := started(1, 1), started(2, 2)
 		s.identity.Lineage, peer.identity.Lineage = []uint64{7}, test.theirs
-		if err := s.Admit(peer.Peer()); (err == nil) != test.admitted || !slices.Equal(s.beyond(peer.Peer()), test.beyond) {
-			t.Errorf("%v is %v beyond, with %v", test.theirs, s.beyond(peer.Peer()), err)
-		}
-		if apart := len(test.theirs) > 0 && !test.admitted; s.recoveredApart(peer.Peer()) != apart {
-			t.Errorf("%v was recovered apart: want %v", test.theirs, apart)
+		if err := s.Admit(peer.Peer()); (err == nil) != test.admitted || s.leftOutBy(peer.Peer()) != test.leftOut {
+			t.Errorf("%v leaves it out: %v, with %v", test.theirs, s.leftOutBy(peer.Peer()), err)
 		}
 		s.HearOfSelf(peer.Peer(), &Record{Store: 1, Mark: &Mark{Kind: Mark_GONE}})
 		if (s.Fenced() != nil) != test.admitted {
@@ -41,5 +38,15 @@ func TestNewStoreKeepsOnlyAddresses(t *testing.T) {
 	want := []*Record{{Store: 1}, {Store: 2, Facts: &Facts{Addr: "b"}}}
 	if got := saved.recordsFor(3); !slices.EqualFunc(got, want, (*Record).EqualVT) {
 		t.Errorf("got %v", got)
+	}
+}
+
+// A node that was killed as it joined a recovered copy has the lineage, and none of the records that show it to be a copy's.
+func TestRecoveredPeerThatKnowsNobodyFailsItsVetting(t *testing.T) {
+	s, stranger := started(1, 1), started(3, 3)
+	call(started(2, 2), s)
+	stranger.identity.Lineage = []uint64{7}
+	if _, err := s.Vet(stranger.Peer(), stranger.Endings()); err == nil {
+		t.Error("it would stop this node")
 	}
 }
