@@ -7,10 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/internal/base/logqueue"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/node"
 )
@@ -34,7 +38,9 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 			if cfg.Settings, err = settings.Parse(set); err != nil {
 				return invalid(err)
 			}
-			if cfg.Logger, err = newLogger(cmd.ErrOrStderr(), logFormat, logLevel); err != nil {
+			log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Logger.Warn("the log was not being read, and lost lines", "lines", lines) })
+			defer log.Flush(time.Second)
+			if cfg.Logger, err = newLogger(log, logFormat, logLevel); err != nil {
 				return invalid(err)
 			}
 			if err := cfg.Validate(); err != nil {
@@ -71,6 +77,9 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 }
 
 func serve(ctx context.Context, cfg node.Config) error {
+	signal.Ignore(syscall.SIGPIPE) // a node outlives the reader of its log
+	slog.SetDefault(cfg.Logger)    // for libraries, which would write to standard error themselves
+	cfg.FitToMachine()
 	node.TuneRuntime(cfg.Settings)
 	node.KeepFilesPrivate()
 	n, err := node.Start(cfg)

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+)
+
+// FitToMachine lowers node.memory to suit the machine's RAM and the limit of the process's container.
+func (c *Config) FitToMachine() { c.fitToMemory(memlimit.FromSystem, memlimit.FromCgroup) }
+
+// fitToMemory leaves a quarter of the least limit for the kernel's buffers, which count against it too.
+func (c *Config) fitToMemory(limits ...memlimit.Provider) {
+	least := uint64(math.MaxInt64)
+	for _, limit := range limits {
+		if bytes, err := limit(); err == nil {
+			least = min(least, bytes)
+		}
+	}
+	if most := least / 4 * 3; uint64(c.Settings.NodeMemory) > most {
+		c.Logger.Warn("lowered node.memory to three quarters of what the machine or container has",
+			"from", humanize.IBytes(uint64(c.Settings.NodeMemory)), "to", humanize.IBytes(most))
+		c.Settings.NodeMemory = int64(most)
+	}
+}
