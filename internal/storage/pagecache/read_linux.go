@@ -2,6 +2,7 @@ package pagecache
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -13,9 +14,17 @@ func absent(fd uintptr, offset int64, length int) bool {
 	var stat unix.Cachestat_t
 	page := int64(unix.Getpagesize())
 	pages := (offset+int64(length)+page-1)/page - offset/page
-	return fd != vfs.InvalidFd && length > 0 &&
-		unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0) == nil && int64(stat.Cache) < pages
+	if fd == vfs.InvalidFd || length == 0 || unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0) != nil {
+		return false
+	}
+	if stat.Cache > 0 && !seesPages.Load() {
+		seesPages.Store(true)
+	}
+	return int64(stat.Cache) < pages && seesPages.Load()
 }
+
+// seesPages is set once the kernel has called some page cached. On overlayfs it never does.
+var seesPages atomic.Bool
 
 // readCached reads as much as the kernel has in memory. Any error but the want of
 // that is left for an ordinary read to meet, since those are watched for damage.
