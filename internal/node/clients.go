@@ -64,7 +64,10 @@ func (n *Node) serveClients() error {
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
-	n.wg.Go(func() { n.server.Serve(n.port) })
+	n.wg.Go(func() {
+		defer close(n.allTaken)
+		n.server.Serve(n.port)
+	})
 	return nil
 }
 

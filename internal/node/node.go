@@ -67,11 +67,13 @@ type Node struct {
 	halted     []*store.ReplicaError
 	lostSector *store.ReadError
 
-	failed chan error
-	ctx    context.Context
-	cancel context.CancelFunc
-	wg     sync.WaitGroup
-	close  func() error
+	// allTaken is closed once the server has every connection that the port will give it.
+	allTaken chan struct{}
+	failed   chan error
+	ctx      context.Context
+	cancel   context.CancelFunc
+	wg       sync.WaitGroup
+	close    func() error
 }
 
 // Start opens the data folder and serves. It waits neither for a cluster, nor for
@@ -80,7 +82,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), failed: make(chan error, 1)}
+	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), allTaken: make(chan struct{}), failed: make(chan error, 1)}
 	n.cfg.Logger, n.disk.take = n.history.Logger(cfg.Logger), n.diskUsage
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
@@ -198,13 +200,31 @@ func (n *Node) Stop(ctx context.Context) error {
 	if left := n.server.ShedLeaders(ctx); left > 0 {
 		n.cfg.Logger.Warn("stopping with leaders that found no successor", "leaders", left)
 	}
+	n.stopListening(ctx)
 	ctx, cancel := context.WithTimeout(ctx, finishTime)
 	defer cancel()
+	if n.http != nil {
+		_ = n.http.Shutdown(ctx) // Close ends what is left
+	}
 	n.server.Stop(ctx)
 	if inst := n.instance.Load(); inst != nil && inst.ctx.Err() == nil {
 		inst.members().Leave()
 	}
 	return n.Close()
+}
+
+// stopListening refuses new connections, and takes those that have arrived. A proxy
+// goes elsewhere when it is refused, but fails a call whose connection was taken and then closed.
+func (n *Node) stopListening(ctx context.Context) {
+	if n.web != nil {
+		n.web.StopListening()
+	}
+	n.port.StopListening()
+	select {
+	case <-n.allTaken:
+	case <-ctx.Done():
+	case <-time.After(finishTime / 2):
+	}
 }
 
 // Close stops the node at once, with no word to its peers or clients.

@@ -143,7 +143,10 @@ func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Confi
 				if len(state.PeerCertificates) == 0 {
 					return nil
 				}
-				return t.verify(state.PeerCertificates, timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageClientAuth)
+				if err := t.verify(state.PeerCertificates, timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageClientAuth); err != nil {
+					return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+				}
+				return nil
 			},
 		}, nil
 	}}

@@ -74,6 +74,12 @@ func Listen(addr string) (*Listener, error) {
 	return l, nil
 }
 
+// StopListening is Close, but resets no connection, and lets the handshakes under way finish.
+func (l *Listener) StopListening() {
+	socket.EmptyBacklog(l.Listener)
+	l.Listener.Close()
+}
+
 // Close stops listening, and leaves the connections open.
 func (l *Listener) Close() error {
 	l.cancel()

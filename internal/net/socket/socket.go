@@ -17,5 +17,7 @@ func Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // Listen opens a TCP port. Tune the connections that it accepts.
 func Listen(addr string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: chooseCongestionControl}).Listen(context.Background(), "tcp", addr)
+	config := net.ListenConfig{Control: chooseCongestionControl}
+	config.SetMultipathTCP(false) // which takes no filter
+	return config.Listen(context.Background(), "tcp", addr)
 }

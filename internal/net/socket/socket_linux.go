@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"math"
 	"net"
 	"strings"
 	"syscall"
@@ -57,4 +58,29 @@ func Unread(conn net.Conn) (bytes int) {
 		}
 	}
 	return bytes
+}
+
+// EmptyBacklog has a listener ignore new connections, and waits a moment until those that the kernel has
+// set up are accepted. Closing it would reset them. An ignored caller tries again in a second, and is refused then.
+func EmptyBacklog(l net.Listener) {
+	const flagsOffset, syn = 13, 2
+	dropSYN := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: syn, Jf: 1},
+		{Code: unix.BPF_RET, K: 0},
+		{Code: unix.BPF_RET, K: math.MaxUint32},
+	}
+	raw, err := l.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(dropSYN)), Filter: &dropSYN[0]})
+		for range 25 {
+			time.Sleep(20 * time.Millisecond) // a handshake's round trip
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Unacked == 0 {
+				return
+			}
+		}
+	})
 }

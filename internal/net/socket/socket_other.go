@@ -14,3 +14,6 @@ func Tune(net.Conn) {}
 
 // Unread is not known here.
 func Unread(net.Conn) int { return 0 }
+
+// EmptyBacklog needs Linux's socket filters.
+func EmptyBacklog(net.Listener) {}

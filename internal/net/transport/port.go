@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
@@ -34,6 +36,10 @@ type Port struct {
 	certs *certs.Source // nil for plain text
 	log   *slog.Logger
 
+	// refusals limits the warnings about certificates.
+	refusals rate.Sometimes
+
+	// clients is closed once the port has stopped listening, and has handed over every connection that it took.
 	clients  chan *Client
 	endpoint atomic.Pointer[Endpoint]
 
@@ -50,6 +56,7 @@ func Listen(addr string, source *certs.Source, log *slog.Logger) (*Port, error) 
 		return nil, err
 	}
 	p := &Port{tcp: tcp, certs: source, log: log, clients: make(chan *Client)}
+	p.refusals.Interval = 10 * time.Second
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 
 	if source == nil { // a packet's key would stay with a node whose certificate was revoked
@@ -76,6 +83,9 @@ func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
 // Evicted counts the connections that were closed to make room, before they had said what they were.
 func (p *Port) Evicted() uint64 { return p.tcp.Evicted() }
 
+// StopListening has new connections refused, which a proxy can safely take elsewhere. Accept returns those that had arrived, and then nil.
+func (p *Port) StopListening() { p.tcp.StopListening() }
+
 // Close stops listening. Endpoints and accepted clients are closed by their owners.
 func (p *Port) Close() {
 	p.cancel()
@@ -87,6 +97,9 @@ func (p *Port) Close() {
 }
 
 func (p *Port) accept() {
+	var opening sync.WaitGroup
+	defer close(p.clients)
+	defer opening.Wait()
 	for {
 		conn, err := p.tcp.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -96,7 +109,7 @@ func (p *Port) accept() {
 			sleep.For(p.ctx, 100*time.Millisecond)
 			continue
 		}
-		p.wg.Go(func() {
+		opening.Go(func() {
 			keep := context.AfterFunc(p.ctx, func() { conn.Close() })
 			defer keep()
 			if err := p.dispatch(conn.(*preauth.Conn)); err != nil {
@@ -118,6 +131,9 @@ func (p *Port) dispatch(stranger *preauth.Conn) error {
 	var state *tls.ConnectionState
 	if p.certs != nil {
 		secure, err := stranger.Handshake(p.certs.Server(tls.RequireAndVerifyClientCert, "h2"), deadline)
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+			p.refusals.Do(func() { p.log.Warn("refused a caller's certificate", "from", raw.RemoteAddr(), "err", err) })
+		}
 		if err != nil {
 			return err
 		}

@@ -41,8 +41,10 @@ type fromKey struct{}
 func (s *Server) Serve(port *transport.Port) {
 	for c := port.Accept(); c != nil; c = port.Accept() {
 		s.accepting.Lock()
-		if s.closing.Err() != nil || !s.take(c) {
+		if s.closing.Err() != nil {
 			c.Close()
+		} else if !s.take(c) {
+			s.turnAway(c)
 		}
 		s.accepting.Unlock()
 	}
@@ -71,6 +73,10 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 	if account == nil {
 		drop()
 		s.metrics.TurnedAway.Add(1)
+		s.noteOverload()
+		s.turnedAway.Do(func() {
+			s.cfg.Logger.Warn("turned a client away: "+tooManyConnections, "from", from, "connections", s.cfg.Memory.Connections)
+		})
 		return nil, nil
 	}
 	if s.cfg.Certs == nil {

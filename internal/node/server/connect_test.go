@@ -122,9 +122,9 @@ func TestConnectionsAreBounded(t *testing.T) {
 			open = append(open, f.openFrames(t.Context(), frame.ClientVersion))
 		}
 		f.eventually("all to be taken", func() bool { return f.metrics.Connections.Load() == testConnections })
+		var err error
 		served := func() bool {
 			var c clientStream
-			var err error
 			if f.frames {
 				c = f.openFrames(t.Context(), frame.ClientVersion)
 			} else if c, err = f.kv.Stream(t.Context()); err != nil {
@@ -136,6 +136,9 @@ func TestConnectionsAreBounded(t *testing.T) {
 		}
 		if served() || f.metrics.TurnedAway.Load() == 0 {
 			t.Fatal("one connection too many was served, or not counted")
+		}
+		if !f.Overloaded() || f.frames && !strings.Contains(err.Error(), tooManyConnections) {
+			t.Errorf("the client got %q, and the node is overloaded: %v", err, f.Overloaded())
 		}
 		open[0].Send(batchOf(1, false))
 		if got := f.collect(open[0], 1); got["OK"] != 1 {

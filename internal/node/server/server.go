@@ -97,6 +97,9 @@ type Server struct {
 	large           largeReads
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
+	// turningAway bounds the connections that are being told that there is no place, and turnedAway the lines about them.
+	turningAway *semaphore.Weighted
+	turnedAway  rate.Sometimes
 
 	// mu is held for reading during every call to the store.
 	mu      sync.RWMutex
@@ -125,6 +128,7 @@ func New(cfg Config) *Server {
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
 	s.large.places = placesFor(cfg.Memory.Reads)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
+	s.turningAway, s.turnedAway.Interval = semaphore.NewWeighted(turnedAwayAtOnce), 10*time.Second
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{})
