@@ -316,7 +316,7 @@ func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoverRequest_Step.Descriptor instead.
 func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type InitRequest struct {
@@ -779,6 +779,8 @@ type NodeStatus struct {
 	KeptBytes int64    `protobuf:"varint,61,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// The newest version that it can run at.
 	NewestVersion uint32 `protobuf:"varint,62,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// What "seam version" calls its program.
+	Build string `protobuf:"bytes,110,opt,name=build,proto3" json:"build,omitempty"`
 	// Set while it is avoided for being slower than its peers.
 	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// It has lately refused requests as overload.
@@ -973,6 +975,13 @@ func (x *NodeStatus) GetNewestVersion() uint32 {
 		return x.NewestVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetSlowness() *Slowness {
@@ -1904,6 +1913,95 @@ func (x *Histogram) GetCounts() []uint64 {
 	return nil
 }
 
+type UpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
+}
+
+type UpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's version before, and now.
+	Previous      uint32 `protobuf:"varint,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeResponse) Reset() {
+	*x = UpgradeResponse{}
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeResponse) ProtoMessage() {}
+
+func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UpgradeResponse) GetPrevious() uint32 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *UpgradeResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Take leaders again.
@@ -1914,7 +2012,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2024,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2037,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1959,7 +2057,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2069,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2082,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -2022,7 +2120,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2132,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2145,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveRequest) GetStore() uint64 {
@@ -2114,7 +2212,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2224,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2237,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 // RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
@@ -2165,7 +2263,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2275,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2288,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverRequest) GetStore() uint64 {
@@ -2272,7 +2370,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_api_seampb_admin_proto_msgTypes[24]
+	mi := &file_api_seampb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2382,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[24]
+	mi := &file_api_seampb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2395,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rebuild) GetRange() *Descriptor {
@@ -2385,7 +2483,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bDISPUTED\x10\b\x12\f\n" +
 	"\bREFUSING\x10\t\x12\v\n" +
 	"\aNO_COPY\x10\n" +
-	"\"\xa3\x06\n" +
+	"\"\xb9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2412,7 +2510,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04kept\x18< \x03(\tR\x04kept\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18= \x01(\x03R\tkeptBytes\x12%\n" +
-	"\x0enewest_version\x18> \x01(\rR\rnewestVersion\x12-\n" +
+	"\x0enewest_version\x18> \x01(\rR\rnewestVersion\x12\x14\n" +
+	"\x05build\x18n \x01(\tR\x05build\x12-\n" +
 	"\bslowness\x18P \x01(\v2\x11.seam.v1.SlownessR\bslowness\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18Q \x01(\bR\n" +
@@ -2501,7 +2600,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x06errors\";\n" +
 	"\tHistogram\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"&\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x10\n" +
+	"\x0eUpgradeRequest\"G\n" +
+	"\x0fUpgradeResponse\x12\x1a\n" +
+	"\bprevious\x18\x01 \x01(\rR\bprevious\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\")\n" +
 	"\rDrainResponse\x12\x18\n" +
@@ -2537,14 +2640,15 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\x12\x18\n" +
 	"\aremnant\x18\x03 \x01(\tR\aremnant\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\x10R\bcomplete2\xe6\x02\n" +
+	"\bcomplete\x18\x04 \x01(\x10R\bcomplete2\xa4\x03\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.seam.v1.StatusRequest\x1a\x17.seam.v1.StatusResponse\x12<\n" +
 	"\aInspect\x12\x17.seam.v1.InspectRequest\x1a\x18.seam.v1.InspectResponse\x12<\n" +
 	"\aHistory\x12\x17.seam.v1.HistoryRequest\x1a\x18.seam.v1.HistoryResponse\x126\n" +
 	"\x05Drain\x12\x15.seam.v1.DrainRequest\x1a\x16.seam.v1.DrainResponse\x129\n" +
-	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06Remove\x12\x16.seam.v1.RemoveRequest\x1a\x17.seam.v1.RemoveResponse\x12<\n" +
+	"\aUpgrade\x12\x17.seam.v1.UpgradeRequest\x1a\x18.seam.v1.UpgradeResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_admin_proto_rawDescOnce sync.Once
@@ -2559,7 +2663,7 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_seampb_admin_proto_goTypes = []any{
 	(Finding_Effect)(0),      // 0: seam.v1.Finding.Effect
 	(Trouble_Kind)(0),        // 1: seam.v1.Trouble.Kind
@@ -2585,16 +2689,18 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*Event)(nil),            // 21: seam.v1.Event
 	(*Activity)(nil),         // 22: seam.v1.Activity
 	(*Histogram)(nil),        // 23: seam.v1.Histogram
-	(*DrainRequest)(nil),     // 24: seam.v1.DrainRequest
-	(*DrainResponse)(nil),    // 25: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),    // 26: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),   // 27: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),   // 28: seam.v1.RecoverRequest
-	(*Rebuild)(nil),          // 29: seam.v1.Rebuild
-	(*ReplicaInfo)(nil),      // 30: seam.v1.ReplicaInfo
-	(*Hold)(nil),             // 31: seam.v1.Hold
-	(*Decision)(nil),         // 32: seam.v1.Decision
-	(*Descriptor)(nil),       // 33: seam.v1.Descriptor
+	(*UpgradeRequest)(nil),   // 24: seam.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),  // 25: seam.v1.UpgradeResponse
+	(*DrainRequest)(nil),     // 26: seam.v1.DrainRequest
+	(*DrainResponse)(nil),    // 27: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),    // 28: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),   // 29: seam.v1.RemoveResponse
+	(*RecoverRequest)(nil),   // 30: seam.v1.RecoverRequest
+	(*Rebuild)(nil),          // 31: seam.v1.Rebuild
+	(*ReplicaInfo)(nil),      // 32: seam.v1.ReplicaInfo
+	(*Hold)(nil),             // 33: seam.v1.Hold
+	(*Decision)(nil),         // 34: seam.v1.Decision
+	(*Descriptor)(nil),       // 35: seam.v1.Descriptor
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	11, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -2605,36 +2711,38 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
 	12, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	30, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	32, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
 	22, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
 	17, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
 	16, // 11: seam.v1.InspectResponse.transactions:type_name -> seam.v1.Transactions
 	15, // 12: seam.v1.InspectResponse.remnants:type_name -> seam.v1.Remnant
-	30, // 13: seam.v1.Remnant.of:type_name -> seam.v1.ReplicaInfo
-	31, // 14: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
-	32, // 15: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
+	32, // 13: seam.v1.Remnant.of:type_name -> seam.v1.ReplicaInfo
+	33, // 14: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
+	34, // 15: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
 	20, // 16: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
 	21, // 17: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
 	23, // 18: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
 	23, // 19: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	29, // 20: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
+	31, // 20: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
 	4,  // 21: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
-	33, // 22: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	33, // 23: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
+	35, // 22: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
+	35, // 23: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
 	5,  // 24: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
 	7,  // 25: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
 	13, // 26: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
 	18, // 27: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	24, // 28: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	26, // 29: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	6,  // 30: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	8,  // 31: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	14, // 32: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	19, // 33: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	25, // 34: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	27, // 35: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	30, // [30:36] is the sub-list for method output_type
-	24, // [24:30] is the sub-list for method input_type
+	26, // 28: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	28, // 29: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	24, // 30: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
+	6,  // 31: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	8,  // 32: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	14, // 33: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	19, // 34: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	27, // 35: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	29, // 36: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	25, // 37: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2653,7 +2761,7 @@ func file_api_seampb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

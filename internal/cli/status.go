@@ -67,6 +67,7 @@ type nodeJSON struct {
 	Load     float64 `json:"load"`
 	// NewestVersion is the newest that it can run at.
 	NewestVersion uint32 `json:"newest_version"`
+	Build         string `json:"build"`
 	// Waiting replicas take no part until the nodes in WaitingFor answer.
 	Waiting    uint32   `json:"waiting,omitempty"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
@@ -90,7 +91,7 @@ type nodeJSON struct {
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting, Doubt: n.Doubt,
-		NewestVersion: n.NewestVersion, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded, OtherCluster: n.OtherCluster,
+		NewestVersion: n.NewestVersion, Build: n.Build, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded, OtherCluster: n.OtherCluster,
 		WrittenOff: n.WrittenOff}
 }
 
@@ -262,17 +263,4 @@ func describeAudit(r *audit.Report) string {
 		lines = append(lines, fmt.Sprintf("There are %d more, which --json lists.", len(r.Problems)-shown))
 	}
 	return strings.Join(lines, "\n")
-}
-
-// writeUpgrade says how far an upgrade has come, if one has begun.
-func (c statusJSON) writeUpgrade(w io.Writer) {
-	var behind []string
-	for _, n := range c.Nodes {
-		if n.NewestVersion <= c.Version && n.State != "gone" {
-			behind = append(behind, n.Addr)
-		}
-	}
-	if len(behind) > 0 && slices.ContainsFunc(c.Nodes, func(n nodeJSON) bool { return n.NewestVersion > max(c.Version, 1) }) {
-		fmt.Fprintf(w, "The cluster is at version %d, and stays there until %s can run at a newer one, among them %s.\n", c.Version, plural(len(behind), "more node"), behind[0])
-	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
@@ -88,6 +89,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Halted: n.halted, LostSector: n.lostSector, Recoverer: n.client,
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
+		Versions: storeenv.Versions{Newest: cfg.versions().Newest, Cluster: in.version},
 	})
 	if err != nil {
 		return nil, err
@@ -187,6 +189,13 @@ func (in *instance) cluster() *placement.Cluster {
 	return placement.NewCluster(nil)
 }
 
+func (in *instance) version() version.Version {
+	if l := in.links.Load(); l != nil {
+		return l.members.View().Version
+	}
+	return 0
+}
+
 func (in *instance) reclaim() {
 	if err := in.store.Engine().Reclaim(in.ctx); err != nil && in.ctx.Err() == nil {
 		in.n.cfg.Logger.Warn("cannot reclaim disk space", "err", err)
@@ -217,7 +226,7 @@ func (in *instance) facts() *membership.Facts {
 	in.explainDoubt(usage, stats.Unrecorded)
 	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])
 	return &membership.Facts{
-		Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
+		Build: in.n.cfg.Version, Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
 		Draining: in.n.server.Draining() || in.store.Damaged(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
 	}
 }

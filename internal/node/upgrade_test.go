@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,10 +44,27 @@ func TestClusterVersionRisesOnlyWhenAllCan(t *testing.T) {
 	for i := range builds {
 		restart(i, next)
 	}
+	refused := func(why string) {
+		t.Helper()
+		if _, err := c.Admin(0).Upgrade(t.Context(), &seampb.UpgradeRequest{}); err == nil || !strings.Contains(err.Error(), why) {
+			t.Fatalf("an upgrade while a node %s: %v", why, err)
+		}
+	}
 	expect(now)
+	refused("cannot run at")
 	held = false
 	restart(2, next)
-	expect(next)
+	expect(now)
+	c.Stop(2)
+	c.WaitStatus("the node to be down", func(s *seampb.StatusResponse) bool { return s.UnderReplicated > 0 })
+	refused("is down")
+	restart(2, next)
+	expect(now)
+	for _, previous := range []version.Version{now, next} {
+		if r, err := c.Admin(0).Upgrade(t.Context(), &seampb.UpgradeRequest{}); err != nil || r.Previous != previous || r.Version != next {
+			t.Fatalf("an upgrade from %d: %v, error %v", previous, r, err)
+		}
+	}
 	check()
 
 	older := func(dir string) (*node.Node, error) {

@@ -17,7 +17,7 @@ type stuckCommit struct {
 func (g *Group) admit(m *wire.Message) {
 	for i, e := range m.Entries {
 		index := m.Index + 1 + uint64(i)
-		change, err := ChangeIn(e)
+		change, err := g.changeIn(e)
 		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
 			g.Halt(index, err)
 			m.Entries = m.Entries[:i]

@@ -45,10 +45,7 @@ func (g *Group) After(at rangestate.Position) (Entry, bool) {
 		return Entry{}, false
 	}
 	at.Term, _ = g.log.Term(at.Index)
-	if data := g.read(make([][]byte, 0, 1), at.Index, at.Index+1, 0)[0]; len(data) > 0 && data[0] == writesTag {
-		return newEntry(at, data, nil), true
-	}
-	return Entry{Position: at}, true
+	return newEntry(at, g.read(make([][]byte, 0, 1), at.Index, at.Index+1, 0)[0], nil), true
 }
 
 // Take moves the applied position to the entry that Next returned.

@@ -12,7 +12,11 @@ import (
 const (
 	writesTag = 1
 	changeTag = 2
+	// compressedTag is for writes, from version.CompressedEntries on.
+	compressedTag = 3
 )
+
+var errUnknownFormat = errors.New("unknown format of entry")
 
 // Entry is a log entry. It has a change, an encoded wire.Writes, or neither.
 type Entry struct {
@@ -23,11 +27,7 @@ type Entry struct {
 }
 
 func newEntry(at rangestate.Position, data []byte, change *wire.Change) Entry {
-	entry := Entry{Position: at, Change: change, size: len(data)}
-	if change == nil && len(data) > 0 {
-		entry.Writes = data[1:]
-	}
-	return entry
+	return Entry{Position: at, Change: change, Writes: writesIn(data), size: len(data)}
 }
 
 // maxUnapplied is how many bytes of entries a leader may be waiting to apply.
@@ -35,7 +35,7 @@ const maxUnapplied = 16 << 20
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	return g.propose(wire.EncodeWrites(writesTag, writes))
+	return g.propose(g.compress(wire.EncodeWrites(writesTag, writes)))
 }
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the
@@ -87,11 +87,11 @@ func (g *Group) propose(data []byte) (index uint64, ok bool) {
 
 // ChangeIn returns the change in an entry, or nil if it holds none.
 func ChangeIn(entry []byte) (*wire.Change, error) {
-	if len(entry) == 0 || entry[0] == writesTag {
+	if len(entry) == 0 || entry[0] == writesTag || entry[0] == compressedTag {
 		return nil, nil
 	}
 	if entry[0] != changeTag {
-		return nil, errors.New("unknown format of entry")
+		return nil, errUnknownFormat
 	}
 	change := &wire.Change{}
 	if err := change.UnmarshalVT(entry[1:]); err != nil {

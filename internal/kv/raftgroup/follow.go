@@ -71,8 +71,7 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 	}
 	first := slices.IndexFunc(m.Entries, func(e []byte) bool {
 		var writes wire.Writes
-		return len(e) > 0 && e[0] == writesTag && writes.UnmarshalVTUnsafe(e[1:]) == nil &&
-			slices.ContainsFunc(writes.Writes, storeenv.AddsData)
+		return writes.UnmarshalVTUnsafe(writesIn(e)) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData)
 	})
 	if first >= 0 {
 		m.Entries = m.Entries[:first]

@@ -20,6 +20,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -63,7 +64,8 @@ type Config struct {
 	// On a disk that is not shown to be current, a sole voter then serves nothing.
 	Doubtful func() bool
 	// Disks, if set, is what the node has heard of the stores' disks.
-	Disks quorum.Disks
+	Disks    quorum.Disks
+	Versions storeenv.Versions
 	// DiskBytes is the size of the disk, or 0 if that is not known.
 	DiskBytes int64
 	// ReconcileShare is what each replica adds to the time between an idle range's

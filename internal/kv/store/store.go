@@ -85,7 +85,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
 	s.env.SetSettings(&cfg.Settings)
 	s.env.Directory, s.env.Cluster, s.env.Logger = cfg.Directory, cfg.Cluster, cfg.Logger
-	s.env.Doubtful, s.env.Disks = cfg.Doubtful, cfg.Disks
+	s.env.Doubtful, s.env.Disks, s.env.Versions = cfg.Doubtful, cfg.Disks, cfg.Versions
 	s.env.Pacing = controller.NewPacing(s.env.Settings(), cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)

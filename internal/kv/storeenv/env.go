@@ -27,7 +27,8 @@ type Env struct {
 	// does not list, because this disk is an old copy (R19).
 	Doubtful func() bool
 	// Disks, if set, is what the node has heard of the stores' disks.
-	Disks quorum.Disks
+	Disks    quorum.Disks
+	Versions Versions
 	// Recoveries is the length of the cluster's lineage. It grows on every survivor before anything is rebuilt.
 	Recoveries atomic.Uint32
 	// Forfeit is the gap that every range must have, if an operator has given up what old disks have lost.
@@ -48,10 +49,10 @@ type Env struct {
 
 // Counters count events since the store started.
 type Counters struct {
-	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
-	Failovers, ConsistencyChecks, Disagreements, Diverged  atomic.Uint64
-	Reads, FollowerReads, Writes, Refused, Fetches         atomic.Uint64
-	Transactions, Conflicts, Recoveries                    atomic.Uint64
+	Splits, Merges, MergeAborts, StuckFollowers, Elections     atomic.Uint64
+	Failovers, ConsistencyChecks, Disagreements, Diverged      atomic.Uint64
+	Reads, FollowerReads, Writes, Refused, Fetches, Compressed atomic.Uint64
+	Transactions, Conflicts, Recoveries                        atomic.Uint64
 }
 
 // Settings returns those in force, which may be others at the next call.

@@ -250,8 +250,12 @@ type Facts struct {
 	// The newest version that the store can run at, and the cluster's as far as it knows.
 	NewestVersion  uint32 `protobuf:"varint,11,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its folder refuses the builds that cannot run at this version.
+	FolderVersion uint32 `protobuf:"varint,110,opt,name=folder_version,json=folderVersion,proto3" json:"folder_version,omitempty"`
+	// What "seam version" calls its program.
+	Build         string `protobuf:"bytes,111,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
@@ -366,6 +370,20 @@ func (x *Facts) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Facts) GetFolderVersion() uint32 {
+	if x != nil {
+		return x.FolderVersion
+	}
+	return 0
+}
+
+func (x *Facts) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 // Usage is the facts that change often, and so travel at leisure.
@@ -879,6 +897,7 @@ type Credentials struct {
 	Tenure         *Tenure                `protobuf:"bytes,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	NewestVersion  uint32                 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	OldestVersion  uint32                 `protobuf:"varint,110,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	Lineage        []uint64               `protobuf:"fixed64,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// From a process in no cluster.
 	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -940,6 +959,13 @@ func (x *Credentials) GetNewestVersion() uint32 {
 func (x *Credentials) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Credentials) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
 	}
 	return 0
 }
@@ -1186,8 +1212,10 @@ type Records struct {
 	// The cluster that they are in, and the store that the folder last ran.
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Store   uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
-	// The cluster's version. The store may hold what only a build that can run at it can read.
+	// The store may hold what only a build that can run at this version can read.
 	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The version that all the folders are known to have reached.
+	ClusterVersion uint32 `protobuf:"varint,110,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What the file system called this very file when it was written. A copy is called otherwise.
 	File string `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
 	// The folder was found to be a copy, and its ranges have yet to record that start.
@@ -1254,6 +1282,13 @@ func (x *Records) GetStore() uint64 {
 func (x *Records) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Records) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1775,7 +1810,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
 	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
-	"\alineage\x18\x06 \x03(\x06R\alineageJ\x04\b\a\x10\b\"\xe0\x02\n" +
+	"\alineage\x18\x06 \x03(\x06R\alineageJ\x04\b\a\x10\b\"\x9d\x03\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1789,7 +1824,9 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x19.seam.membership.v1.UsageR\x05usage\x12%\n" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xfd\x04\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0efolder_version\x18n \x01(\rR\rfolderVersion\x12\x14\n" +
+	"\x05build\x18o \x01(\tR\x05build\"\xfd\x04\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1847,12 +1884,13 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xf6\x01\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x9d\x02\n" +
 	"\vCredentials\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
 	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12%\n" +
 	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12\x18\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0eoldest_version\x18n \x01(\rR\roldestVersion\x12\x18\n" +
 	"\alineage\x18\x05 \x03(\x06R\alineage\x12/\n" +
 	"\x05terms\x18\x14 \x01(\v2\x19.seam.membership.v1.TermsR\x05terms\"S\n" +
 	"\x05Terms\x12\x18\n" +
@@ -1877,12 +1915,13 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"\x06SHARED\x10\x02\x12\b\n" +
 	"\x04SOLE\x10\x03\x12\f\n" +
-	"\bFORGIVEN\x10\x04\"\xed\x01\n" +
+	"\bFORGIVEN\x10\x04\"\x96\x02\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\rR\aversion\x12\x12\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12'\n" +
+	"\x0fcluster_version\x18n \x01(\rR\x0eclusterVersion\x12\x12\n" +
 	"\x04file\x18\x05 \x01(\tR\x04file\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12\x18\n" +
 	"\aunheard\x18\a \x01(\bR\aunheard\x12\x1c\n" +

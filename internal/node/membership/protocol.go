@@ -81,6 +81,8 @@ type Protocol struct {
 	savedUnheard bool
 	// agreed is the cluster's version. The roster has it once it is on disk.
 	agreed version.Version
+	// required is the folder's version, which is never lower, and savedRequired is that as it is on disk.
+	required, savedRequired version.Version
 	// vital is the roster's position at the last change that a restart must not forget.
 	vital uint64
 }
@@ -112,7 +114,8 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 			}
 			s.hear(r)
 		}
-		s.roster.saved, s.roster.version, s.agreed = s.roster.position, s.saved.records.Version, s.saved.records.Version
+		s.roster.saved = s.roster.position
+		s.recallVersions(s.saved.records)
 	} else {
 		s.inherit(nil)
 	}
@@ -127,6 +130,9 @@ func (s *Protocol) Prepare(id *Identity, from uint64) *Identity {
 	} else if id.Founding || from == 0 && s.saved.alone() {
 		id = id.CloneVT()
 		id.History, id.Founder = s.self.Incarnation, s.self.Store
+	}
+	if id.Founding {
+		s.raise(s.self.Versions.Newest, s.self.Versions.Newest)
 	}
 	return id
 }
@@ -170,7 +176,7 @@ func (s *Protocol) Fenced() error { return s.fenced }
 // Peer is how the process introduces itself.
 func (s *Protocol) Peer() Peer {
 	credentials := &Credentials{History: s.identity.GetHistory(), Lineage: s.identity.GetLineage(), Tenure: s.tenure, Terms: s.terms(),
-		NewestVersion: s.self.Versions.Newest, ClusterVersion: s.agreed}
+		OldestVersion: s.self.Versions.Oldest, NewestVersion: s.self.Versions.Newest, ClusterVersion: s.agreed}
 	return Peer{s.self.Store, s.self.Addr, s.identity.GetCluster(), credentials}
 }
 
@@ -222,7 +228,7 @@ func (s *Protocol) HearOfSelf(p Peer, own *Record) {
 
 // locate fills in where the store is, and its versions.
 func (s *Protocol) locate(facts *Facts) {
-	facts.NewestVersion, facts.ClusterVersion = s.self.Versions.Newest, s.agreed
+	facts.NewestVersion, facts.ClusterVersion, facts.FolderVersion = s.self.Versions.Newest, s.agreed, s.savedRequired
 	last := s.record(s.self.Store).Facts
 	facts.Addr, facts.Moved = s.self.Addr, last != nil && (last.Moved || last.Addr != s.self.Addr)
 }
@@ -280,6 +286,9 @@ func (s *Protocol) Admit(p Peer) error {
 		s.hear(&Record{Store: p.Store, Tenure: tenure})
 	}
 	err := s.Check(p)
+	if theirs := p.Credentials.GetClusterVersion(); err == nil {
+		s.raise(theirs, theirs) // before the peer sends anything of that version
+	}
 	if err == nil && s.connected != s.self.Incarnation {
 		s.connected, s.unheard = s.self.Incarnation, false
 		s.mustSave()
@@ -309,8 +318,8 @@ func (s *Protocol) Check(p Peer) error {
 		return s.fenced
 	case !s.kin(p):
 		return fmt.Errorf("%s and %s are in different clusters, or different histories or lineages of one", s.self.Addr, p.Addr)
-	case p.Credentials.GetNewestVersion() < s.agreed || p.Credentials.GetClusterVersion() > s.self.Versions.Newest:
-		return fmt.Errorf("%s and %s cannot run at one version", s.self.Addr, p.Addr)
+	case s.sharesVersion(p) != nil:
+		return s.sharesVersion(p)
 	case known.gone():
 		return fmt.Errorf("store %d was declared gone", p.Store)
 	case p.Store == s.self.Store, known.Tenure.GetBoot() != tenure.GetBoot() && known.Tenure.supersedes(tenure):
@@ -360,9 +369,13 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 	if s.identity == nil {
 		return nil, nil
 	}
-	position, agreed := s.roster.position, s.agreed
-	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Version: agreed, Copied: s.copied, Unheard: s.unheard, Connected: s.connected}
-	return records, func() { s.roster.saved, s.roster.version, s.savedUnheard = position, agreed, records.Unheard }
+	position := s.roster.position
+	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Copied: s.copied, Unheard: s.unheard, Connected: s.connected}
+	records.Version, records.ClusterVersion = s.required, s.agreed
+	return records, func() {
+		s.roster.saved, s.savedUnheard = position, records.Unheard
+		s.savedRequired, s.roster.version = records.Version, records.ClusterVersion
+	}
 }
 
 // News returns the records that have changed since a position. A store that is fenced has

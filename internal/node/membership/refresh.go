@@ -66,7 +66,7 @@ func (m *Membership) Refresh() {
 	view := m.roster.view(now)
 	m.view.Store(view)
 	if m.protocol.Upgrade(view) {
-		m.cfg.Logger.Info("the cluster is at a new version", "version", m.protocol.agreed)
+		m.cfg.Logger.Info("a version has risen", "cluster", m.protocol.agreed, "folder", m.protocol.required)
 		signal(m.unsaved)
 	}
 	m.pending, m.spreadAt = unchanged, now

@@ -134,7 +134,7 @@ func (r *roster) merge(heard *Record) urgency {
 func sameButForUsage(a, b *Facts) bool {
 	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
 		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full &&
-		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion
+		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion && a.FolderVersion == b.FolderVersion && a.Build == b.Build
 }
 
 func (m *Mark) overrides(old *Mark) bool {

@@ -8,9 +8,12 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 )
 
-// Each store gossips the newest version that it can run at, and the cluster's version as it knows it.
-// Whoever sees that all can run at a higher one raises that, and the highest wins. A node uses a
-// version only once its folder names it, so an older build will not open what a newer has written.
+// A cluster's version rises in two steps, which gossip carries, and in both of which the highest wins:
+//
+//  1. An operator raises the version of one folder, and every other follows. Older builds now refuse them.
+//  2. Whoever sees that all the folders have that version raises the cluster's. Only then is it used.
+//
+// So no store is sent what a build that still opens its folder could not read.
 
 // ErrVersion is why a build will not run in a cluster. It sets nothing aside, as another build can.
 var ErrVersion = errors.New("this build of Seam cannot run at the cluster's version")
@@ -22,31 +25,93 @@ type Versions struct{ Oldest, Newest version.Version }
 func (v Versions) check(cluster version.Version) error {
 	switch {
 	case cluster > v.Newest:
-		return fmt.Errorf("%w, %d, but only up to %d: upgrade it, or raise node.max-version", ErrVersion, cluster, v.Newest)
+		return fmt.Errorf("%w, %d, but only up to %d: use a newer release, or raise node.max-version if it is set", ErrVersion, cluster, v.Newest)
 	case cluster != 0 && max(cluster, version.Salvage) < v.Oldest:
-		return fmt.Errorf("%w, %d, but only from %d on: upgrade every node to a build between them first", ErrVersion, cluster, v.Oldest)
+		return fmt.Errorf(`%w, %d, but only from %d on: run "seam upgrade" with a release between them first`, ErrVersion, cluster, v.Oldest)
 	}
 	return nil
 }
 
-// Upgrade raises the version that is agreed, if a store has done so or all can, and reports whether it has.
-// A store that is down holds the cluster back until it is removed, but not one that was wiped.
-func (s *Protocol) Upgrade(v *View) bool {
-	agreed, least := s.agreed, s.self.Versions.Newest
-	if len(v.Members) == 1 && s.identity.GetFounder() != s.self.Store {
-		return false // it has lost its list of peers
+// sharesVersion fails unless both processes can run at the cluster's version, as far as either knows it.
+func (s *Protocol) sharesVersion(p Peer) error {
+	c := p.Credentials
+	at, ours, theirs := max(s.agreed, c.GetClusterVersion()), s.self.Versions, Versions{c.GetOldestVersion(), c.GetNewestVersion()}
+	if ours.check(at) == nil && theirs.check(at) == nil {
+		return nil
 	}
-	for _, m := range v.Members {
-		if m.Status != placement.Gone && !m.Displaced && m.Store != s.self.Store {
-			agreed, least = max(agreed, m.Facts.GetClusterVersion()), min(least, m.Facts.GetNewestVersion())
-		}
+	return fmt.Errorf("the cluster is at version %d, while %s runs at %d to %d, and %s at %d to %d",
+		at, s.self.Addr, ours.Oldest, ours.Newest, p.Addr, theirs.Oldest, theirs.Newest)
+}
+
+func (s *Protocol) recallVersions(r *Records) {
+	s.required, s.savedRequired, s.agreed, s.roster.version = r.Version, r.Version, r.ClusterVersion, r.ClusterVersion
+	if r.Version == version.Transactions { // no peer speaks that any more
+		s.raise(version.Salvage, version.Salvage)
 	}
-	if agreed = min(max(agreed, least), s.self.Versions.Newest); s.identity == nil || agreed <= s.agreed {
+}
+
+// raise reports whether the folder's version or the cluster's has risen.
+func (s *Protocol) raise(folder, cluster version.Version) bool {
+	cluster = min(cluster, s.self.Versions.Newest)
+	folder = min(max(folder, cluster), s.self.Versions.Newest)
+	if folder <= s.required && cluster <= s.agreed {
 		return false
 	}
-	s.agreed = agreed
+	s.required, s.agreed = max(s.required, folder), max(s.agreed, cluster)
 	s.mustSave()
 	return true
+}
+
+// mayReturn reports whether a store has a say in the version. One that is down has, but not one that was wiped.
+func (m Member) mayReturn() bool { return m.Status != placement.Gone && !m.Displaced }
+
+// BeginUpgrade takes the first step to the newest version that any store can run at, and returns that.
+// A store that is down may since have been given an older build, so all must be up.
+func (s *Protocol) BeginUpgrade(v *View) (to version.Version, _ error) {
+	for _, m := range v.Members {
+		if m.mayReturn() {
+			to = max(to, m.Facts.GetNewestVersion())
+		}
+	}
+	if to <= s.agreed {
+		return s.agreed, nil
+	} else if len(v.Members) == 1 && s.identity.GetFounder() != s.self.Store {
+		return 0, errors.New("this node has yet to hear from the others")
+	}
+	for _, m := range v.Members {
+		switch name := fmt.Sprintf("store %d at %q", m.Store, m.Facts.GetAddr()); {
+		case !m.mayReturn():
+		case m.Status != placement.Live:
+			return 0, fmt.Errorf(`%s is down: start it with the new program, or remove it with "seam node remove --force"`, name)
+		case m.Facts.GetNewestVersion() < to:
+			return 0, fmt.Errorf("%s cannot run at version %d: restart it with the new program, and without node.max-version", name, to)
+		}
+	}
+	s.raise(to, 0)
+	return to, nil
+}
+
+// Upgrade follows the other stores' versions, and takes the second step. It reports whether anything has risen.
+func (s *Protocol) Upgrade(v *View) bool {
+	folder, cluster, least := s.required, s.agreed, s.savedRequired
+	for _, m := range v.Members {
+		if m.mayReturn() && m.Store != s.self.Store {
+			folder, cluster = max(folder, m.Facts.GetFolderVersion()), max(cluster, m.Facts.GetClusterVersion())
+			least = min(least, m.Facts.GetFolderVersion())
+		}
+	}
+	return s.identity != nil && s.raise(folder, max(cluster, least))
+}
+
+// BeginUpgrade is that of the Protocol, and returns once the folder has the version.
+func (m *Membership) BeginUpgrade() (version.Version, error) {
+	m.mu.Lock()
+	to, err := m.protocol.BeginUpgrade(m.View())
+	m.mu.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	return to, m.saveVital()
 }
 
 // checkVersion stops the node if a peer shows that the cluster's version has left it behind. A peer

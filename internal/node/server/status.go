@@ -43,7 +43,7 @@ func describe(m membership.Member) *health.Node {
 	node := &health.Node{Troubles: u.GetTroubles(), Stalled: u.GetStalled(), NodeStatus: &seampb.NodeStatus{
 		Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
 		State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(), Unusable: m.Unusable, Displaced: m.Displaced,
-		NewestVersion: f.GetNewestVersion(), WrittenOff: m.WrittenOff && m.Status != placement.Gone,
+		NewestVersion: f.GetNewestVersion(), Build: f.GetBuild(), WrittenOff: m.WrittenOff && m.Status != placement.Gone,
 	}}
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())

@@ -45,9 +45,7 @@ func play(t *testing.T, seed uint64, rate int, script Script) {
 		t.Fatal(err)
 	}
 	verdict, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: dir, Seed: seed, Rate: rate, Log: t.Output()}, script)
-	if errors.Is(err, errNoHistory) {
-		t.Skip(err, os.RemoveAll(dir))
-	} else if err != nil || !verdict.OK() {
+	if err != nil || !verdict.OK() {
 		t.Fatalf("failed (error: %v); the report, history and logs are in %s", err, dir)
 	}
 	os.RemoveAll(dir)

@@ -3,66 +3,101 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/local"
 )
 
-// earlierCommit is the oldest that this one must be able to replace, node by node.
-const earlierCommit = "91e8acee4a43ef9206ea7c6a151c97a2371594b9"
-
-// upgradeScript begins with nodes of the earlier commit. Under the storms' load, and while ranges
-// split and merge, it upgrades one, takes that back, and then upgrades all, one of them after a kill.
+// upgradeScript upgrades under the storms' load, while ranges split and merge. One node is killed first.
 func upgradeScript() Script {
-	return Script{nodes: 4, direct: true, settings: StormSettings, build: buildEarlier, play: func(r *run) error {
+	return Script{nodes: 4, direct: true, settings: StormSettings, play: func(r *run) error {
+		later, err := r.buildLater()
+		if err != nil {
+			return err
+		}
 		r.startWorkload()
 		r.startReshaping()
-		nodes, earlier := r.cluster.Nodes(), filepath.Join(r.cfg.Dir, "seam")
-		replace := func(n *local.Node, program string) func() error {
-			return func() error {
-				r.note("%v becomes %s", n, program)
-				err := n.Stop(r.ctx)
-				n.Binary = program
-				return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
-			}
-		}
-		return inOrder(
-			func() error { return sleep(r.ctx, 3*time.Second) },
-			replace(nodes[0], r.cfg.Binary), replace(nodes[0], earlier),
-			replace(nodes[0], r.cfg.Binary), replace(nodes[1], r.cfg.Binary),
-			func() error { r.kill(nodes[2]); return nil },
-			replace(nodes[2], r.cfg.Binary), replace(nodes[3], r.cfg.Binary),
-			func() error {
-				return await(r.ctx, settleLimit, func(context.Context) error {
-					at := r.metric(nodes[0], "seam_cluster_version")
-					return expect(at == int(version.Newest), "the cluster is at version %v", at)
-				})
-			},
-		)
+		return r.upgrade(later, r.kill)
 	}}
 }
 
-// buildEarlier needs Go, and a working folder within a clone that has the commit.
-func buildEarlier(ctx context.Context, dir string) (string, error) {
-	source, err := os.MkdirTemp("", "seam-earlier")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(source)
-	export := `git -C "$(git rev-parse --show-toplevel)" archive -o "$1/source.tar" "$0" && tar -xf "$1/source.tar" -C "$1"`
-	if out, err := exec.CommandContext(ctx, "sh", "-c", export, earlierCommit, source).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w: %s", errNoHistory, out)
-	}
-	program, err := filepath.Abs(filepath.Join(dir, "seam"))
-	if err != nil {
-		return "", err
-	}
-	return program, command(ctx, "go", "-C", source, "build", "-pgo=off", "-o", program, "./cmd/seam")
+// calmUpgradeScript upgrades as the guide says, under a ledger that allows no request to fail.
+func calmUpgradeScript() Script {
+	return Script{nodes: 4, direct: true, settings: []string{"range.merge-after=2s", "range.min-bytes=8KiB"}, play: func(r *run) error {
+		later, err := r.buildLater()
+		if err != nil {
+			return err
+		}
+		return r.underLedger(withArchival(r.ledgerOf(50), 2*time.Minute), func(t *traffic) error {
+			began := r.now()
+			err := r.upgrade(later, func(...*local.Node) {})
+			r.measure("during the upgrade, %s", t.since(began))
+			return err
+		})
+	}}
 }
 
-var errNoHistory = errors.New("the earlier commit is not in this clone")
+// buildLater makes a program with a format of entry that this one cannot read. It needs Go, and the source.
+func (r *run) buildLater() (string, error) {
+	program, err := filepath.Abs(filepath.Join(r.cfg.Dir, "seam-later"))
+	return program, errors.Join(err, command(r.ctx, "go", "build", "-pgo=off", "-tags", "nextversion", "-o", program, "github.com/seamkv/seam/cmd/seam"))
+}
+
+// upgrade replaces every node's program, takes one back and forth, and makes that final.
+func (r *run) upgrade(later string, harm func(...*local.Node)) error {
+	nodes, earlier := r.cluster.Nodes(), r.cfg.Binary
+	replace := func(n *local.Node, program string) func() error {
+		return func() error {
+			r.note("%v becomes %s", n, program)
+			err := n.Stop(r.ctx)
+			n.Binary = program
+			return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
+		}
+	}
+	return inOrder(
+		func() error { return sleep(r.ctx, 3*time.Second) },
+		replace(nodes[0], later), replace(nodes[1], later),
+		func() error { harm(nodes[2]); return nil },
+		replace(nodes[2], later), replace(nodes[3], later),
+		func() error { return r.expectVersion(version.CompressedEntries - 1) },
+		replace(nodes[0], earlier),
+		func() error {
+			err := r.seam(r.ctx, nil, "upgrade")
+			return expect(err != nil && strings.Contains(err.Error(), nodes[0].Addr), "seam upgrade, beside an earlier build: %v", err)
+		},
+		replace(nodes[0], later),
+		func() error {
+			began := r.now()
+			defer func() { r.measure("seam upgrade took %v", rounded(r.now()-began)) }()
+			return r.seam(r.ctx, nil, "upgrade")
+		},
+		func() error { return r.expectVersion(version.CompressedEntries) },
+		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
+		replace(nodes[1], later),
+	)
+}
+
+// expectVersion also writes a value that the later version compresses, and no other may.
+func (r *run) expectVersion(want version.Version) error {
+	return await(r.ctx, settleLimit, func(ctx context.Context) error {
+		err, compressed := r.seam(ctx, nil, "put", "~upgrade", strings.Repeat("seam", 100)), false
+		for _, n := range r.cluster.Nodes() {
+			at := r.metric(n, "seam_cluster_version")
+			log, unread := os.ReadFile(n.Log)
+			compressed = compressed || strings.Contains(string(log), "compressing log entries")
+			err = errors.Join(err, unread, expect(at == int(want), "%v is at version %d", n, at))
+		}
+		return errors.Join(err, expect(compressed == (want >= version.CompressedEntries), "at version %d, compressed entries: %v", want, compressed))
+	})
+}
+
+func (r *run) expectTooOld(n *local.Node, program string) error {
+	ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
+	defer cancel()
+	err := command(ctx, program, n.Command().Args[1:]...)
+	return expect(err != nil && strings.Contains(err.Error(), "cannot run at the cluster's version"), "the earlier build on an upgraded folder: %v", err)
+}

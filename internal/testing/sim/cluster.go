@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
 )
@@ -57,6 +58,8 @@ type Config struct {
 	//
 	// See journal/clocks.md.
 	WrongClock bool
+	// Build, with Mistakes, is the newest version that a new node can run at. With 0 the nodes have no versions.
+	Build version.Version
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace
 	Log  Log

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,10 +10,12 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/node/membership"
 )
@@ -154,6 +157,9 @@ func (p *process) seek() {
 	}
 	m.Publish(&membership.Facts{Incarnation: m.self.Incarnation, Usage: &membership.Usage{Syncs: p.store.Syncs()}}, p.Wall())
 	m.Notice(p.directory.Span(keys.Span{}, 0))
+	if c.config.Build != 0 {
+		m.Upgrade(m.View(c.time()))
+	}
 	if p.store.Unrecorded() == 0 {
 		m.Recorded()
 	}
@@ -297,6 +303,12 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	if err != nil {
 		return nil, err
 	}
+	versions := membership.Versions{Newest: cmp.Or(n.build, c.config.Build)}
+	if err := saved.CheckVersion(versions); err != nil {
+		c.Logf("%s: %v", n.Name, err)
+		return nil, errRefused
+	}
+	config.Versions = storeenv.Versions{Newest: versions.Newest, Cluster: func() version.Version { return p.member.View(c.time()).Version }}
 	config.Affiliation = saved.Affiliation()
 	config.Doubtful = func() bool { return p.member.Doubt(p.member.View(c.time())) != "" }
 	config.Disks = disks{p}
@@ -304,7 +316,7 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Rewound: st.Rewound(), Addr: n.addr, Seeds: n.seeds}
 		self.Past, self.RewoundAt, self.PastFounding = st.Past(), st.RewoundAt(), st.PastFounding()
 		self.Company = slices.DeleteFunc(slices.Clone(n.seeds), func(addr string) bool { return addr == n.addr })
-		p.store = st
+		p.store, self.Versions = st, versions
 		p.member = c.newMember(self, n.memberFolder(), saved, st)
 		return st, nil
 	}

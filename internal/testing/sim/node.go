@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -40,6 +41,8 @@ type Node struct {
 	addr    string
 	seeds   []string
 	refused bool
+	// build, unless 0, takes the place of Config.Build at its next start.
+	build version.Version
 	// retired nodes are never started again.
 	retired bool
 	// damaged is set once its disk has been harmed. No other may set its store aside.

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/testing/sim/disk"
+)
+
+// An upgrade is an operator who gives the nodes a later build, changes their mind, and keeps trying to make it final.
+type upgrade struct {
+	c            *Cluster
+	final, ended bool
+}
+
+const earlierBuild, laterBuild = version.CompressedEntries - 1, version.CompressedEntries
+
+func (u *upgrade) install(n *Node, build version.Version) {
+	if n.build = build; n.process != nil {
+		n.Crash(Kill)
+		n.Start()
+	}
+}
+
+func (u *upgrade) step() {
+	c := u.c
+	if u.ended {
+		return
+	}
+	c.After(c.between(100*time.Millisecond, 600*time.Millisecond), u.step)
+	switch n := pick(c, c.Nodes...); {
+	case n.build != laterBuild:
+		u.install(n, laterBuild)
+	case !u.final && c.chance(0.15):
+		u.install(n, earlierBuild)
+	case n.responsive() && n.process.alive() && n.process.member.Identity() != nil:
+		m := n.process.member
+		if to, _ := m.BeginUpgrade(m.View(c.time())); to == laterBuild {
+			u.final = true
+		}
+	}
+}
+
+// A replica halts at an entry that its build cannot read, and that fails any run.
+func TestRollingUpgradeDuringAStorm(t *testing.T) {
+	t.Parallel()
+	for seed := range Seeds(FirstMistakeSeed, 6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var log strings.Builder
+			if err := playUpgrade(seed, &log); err != nil {
+				t.Fatal(err)
+			} else if !strings.Contains(log.String(), "compressing log entries") {
+				t.Error("the new format was never used")
+			}
+		})
+	}
+}
+
+func playUpgrade(seed uint64, log io.Writer) error {
+	config := mix{mistakes: true, transactions: true}.configure(randomConfig(seed))
+	rough := config.Pace
+	config.Pace, config.Build, config.Log = Calm, earlierBuild, Log{To: log}
+	c := New(config)
+	defer c.Close()
+	c.watch.compressed = &compressed{map[string][]byte{}, map[*Node][]byte{}}
+	u := &upgrade{c: c}
+	c.Pace, c.config.Pace = rough, rough
+	c.After(time.Second, u.step)
+	c.After(9*time.Second, func() { u.ended = true })
+	c.After(10*time.Second, func() {
+		c.config.Build = laterBuild
+		for _, n := range c.Nodes {
+			if n.build != laterBuild {
+				u.install(n, laterBuild)
+			}
+		}
+	})
+	c.runStorm(newStorm(c, map[*identity]*disk.Disk{}), 12*time.Second)
+
+	w := newWorkload(c)
+	w.valueBytes = 200 // large enough to be compressed
+	w.start()
+	if !c.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(c.running(), func(n *Node) bool {
+			m := n.process.member
+			m.BeginUpgrade(m.View(c.time()))
+			return m.View(c.time()).Version != laterBuild
+		})
+	}) {
+		c.Failf("the upgrade does not become final")
+	}
+	c.RunFor(3 * time.Second)
+	if w.stopped = true; c.Err() != nil {
+		return c.Err()
+	}
+	n := c.running()[0]
+	if u.install(n, earlierBuild); n.process != nil {
+		c.Failf("the earlier build opens an upgraded folder")
+	}
+	n.build = laterBuild
+	n.Start()
+	c.Settle()
+	c.Verify()
+	return c.Err()
+}
