@@ -33,6 +33,7 @@ const (
 	aborts     = "merge aborts"
 	stuck      = "stuck followers"
 	transacted = "transactions answered"
+	salvages   = "salvages"
 	recovered  = "recoveries of transactions"
 )
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
@@ -165,6 +166,10 @@ func (n *Node) crashed() {
 // store the chance to say something that it should not.
 func (p *process) giveUp(err error) {
 	n := p.node
+	if errors.Is(err, salvage.ErrEnded) {
+		p.reopenEnded()
+		return
+	}
 	if n.damaged && !errors.Is(err, store.ErrUndecodable) {
 		p.replace(err)
 		return
