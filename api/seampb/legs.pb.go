@@ -337,8 +337,8 @@ type TxnCommand struct {
 	Fingerprint uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// PREPARE and COMMIT: the transaction has given up some of its age, and is not to be asked again. No answer depends on it.
 	StoodAside bool `protobuf:"varint,26,opt,name=stood_aside,json=stoodAside,proto3" json:"stood_aside,omitempty"`
-	// PREPARE and COMMIT: the transaction has a request ID of its caller's. Only a salvage goes by it.
-	Named         bool `protobuf:"varint,120,opt,name=named,proto3" json:"named,omitempty"`
+	// COMMIT: which of held has its caller's request ID, counted from 1, or 0. Only a salvage goes by it.
+	HeldId        uint32 `protobuf:"varint,120,opt,name=held_id,json=heldId,proto3" json:"held_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,11 +492,11 @@ func (x *TxnCommand) GetStoodAside() bool {
 	return false
 }
 
-func (x *TxnCommand) GetNamed() bool {
+func (x *TxnCommand) GetHeldId() uint32 {
 	if x != nil {
-		return x.Named
+		return x.HeldId
 	}
-	return false
+	return 0
 }
 
 // Scope shows which keys a name's fingerprint stands for. The record of a request ID
@@ -1573,7 +1573,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x88\x05\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x8b\x05\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1598,8 +1598,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x04date\x18\x17 \x01(\x10R\x04date\x12 \n" +
 	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vstood_aside\x18\x1a \x01(\bR\n" +
-	"stoodAside\x12\x14\n" +
-	"\x05named\x18x \x01(\bR\x05named\"O\n" +
+	"stoodAside\x12\x17\n" +
+	"\aheld_id\x18x \x01(\rR\x06heldId\"O\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +

@@ -38,7 +38,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Date = m.Date
 	r.Fingerprint = m.Fingerprint
 	r.StoodAside = m.StoodAside
-	r.Named = m.Named
+	r.HeldId = m.HeldId
 	if rhs := m.Legs; rhs != nil {
 		tmpContainer := make([]*Leg, len(rhs))
 		for k, v := range rhs {
@@ -558,7 +558,7 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 	if this.StoodAside != that.StoodAside {
 		return false
 	}
-	if this.Named != that.Named {
+	if this.HeldId != that.HeldId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1167,13 +1167,8 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Named {
-		i--
-		if m.Named {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.HeldId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldId))
 		i--
 		dAtA[i] = 0x7
 		i--
@@ -2400,8 +2395,8 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.StoodAside {
 		n += 3
 	}
-	if m.Named {
-		n += 3
+	if m.HeldId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3213,9 +3208,9 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 			m.StoodAside = bool(v != 0)
 		case 120:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Named", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldId", wireType)
 			}
-			var v int
+			m.HeldId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3225,12 +3220,11 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.HeldId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Named = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6010,9 +6004,9 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.StoodAside = bool(v != 0)
 		case 120:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Named", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldId", wireType)
 			}
-			var v int
+			m.HeldId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6022,12 +6016,11 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.HeldId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Named = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

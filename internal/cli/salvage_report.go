@@ -89,7 +89,7 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
 	}
 	for _, d := range result.Doubts {
 		r.Transactions = append(r.Transactions, attemptJSON{
-			ID: fmt.Sprintf("%016x", d.Nonce), RequestID: keys.Escape(d.RequestID()), Born: d.Born, Home: keys.Escape(d.Home), Fate: fates[d.Fate],
+			ID: fmt.Sprintf("%016x", d.Nonce), RequestID: keys.Escape(d.RequestID), Born: d.Born, Home: keys.Escape(d.Home), Fate: fates[d.Fate],
 			Legs: slices.Concat(describeLegs(d.Applied, "applied"), describeLegs(d.Dropped, "dropped"), describeLegs(d.Unseen, "unseen")),
 		})
 	}

@@ -154,7 +154,10 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 
 // explainName adds what goes with the request ID: little, unless a step has that among its legs (R32).
 func (a *attempt) explainName(step *seampb.TxnCommand) {
-	step.Fingerprint, step.Named = a.fingerprint, a.fingerprint != 0 && !a.txn.Generated
+	step.Fingerprint = a.fingerprint
+	if len(step.Held) > 0 && !a.txn.Generated {
+		step.HeldId = uint32(1 + slices.IndexFunc(a.held, func(l *seampb.Leg) bool { return l.Name != nil }))
+	}
 	if step.AsksForTraces() {
 		step.Scope = &seampb.Scope{Digest: a.scope.Digest, Legs: a.scope.Legs, RequestId: a.requestID}
 	} else if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {

@@ -36,10 +36,7 @@ type Disk struct {
 func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
 	response := &Response{}
 	for _, p := range req.Parts {
-		found, err := d.examine(p.Source)
-		if err == nil && len(req.Sought) > 0 {
-			err = d.findRecords(p.Source, req.Sought, found)
-		}
+		found, err := d.examine(p.Source, req.Sought)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return d.failed(p.Source, err)
 		}
@@ -58,7 +55,7 @@ func (d Disk) failed(s *Source, err error) (*Response, error) {
 	return &Response{Unreadable: s}, nil
 }
 
-func (d Disk) examine(s *Source) (*Attempts, error) {
+func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 	found, seen := &Attempts{}, map[holds.ID]bool{}
 	// A decision is noted when it is made, since the tail may close it too.
 	note := func(table *holds.Table, id holds.ID, index uint64, commit *seampb.TxnCommand) {
@@ -68,11 +65,20 @@ func (d Disk) examine(s *Source) (*Attempts, error) {
 		}
 		if seen[id] = true; index <= s.Committed {
 			found.Committed = append(found.Committed, decision.CloneVT())
-		} else {
-			found.Logged = append(found.Logged, &Logged{Decision: decision.CloneVT(), Legs: commit.Legs, Named: commit.Named})
+			return
 		}
+		logged := &Logged{Decision: decision.CloneVT(), Legs: commit.Legs, Index: index}
+		if i := int(commit.HeldId); 0 < i && i <= len(commit.Held) {
+			logged.RequestId = commit.Held[i-1].Key
+		}
+		found.Logged = append(found.Logged, logged)
 	}
-	data, err := d.Replay(d.Engine.NewBatch(), s, func(index uint64, entry *wire.Writes, data *eval.State) {
+	var unread error
+	b := d.Engine.NewBatch()
+	data, err := d.Replay(b, s, func(index uint64, entry *wire.Writes, data *eval.State) {
+		if entry == nil && len(sought) > 0 {
+			unread = found.findRecords(b, s.Span(), sought)
+		}
 		if entry == nil && data.Holds != nil {
 			for _, id := range data.Holds.DecidedBy(math.MaxInt64) {
 				note(data.Holds, id, index, nil)
@@ -87,7 +93,7 @@ func (d Disk) examine(s *Source) (*Attempts, error) {
 			}
 		}
 	})
-	if err != nil {
+	if err = errors.Join(err, unread); err != nil {
 		return nil, err
 	}
 	for h := range data.Holds.Clip(s.Span()).Holds().All() {
@@ -100,12 +106,12 @@ func (d Disk) examine(s *Source) (*Attempts, error) {
 }
 
 // findRecords adds the decisions of some attempts, as the applied records of request IDs show them.
-func (d Disk) findRecords(s *Source, sought []*seampb.Attempt, found *Attempts) error {
+func (found *Attempts) findRecords(b *mvcc.Batch, span keys.Span, sought []*seampb.Attempt) error {
 	births := map[uint64]int64{}
 	for _, a := range sought {
 		births[a.Nonce] = a.Born
 	}
-	view, err := d.Engine.Pin(s.Span(), mvcc.Tombstones{})
+	view, err := b.Pin(span, mvcc.Tombstones{})
 	if err != nil {
 		return err
 	}
@@ -190,26 +196,28 @@ func (p *Part) endHolds(b *mvcc.Batch, data *eval.State) error {
 			return err
 		}
 	}
-	for _, id := range p.Unknown {
-		if err := recordUnknown(b, data, id); err != nil {
+	for _, u := range p.Unknown {
+		if err := u.record(b, data); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// recordUnknown puts its record above any that a tail's Commit has left.
-func recordUnknown(b *mvcc.Batch, data *eval.State, requestID []byte) error {
-	view, err := b.Pin(keys.Only(requestID), mvcc.Tombstones{})
+// record puts its record above any that the attempt's own Commit has left.
+func (u *Unknown) record(b *mvcc.Batch, data *eval.State) error {
+	view, err := b.Pin(keys.Only(u.RequestId), mvcc.Tombstones{})
 	if err != nil {
 		return err
 	}
-	latest := data.Closed
-	err = view.Records(func(r mvcc.Record) error {
-		latest = max(latest, r.Timestamp)
+	latest, decided := data.Closed, false
+	err = eval.RequestRecords(view, data.RequestThreshold, func(r mvcc.Record) error {
+		outcome := eval.OutcomeIn(r)
+		latest, decided = max(latest, r.Timestamp), decided || outcome != nil && outcome.Nonce != u.Nonce
 		return nil
 	})
-	view.Close()
-	data.PutRequestRecord(b, eval.UnknownRecord(requestID, latest+1))
+	if view.Close(); !decided {
+		data.PutRequestRecord(b, eval.UnknownRecord(u.RequestId, latest+1))
+	}
 	return err
 }

@@ -114,15 +114,15 @@ func (p *planner) elect(rangeID uint64) {
 	}
 	best := slices.MaxFunc(rivals, func(a, b *candidate) int {
 		return cmp.Or(
-			cmp.Compare(a.support, b.support), cmp.Compare(flag(!a.wrong), flag(!b.wrong)),
+			cmp.Compare(a.support, b.support), cmp.Compare(bit(!a.wrong), bit(!b.wrong)),
 			compareLogs(a.position(a.known), b.position(b.known)), compareLogs(a.position(a.Usable), b.position(b.Usable)),
-			cmp.Compare(flag(!a.on.Damaged), flag(!b.on.Damaged)), cmp.Compare(p.work[b.on.Store], p.work[a.on.Store]))
+			cmp.Compare(bit(!a.on.Damaged), bit(!b.on.Damaged)), cmp.Compare(p.work[b.on.Store], p.work[a.on.Store]))
 	})
 	p.elected[rangeID] = best
 	p.work[best.on.Store] += best.LiveBytes + 1
 }
 
-func flag(set bool) uint64 {
+func bit(set bool) uint64 {
 	if set {
 		return 1
 	}
@@ -149,7 +149,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
 				Through: through, Committed: c.known, Complete: c.Complete, LiveBytes: c.LiveBytes,
 			},
-			[]uint64{uint64(v.support), flag(!c.wrong), min(generation, d.Generation), flag(elected), d.Generation, flag(d.Id == id), c.at(through).Term, through},
+			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})
 	}
 	for i, s := range c.Stages[1:] {

@@ -44,20 +44,8 @@ func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 
 func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
 	requests := assign(r.Sources, survivors)
-	if err := r.settle(requests, stores, nil); err != nil {
+	if err := r.settle(requests, stores); err != nil {
 		return err
-	}
-	// The record of a request ID proves a decision too, but finding one takes a pass over all the data.
-	var sought []*seampb.Attempt
-	for _, d := range r.Doubts {
-		if d.Fate != Partial {
-			sought = append(sought, &seampb.Attempt{Nonce: d.Nonce, Born: d.Born})
-		}
-	}
-	if len(sought) > 0 {
-		if err := r.settle(requests, stores, sought); err != nil {
-			return err
-		}
 	}
 	responses, err := r.check(stores.Export(requests))
 	for _, response := range responses {
@@ -92,28 +80,50 @@ func Finish(ctx context.Context, req *FinishRequest, to backup.Bucket) error {
 	return backup.WriteManifest(ctx, to, req.Manifest)
 }
 
-func (r *Result) settle(requests []*Request, stores Stores, sought []*seampb.Attempt) error {
+// settle fills in the requests' parts, and the doubts.
+func (r *Result) settle(requests []*Request, stores Stores) error {
+	var sought []*seampb.Attempt
+	isSought := map[uint64]bool{}
+	for {
+		parts, err := r.examine(requests, stores, sought)
+		if err != nil {
+			return err
+		}
+		// The record of a request ID proves a decision too, but finding one takes a pass over all the data.
+		before := len(sought)
+		r.Doubts = settleAll(parts)
+		for _, d := range r.Doubts {
+			if !isSought[d.Nonce] {
+				sought, isSought[d.Nonce] = append(sought, &seampb.Attempt{Nonce: d.Nonce, Born: d.Born}), true
+			}
+		}
+		if len(sought) == before && !refute(parts) {
+			return nil
+		}
+	}
+}
+
+func (r *Result) examine(requests []*Request, stores Stores, sought []*seampb.Attempt) ([]examined, error) {
 	var questions []*Request
 	for _, req := range requests {
 		questions = append(questions, &Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts, Sought: sought})
 	}
 	responses, err := r.check(stores.Examine(questions))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var parts []Examined
+	var parts []examined
 	for i, req := range requests {
 		for j, part := range req.Parts {
-			parts = append(parts, Examined{part, responses[i].Attempts[j]})
+			parts = append(parts, examined{part, responses[i].Attempts[j]})
 		}
 	}
 	for _, s := range r.Sources {
 		if s.Support == Support_NONE {
-			parts = append(parts, Examined{Part: &Part{Source: s}})
+			parts = append(parts, examined{Part: &Part{Source: s}})
 		}
 	}
-	r.Doubts = Settle(parts)
-	return nil
+	return parts, nil
 }
 
 // check notes the sources that could not be read.

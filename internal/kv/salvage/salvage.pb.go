@@ -386,8 +386,10 @@ type Source struct {
 	// The last entry that any survivor knows to be committed.
 	Committed uint64 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	// As in the Replica.
-	Complete      int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
-	LiveBytes     int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	Complete  int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	LiveBytes int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// The first entry that is proved never to have been committed, or 0. From there on, no write is applied.
+	Refuted       uint64 `protobuf:"varint,11,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *Source) GetLiveBytes() int64 {
 	return 0
 }
 
+func (x *Source) GetRefuted() uint64 {
+	if x != nil {
+		return x.Refuted
+	}
+	return 0
+}
+
 // Attempts is what a source shows of the transactions that were under way.
 type Attempts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -571,8 +580,9 @@ type Logged struct {
 	Decision *seampb.Decision       `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
 	// The home's own, which the tail has applied.
 	Legs []*seampb.Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	// The transaction has a request ID.
-	Named         bool `protobuf:"varint,3,opt,name=named,proto3" json:"named,omitempty"`
+	// The transaction's, if another range was to hold it.
+	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,11 +631,18 @@ func (x *Logged) GetLegs() []*seampb.Leg {
 	return nil
 }
 
-func (x *Logged) GetNamed() bool {
+func (x *Logged) GetRequestId() []byte {
 	if x != nil {
-		return x.Named
+		return x.RequestId
 	}
-	return false
+	return nil
+}
+
+func (x *Logged) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 var File_internal_kv_salvage_salvage_proto protoreflect.FileDescriptor
@@ -662,7 +679,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\x9b\x02\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xb5\x02\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -675,16 +692,19 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\bcomplete\x18\t \x01(\x10R\bcomplete\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\n" +
-	" \x01(\x03R\tliveBytes\"\xbe\x01\n" +
+	" \x01(\x03R\tliveBytes\x12\x18\n" +
+	"\arefuted\x18\v \x01(\x04R\arefuted\"\xbe\x01\n" +
 	"\bAttempts\x12#\n" +
 	"\x05holds\x18\x01 \x03(\v2\r.seam.v1.HoldR\x05holds\x12/\n" +
 	"\tcommitted\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\tcommitted\x12/\n" +
 	"\x06logged\x18\x03 \x03(\v2\x17.seam.salvage.v1.LoggedR\x06logged\x12+\n" +
-	"\x11request_threshold\x18\x04 \x01(\x10R\x10requestThreshold\"o\n" +
+	"\x11request_threshold\x18\x04 \x01(\x10R\x10requestThreshold\"\x8e\x01\n" +
 	"\x06Logged\x12-\n" +
 	"\bdecision\x18\x01 \x01(\v2\x11.seam.v1.DecisionR\bdecision\x12 \n" +
-	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\x12\x14\n" +
-	"\x05named\x18\x03 \x01(\bR\x05named*<\n" +
+	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index*<\n" +
 	"\aSupport\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bMINORITY\x10\x01\x12\x0e\n" +

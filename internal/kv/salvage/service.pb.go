@@ -505,9 +505,8 @@ type Part struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *Source                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// The decisions that they apply. Every other hold is dropped.
-	Apply []*seampb.Decision `protobuf:"bytes,2,rep,name=apply,proto3" json:"apply,omitempty"`
-	// The request IDs whose outcome is to be recorded as unknown.
-	Unknown       [][]byte `protobuf:"bytes,3,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	Apply         []*seampb.Decision `protobuf:"bytes,2,rep,name=apply,proto3" json:"apply,omitempty"`
+	Unknown       []*Unknown         `protobuf:"bytes,3,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,11 +555,64 @@ func (x *Part) GetApply() []*seampb.Decision {
 	return nil
 }
 
-func (x *Part) GetUnknown() [][]byte {
+func (x *Part) GetUnknown() []*Unknown {
 	if x != nil {
 		return x.Unknown
 	}
 	return nil
+}
+
+// Unknown has the outcome of a request ID recorded as unknown, unless another attempt has recorded its own.
+type Unknown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unknown) Reset() {
+	*x = Unknown{}
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unknown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unknown) ProtoMessage() {}
+
+func (x *Unknown) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
+func (*Unknown) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Unknown) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *Unknown) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 type Response struct {
@@ -577,7 +629,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +641,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +654,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetAttempts() []*Attempts {
@@ -638,7 +690,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +702,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +715,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishRequest) GetTo() string {
@@ -724,11 +776,15 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
 	"\x05parts\x18\x03 \x03(\v2\x15.seam.salvage.v1.PartR\x05parts\x12(\n" +
 	"\x06sought\x18\x04 \x03(\v2\x10.seam.v1.AttemptR\x06sought\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"z\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"\x94\x01\n" +
 	"\x04Part\x12/\n" +
 	"\x06source\x18\x01 \x01(\v2\x17.seam.salvage.v1.SourceR\x06source\x12'\n" +
-	"\x05apply\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\x05apply\x12\x18\n" +
-	"\aunknown\x18\x03 \x03(\fR\aunknown\"\x8e\x01\n" +
+	"\x05apply\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\x05apply\x122\n" +
+	"\aunknown\x18\x03 \x03(\v2\x18.seam.salvage.v1.UnknownR\aunknown\">\n" +
+	"\aUnknown\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8e\x01\n" +
 	"\bResponse\x125\n" +
 	"\battempts\x18\x01 \x03(\v2\x19.seam.salvage.v1.AttemptsR\battempts\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
@@ -760,7 +816,7 @@ func file_internal_kv_salvage_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(ProbeRequest_Step)(0),  // 0: seam.salvage.v1.ProbeRequest.Step
 	(*Piece)(nil),           // 1: seam.salvage.v1.Piece
@@ -772,45 +828,47 @@ var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(*EndResponse)(nil),     // 7: seam.salvage.v1.EndResponse
 	(*Request)(nil),         // 8: seam.salvage.v1.Request
 	(*Part)(nil),            // 9: seam.salvage.v1.Part
-	(*Response)(nil),        // 10: seam.salvage.v1.Response
-	(*FinishRequest)(nil),   // 11: seam.salvage.v1.FinishRequest
-	nil,                     // 12: seam.salvage.v1.Description.MembersEntry
-	(*Survivor)(nil),        // 13: seam.salvage.v1.Survivor
-	(*backup.Manifest)(nil), // 14: seam.backup.v1.Manifest
-	(*seampb.Attempt)(nil),  // 15: seam.v1.Attempt
-	(*Source)(nil),          // 16: seam.salvage.v1.Source
-	(*seampb.Decision)(nil), // 17: seam.v1.Decision
-	(*Attempts)(nil),        // 18: seam.salvage.v1.Attempts
+	(*Unknown)(nil),         // 10: seam.salvage.v1.Unknown
+	(*Response)(nil),        // 11: seam.salvage.v1.Response
+	(*FinishRequest)(nil),   // 12: seam.salvage.v1.FinishRequest
+	nil,                     // 13: seam.salvage.v1.Description.MembersEntry
+	(*Survivor)(nil),        // 14: seam.salvage.v1.Survivor
+	(*backup.Manifest)(nil), // 15: seam.backup.v1.Manifest
+	(*seampb.Attempt)(nil),  // 16: seam.v1.Attempt
+	(*Source)(nil),          // 17: seam.salvage.v1.Source
+	(*seampb.Decision)(nil), // 18: seam.v1.Decision
+	(*Attempts)(nil),        // 19: seam.salvage.v1.Attempts
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
-	13, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
-	12, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
+	14, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
+	13, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
 	0,  // 2: seam.salvage.v1.ProbeRequest.step:type_name -> seam.salvage.v1.ProbeRequest.Step
-	14, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
+	15, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
 	9,  // 4: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
-	15, // 5: seam.salvage.v1.Request.sought:type_name -> seam.v1.Attempt
-	16, // 6: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
-	17, // 7: seam.salvage.v1.Part.apply:type_name -> seam.v1.Decision
-	18, // 8: seam.salvage.v1.Response.attempts:type_name -> seam.salvage.v1.Attempts
-	16, // 9: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	14, // 10: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	2,  // 11: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 12: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 13: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 14: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 15: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 16: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 17: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 18: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 19: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	10, // 20: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	10, // 21: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	10, // 22: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 5: seam.salvage.v1.Request.sought:type_name -> seam.v1.Attempt
+	17, // 6: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
+	18, // 7: seam.salvage.v1.Part.apply:type_name -> seam.v1.Decision
+	10, // 8: seam.salvage.v1.Part.unknown:type_name -> seam.salvage.v1.Unknown
+	19, // 9: seam.salvage.v1.Response.attempts:type_name -> seam.salvage.v1.Attempts
+	17, // 10: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	15, // 11: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	2,  // 12: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 13: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 14: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 15: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 16: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 17: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 18: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 19: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 20: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	11, // 21: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	11, // 22: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	11, // 23: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }
@@ -825,7 +883,7 @@ func file_internal_kv_salvage_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_service_proto_rawDesc), len(file_internal_kv_salvage_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,8 +9,8 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// Examined is a part, and what its source shows of the attempts that were under way.
-type Examined struct {
+// examined is a part, and what its source shows of the attempts that were under way.
+type examined struct {
 	*Part
 	Attempts *Attempts
 }
@@ -33,19 +33,11 @@ type Doubt struct {
 	Nonce uint64
 	Born  int64
 	Home  []byte
+	// RequestID is nil if it has none, or that is not known.
+	RequestID []byte
 	// Applied and Dropped are the legs that are known to be in the files, and known not to be.
 	// Unseen are those of the rest, as far as their keys are known, that may have been lost.
 	Applied, Dropped, Unseen []*seampb.Leg
-}
-
-// RequestID returns nil if the attempt has none, or it is not known.
-func (d *Doubt) RequestID() []byte {
-	for _, l := range slices.Concat(d.Applied, d.Dropped) {
-		if l.Name != nil {
-			return l.Key
-		}
-	}
-	return nil
 }
 
 // attempt is all that the parts show of one.
@@ -60,25 +52,33 @@ type attempt struct {
 }
 
 // settlement has the parts by their keys.
-type settlement struct{ parts *keys.Map[Examined] }
+type settlement struct{ parts *keys.Map[examined] }
 
-// Settle fills in how the holds end, in some parts that tile the keys (R37). It returns the attempts in doubt, oldest first.
-// It may be called again once more proofs have been added.
-func Settle(parts []Examined) (doubts []*Doubt) {
-	s := settlement{keys.NewMap[Examined]()}
+func newSettlement(parts []examined) settlement {
+	s := settlement{keys.NewMap[examined]()}
 	for _, p := range parts {
-		p.Apply, p.Unknown, s.parts = nil, nil, s.parts.Assign(p.Source.Span(), p)
+		s.parts = s.parts.Assign(p.Source.Span(), p)
+	}
+	return s
+}
+
+// settleAll fills in how the holds end, in some parts that tile the keys (R37). It returns the attempts in doubt, oldest first.
+// It may be called again once more proofs have been added.
+func settleAll(parts []examined) (doubts []*Doubt) {
+	s := newSettlement(parts)
+	for _, p := range parts {
+		p.Apply, p.Unknown = nil, nil
 	}
 	for _, a := range gather(parts) {
 		if d := s.settle(a); d != nil {
-			d.Nonce, d.Born, d.Home = a.nonce, a.born, a.home
+			d.Nonce, d.Born, d.Home, d.RequestID = a.nonce, a.born, a.home, a.requestID()
 			doubts = append(doubts, d)
 		}
 	}
 	return doubts
 }
 
-func gather(parts []Examined) []*attempt {
+func gather(parts []examined) []*attempt {
 	type id struct {
 		nonce uint64
 		born  int64
@@ -123,7 +123,7 @@ func (s settlement) settle(a *attempt) *Doubt {
 			return d
 		}
 		return nil
-	case a.logged != nil && home == Support_UNRECORDED && !s.refuted(a):
+	case a.logged != nil && home == Support_UNRECORDED:
 		return s.apply(a, Presumed)
 	case a.logged != nil: // a deposed leader's Commit may have been barred, and its transaction tried again
 		return s.drop(a)
@@ -148,12 +148,34 @@ func (a *attempt) held() (legs []*seampb.Leg) {
 	return legs
 }
 
-// refuted reports whether a logged Commit cannot have been committed. A committed attempt holds its request ID
-// until it has recorded it (R32), and a record would have been found, unless it has expired.
-func (s settlement) refuted(a *attempt) bool {
-	mayHaveExpired := func(l *seampb.Leg) bool { return a.born <= s.parts.At(l.Key).Attempts.GetRequestThreshold() }
-	isID := func(l *seampb.Leg) bool { return l.Name != nil }
-	return a.logged.Named && !slices.ContainsFunc(append(a.held(), a.logged.Legs...), isID) && !slices.ContainsFunc(a.logged.Decision.Held, mayHaveExpired)
+// refute cuts each doubtful tail at the first Commit that cannot have been committed, and reports whether it has cut any.
+// A committed attempt holds its request ID until it has recorded it (R32), so the records must have been sought.
+func refute(parts []examined) (cut bool) {
+	s := newSettlement(parts)
+	for _, a := range gather(parts) {
+		id := a.logged.GetRequestId()
+		if id == nil || a.committed != nil || slices.ContainsFunc(a.held(), isID) {
+			continue
+		}
+		home, atID := s.parts.At(a.home).Source, s.parts.At(id)
+		if home.Doubtful() && atID.Source.Support >= Support_UNRECORDED && a.born > atID.Attempts.GetRequestThreshold() {
+			home.Support, home.Reason = Support_MINORITY, "its best replica has a deposed leader's log"
+			home.Refuted, cut = min(cmp.Or(home.Refuted, a.logged.Index), a.logged.Index), true
+		}
+	}
+	return cut
+}
+
+func isID(l *seampb.Leg) bool { return l.Name != nil }
+
+// requestID returns nil if the attempt has none of its caller's, or it is not known.
+func (a *attempt) requestID() []byte {
+	for _, l := range append(a.held(), a.logged.GetLegs()...) {
+		if isID(l) && !l.Name.Generated {
+			return l.Key
+		}
+	}
+	return a.logged.GetRequestId()
 }
 
 // apply gives the attempt's decision to its holds.
@@ -185,9 +207,9 @@ func (s settlement) apply(a *attempt, fate Fate) *Doubt {
 // drop leaves the attempt's holds to be dropped, and has a retry told that its outcome is unknown.
 func (s settlement) drop(a *attempt) *Doubt {
 	d := &Doubt{Fate: Undecided, Applied: a.logged.GetLegs(), Dropped: a.held()}
-	if id := d.RequestID(); id != nil {
+	if id := a.requestID(); id != nil {
 		p := s.parts.At(id)
-		p.Unknown = append(p.Unknown, id)
+		p.Unknown = append(p.Unknown, &Unknown{RequestId: id, Nonce: a.nonce})
 	}
 	return d
 }

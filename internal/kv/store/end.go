@@ -10,7 +10,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -147,7 +146,7 @@ func (s *Store) replay(b *mvcc.Batch, source *salvage.Source, visit salvage.Visi
 	if err != nil {
 		return nil, err
 	}
-	return r.Replay(b, slices.DeleteFunc(tail, func(e raftgroup.Entry) bool { return e.Index > source.Through }), visit)
+	return r.Replay(b, slices.DeleteFunc(tail, source.Omits), visit)
 }
 
 func isDamage(err error) bool {

@@ -1,0 +1,166 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// rangeOf returns a range on stores 1 to 3, whose incarnations are named after them.
+func rangeOf(id uint64, start, end string, generation uint64) rangestate.State {
+	s := &wire.RangeState{Range: &seampb.Descriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: generation, NextReplica: 4}, Incarnations: &wire.Incarnations{}}
+	for store := uint64(1); store <= 3; store++ {
+		s.Range.Members = append(s.Range.Members, &seampb.Member{Store: store, Replica: store})
+		s.Incarnations.Set(store, store)
+	}
+	return rangestate.State{RangeState: s}
+}
+
+// copyOf returns a replica that has applied entry 10 of term 2, with a tail of one term. A nil change is any other entry.
+func copyOf(state rangestate.State, term uint64, changes ...*wire.Change) *Replica {
+	var tail []raftgroup.Entry
+	for i, c := range changes {
+		tail = append(tail, raftgroup.Entry{Position: rangestate.Position{Index: uint64(11 + i), Term: term}, Change: c})
+	}
+	r := new(Replica)
+	r.Follow(state, rangestate.Position{Index: 10, Term: 2}, tail)
+	r.Last = r.position(r.Usable)
+	return r
+}
+
+func store(id uint64, replicas ...*Replica) *Survivor {
+	for _, r := range replicas {
+		r.Id = id
+	}
+	return &Survivor{Store: id, Incarnation: id, Ended: true, Replicas: replicas}
+}
+
+func (s *Survivor) with(change func(*Survivor)) *Survivor {
+	change(s)
+	return s
+}
+
+func rebooted(s *Survivor) {
+	s.Past, s.Incarnation = []*wire.Reach{{Incarnation: s.Incarnation, Syncs: 50}}, 100+s.Store
+}
+
+func removed(rangeID uint64) func(*Survivor) {
+	return func(s *Survivor) { s.AddTombstone(rangeID, &wire.ReplicaTombstone{Replica: s.Store}) }
+}
+
+// summarize shows each source's span and support, and its store, range and last entry.
+func summarize(sources []*Source) string {
+	var lines []string
+	for _, s := range sources {
+		lines = append(lines, fmt.Sprintf("%s-%s %v s%d r%d @%d", s.Start, s.End, s.Support, s.Store, s.Range, s.Through))
+	}
+	return strings.Join(lines, "; ")
+}
+
+func expectPlan(t *testing.T, when, want string, survivors ...*Survivor) {
+	t.Helper()
+	if got := summarize(Plan(survivors, nil)); got != want {
+		t.Errorf("%s:\n got %s\nwant %s", when, got, want)
+	}
+}
+
+func TestPlanOfOneRange(t *testing.T) {
+	all := rangeOf(1, "", "", 5)
+	short, long := func() *Replica { return copyOf(all, 2) }, func() *Replica { return copyOf(all, 2, nil, nil) }
+	expectPlan(t, "no replica is left", "- NONE s0 r0 @0", store(4))
+	expectPlan(t, "one is left", "- MINORITY s1 r1 @12", store(1, long()))
+	expectPlan(t, "two are left", "- SOUND s2 r1 @12", store(1, short()), store(2, long()))
+	expectPlan(t, "a deposed leader has the longer log", "- SOUND s2 r1 @11", store(1, long()), store(2, copyOf(all, 3, nil)))
+	expectPlan(t, "a voter has removed its replica", "- MINORITY s1 r1 @10", store(1, short()), store(2).with(removed(1)))
+	expectPlan(t, "one has rebooted", "- UNRECORDED s2 r1 @12", store(1, short()), store(2, long()).with(rebooted))
+	expectPlan(t, "a node is outdated", "- UNRECORDED s2 r1 @12", store(1, short()).with(func(s *Survivor) { s.Outdated = true }), store(2, long()))
+
+	heardMore := func(s *Survivor) { s.Heard = []*wire.Reach{{Store: 2, Incarnation: 2, Syncs: 51}} }
+	expectPlan(t, "a disk is known to be old", "- MINORITY s2 r1 @12", store(1, short()).with(heardMore), store(2, long()).with(rebooted))
+
+	record := &wire.Change{Record: &wire.Incarnations{}}
+	record.Record.Set(2, 102)
+	expectPlan(t, "the reboot's record is only logged", "- UNRECORDED s1 r1 @11", store(1, copyOf(all, 2, record)), store(2, short()).with(rebooted))
+	expectPlan(t, "a copy's record is logged", "- MINORITY s1 r1 @11", store(1, copyOf(all, 2, record)), store(2, short()))
+
+	moved := func(s *Survivor) { s.Known = []*seampb.Descriptor{rangeOf(1, "", "", 9).Range} }
+	expectPlan(t, "old copies have missed a move", "- MINORITY s2 r1 @12", store(1, short()).with(rebooted), store(2, long()).with(rebooted), store(4).with(moved))
+
+	move := []*wire.Change{
+		{Generation: 5, Members: &wire.MemberChange{Store: 4}},
+		{Generation: 6, Members: &wire.MemberChange{Kind: wire.MemberChange_ENTER_JOINT, Store: 4, Outgoing: 1}},
+	}
+	expectPlan(t, "the tail moves it to lost stores", "- MINORITY s1 r1 @12", store(1, copyOf(all, 2, move...)), store(2, short()))
+
+	verdict := &wire.Change{Generation: 5, Diverged: 1}
+	expectPlan(t, "one has diverged", "- SOUND s2 r1 @11", store(1, copyOf(all, 2, verdict)), store(2, copyOf(all, 2, verdict)))
+	disputed := rangeOf(1, "", "", 5)
+	disputed.Disputed = true
+	expectPlan(t, "it is disputed", "- UNRECORDED s1 r1 @10", store(1, copyOf(disputed, 2)), store(2, copyOf(disputed, 2)))
+}
+
+func TestPlanDuringASplit(t *testing.T) {
+	all, split := rangeOf(1, "", "", 5), &wire.Change{Generation: 5, Split: &wire.Split{Key: []byte("m"), Right: 2}}
+	left := all.Apply(split, rangestate.Position{Index: 12, Term: 2})
+	logged := func() *Replica { return copyOf(all, 2, nil, split, nil) }
+	applied := func() *Replica {
+		return &Replica{Stages: []*Stage{{Index: 14, Term: 2, State: left.RangeState}}, Committed: 14, Usable: 14, Last: &wire.Position{Index: 14, Term: 2}}
+	}
+	expectPlan(t, "it is only logged", "-m SOUND s1 r1 @13; m- SOUND s1 r1 @11", store(1, logged()), store(2, copyOf(all, 2)))
+	expectPlan(t, "a deposed leader logged it", "- SOUND s2 r1 @11", store(1, logged()), store(2, copyOf(all, 3, nil)))
+	expectPlan(t, "one has applied it", "-m SOUND s2 r1 @14; m- SOUND s2 r2 @10", store(1, logged()), store(2, applied(), copyOf(left.RightHalf(), 2)))
+	expectPlan(t, "one has skipped it by a snapshot", "-m SOUND s2 r1 @14; m- SOUND s1 r1 @11", store(1, logged()), store(2, applied()))
+	expectPlan(t, "and the other has missed it", "-m SOUND s2 r1 @14; m- MINORITY s1 r1 @10", store(1, copyOf(all, 2)), store(2, applied()))
+	expectPlan(t, "the left half has no majority", "-m MINORITY s1 r1 @13; m- MINORITY s1 r1 @11", store(1, logged()), store(2).with(removed(1)))
+}
+
+func TestPlanDuringAMerge(t *testing.T) {
+	right := rangeOf(2, "m", "", 3)
+	left := rangeOf(1, "", "m", 8).Apply(&wire.Change{Generation: 8, Begin: right.Range}, rangestate.Position{Index: 9, Term: 2})
+	frozen := right.Apply(&wire.Change{Freeze: left.Merge.Attempt}, rangestate.Position{Index: 9, Term: 2})
+	commit := &wire.Change{Commit: &wire.Commit{Freeze: frozen.Frozen, Right: right.Range}}
+	undecided := func(id uint64) *Survivor { return store(id, copyOf(left, 2), copyOf(frozen, 2)) }
+	committing := func(id uint64) *Survivor { return store(id, copyOf(left, 2, commit), copyOf(frozen, 2)) }
+	expectPlan(t, "it is undecided", "-m SOUND s1 r1 @10; m- SOUND s2 r2 @10", undecided(1), undecided(2))
+	expectPlan(t, "its Commit is logged", "- SOUND s2 r1 @11", undecided(1), committing(2))
+	expectPlan(t, "only a minority has the Commit", "- MINORITY s2 r1 @11", committing(2))
+	expectPlan(t, "the right range has thawed", "-m MINORITY s2 r1 @10; m- MINORITY s4 r2 @10", committing(2), store(4, copyOf(rangeOf(2, "m", "", 7), 2)))
+	expectPlan(t, "the left range may have decided elsewhere", "-m MINORITY s1 r1 @10; m- MINORITY s2 r2 @10", undecided(1), store(2, copyOf(frozen, 2)).with(removed(1)))
+}
+
+// badPages is stores whose ranges, one on each, cannot be exported.
+type badPages map[uint64]uint64
+
+func (badPages) Examine(requests []*Request) (responses []*Response, _ error) {
+	for _, req := range requests {
+		responses = append(responses, &Response{Attempts: make([]*Attempts, len(req.Parts))})
+	}
+	return responses, nil
+}
+
+func (bad badPages) Export(requests []*Request) (responses []*Response, _ error) {
+	for _, req := range requests {
+		response := &Response{File: "file"}
+		if i := slices.IndexFunc(req.Parts, func(p *Part) bool { return p.Source.Range == bad[req.Store] }); i >= 0 {
+			response = &Response{Unreadable: req.Parts[i].Source}
+		}
+		responses = append(responses, response)
+	}
+	return responses, nil
+}
+
+func TestDamagedReplicasArePassedOver(t *testing.T) {
+	both := func(id uint64) *Survivor {
+		return store(id, copyOf(rangeOf(1, "", "m", 5), 2), copyOf(rangeOf(2, "m", "", 5), 2))
+	}
+	result, err := Run([]*Survivor{both(1), both(2)}, badPages{1: 1, 2: 2})
+	if got := summarize(result.Sources); err != nil || got != "-m SOUND s2 r1 @10; m- SOUND s1 r2 @10" || len(result.Unreadable) != 2 || len(result.Files) != 2 {
+		t.Errorf("%s, with %v and %v: %v", got, result.Unreadable, result.Files, err)
+	}
+}
