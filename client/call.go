@@ -240,6 +240,11 @@ func (k *call) giveUp(reason error) error {
 	if last.GetMessage() == "" && k.route == nil {
 		last = k.c.search.failure.Load()
 	}
+	if last.GetCode() == seampb.Error_REDIRECT {
+		if leader, ok := k.c.nodes.stores()[k.route.GetLeader()]; ok && leader.node.down.Load() {
+			last = &seampb.Error{Message: "the range's leader advertises " + leader.node.addr + ", which cannot be reached from here"}
+		}
+	}
 	switch {
 	case k.retry.InDoubt() && last.GetMessage() != "":
 		return fmt.Errorf("%w: %s (%w)", ErrUnknownOutcome, last.Message, reason)

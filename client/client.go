@@ -166,7 +166,8 @@ type Client struct {
 	_           [64]byte
 }
 
-// New returns a client. It connects on first use; see [Client.Connect].
+// New returns a client. It connects on first use; see [Client.Connect]. Until it is
+// closed, it also asks a node for the cluster's addresses every few seconds.
 func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 && config.Local == nil {
 		return nil, fmt.Errorf("%w: no endpoints", ErrInvalid)
@@ -192,6 +193,9 @@ func New(config Config) (*Client, error) {
 	}
 	c.nodes.init(c)
 	c.coordinator = txn.New(txnCluster{c})
+	if config.Local == nil {
+		go c.refresh()
+	}
 	return c, nil
 }
 

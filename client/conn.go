@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -147,12 +148,20 @@ func (cn *conn) run() {
 // answered, so a connection that never opens leaves no write in doubt.
 func (cn *conn) handshake() error {
 	c := cn.n.c
-	timeout := time.AfterFunc(dialTimeout, func() { cn.cancel(errSilent) })
+	var accepted atomic.Bool
+	timeout := time.AfterFunc(dialTimeout, func() {
+		if accepted.Load() && cn.n.greeter.Load() == 0 {
+			cn.cancel(errNeverAnswered)
+		} else {
+			cn.cancel(errSilent)
+		}
+	})
 	defer timeout.Stop()
 	link, err := c.dial(cn.ctx, cn.n.addr, cn.dialer())
 	if err != nil {
 		return err
 	}
+	accepted.Store(true)
 	sent := c.mono()
 	link.send(nil)
 	pong, err := link.receive()
@@ -161,6 +170,8 @@ func (cn *conn) handshake() error {
 		err = cn.n.checkSeconded(cn.ctx, pong)
 	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
 		err = errNoGreeting
+	} else if errors.Is(err, frame.ErrDamaged) || errors.Is(err, frame.ErrOversized) {
+		err = errOtherProtocol
 	}
 	if err == nil {
 		err = c.recognize(pong.Cluster)
@@ -174,6 +185,7 @@ func (cn *conn) handshake() error {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.link, cn.open = link, true
+	cn.n.greeter.Store(pong.Process.GetStore())
 	cn.watch.roundTrip, cn.watch.earned = roundTrip, cn.n.markUp(roundTrip)
 	cn.questions.usual.Store(int64(max(roundTrip, 1)))
 	cn.heard(pong)

@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
@@ -25,6 +26,8 @@ const (
 	searchPause = 50 * time.Millisecond
 	// After this long without a search, the next begins with the first node again.
 	searchMemory = 2 * time.Second
+	// A client asks for the list of nodes this often, and asks another node after refreshesEach times.
+	refreshEvery, refreshesEach = 5 * time.Second, 12
 	// How many routes a search asks for, with and without a route to the key.
 	fewRoutes, manyRoutes = 8, 512
 )
@@ -78,6 +81,20 @@ func (b *addressBook) at(addr string) *node {
 	return b.byAddr[addr]
 }
 
+// wayTo returns the node at a store's advertised address. If that is down, and the
+// store has answered at an endpoint, as through a forwarded port, it returns the endpoint.
+func (b *addressBook) wayTo(a *seampb.Address) *node {
+	advertised := b.at(a.Addr)
+	if advertised.down.Load() {
+		for _, addr := range b.c.config.Endpoints {
+			if n := b.at(addr); n.greeter.Load() == a.Store && !n.down.Load() {
+				return n
+			}
+		}
+	}
+	return advertised
+}
+
 // learn records where stores are, and reports whether any of it was new.
 func (b *addressBook) learn(addresses []*seampb.Address) bool {
 	for {
@@ -88,7 +105,7 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 			if a.GetAddr() == "" {
 				continue
 			}
-			if s := (store{b.at(a.Addr), a.Zone, a.Incarnation}); (*old)[a.Store] != s {
+			if s := (store{b.wayTo(a), a.Zone, a.Incarnation}); (*old)[a.Store] != s {
 				if next == nil {
 					next, news = maps.Clone(*old), txn.Heard{}
 				}
@@ -185,9 +202,20 @@ func (c *Client) searchSoon(key []byte) {
 // fetchRoutes learns a span's routes from the first node to answer, and reports
 // whether there was any news. It never waits for one node alone.
 func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip int) (news bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout+hedgeAfter)
+	return c.ask(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit)}, skip)
+}
+
+// refresh learns of new nodes while the old ones can still tell of them, however idle the client is.
+// It changes nodes now and then, since one that has been cut off has no news.
+func (c *Client) refresh() {
+	for round := 0; sleep.For(c.lifetime, refreshEvery); round++ {
+		_, _ = c.ask(c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true}, round/refreshesEach) // the next round may do better
+	}
+}
+
+func (c *Client) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (news bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+time.Second) // so that a dial can say why it failed
 	defer cancel()
-	req := &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit)}
 	nodes := c.nodes.inOrder(skip)
 	resp, failures := hedge.First(ctx, len(nodes), hedgeAfter, func(ctx context.Context, i int) (*seampb.RoutesResponse, error) {
 		return nodes[i].routes(ctx, req)

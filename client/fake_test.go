@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -56,7 +57,9 @@ type fakeNode struct {
 	f     *fake
 	store uint64
 	addr  string
-	stop  func() // closes the listener and its connections
+	// advertised, if set, is the address that the nodes give for it.
+	advertised string
+	stop       func() // closes the listener and its connections
 	// frozen is held to make the node silent, with its connections open.
 	frozen   sync.RWMutex
 	draining atomic.Bool
@@ -352,7 +355,7 @@ func (n *fakeNode) answerBatch(data []byte) frame.Message {
 	if err := batch.UnmarshalVT(data); err != nil {
 		panic(err)
 	}
-	out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id}
+	out := &seampb.ResponseBatch{Avoid: n.draining.Load(), Cluster: n.f.id, Process: &seampb.Process{Store: n.store}}
 	if n.copied.Load() {
 		out.Process = &seampb.Process{Store: n.store, Incarnation: 1} // an original's is 0
 	}
@@ -401,7 +404,7 @@ func (n *fakeNode) routes(data []byte) *seampb.RoutesResponse {
 		}
 	}
 	for _, n := range f.nodes {
-		resp.Addresses = append(resp.Addresses, &seampb.Address{Store: n.store, Addr: n.addr, Zone: fmt.Sprint("zone", n.store)})
+		resp.Addresses = append(resp.Addresses, &seampb.Address{Store: n.store, Addr: cmp.Or(n.advertised, n.addr), Zone: fmt.Sprint("zone", n.store)})
 	}
 	return resp
 }

@@ -25,7 +25,12 @@ const (
 var (
 	errHungUp     = errors.New("the node closed the connection")
 	errNoGreeting = errors.New("the node hung up on plain text")
+	// One kind of proxy answers in HTTP, and another waits for the rest of a request.
+	errOtherProtocol = errors.New("what answers there is not a node's --listen port; " + useTCP)
+	errNeverAnswered = fmt.Errorf("%w, though the connection was accepted; %s", errSilent, useTCP)
 )
+
+const useTCP = "this client does not speak HTTP or gRPC, so any proxy on the way must pass plain TCP"
 
 // A link carries frames to one node and back; journal/client.md says why it is not
 // a gRPC stream. One goroutine receives.

@@ -29,6 +29,8 @@ type node struct {
 	// down is set when a connection fails, and cleared when one is answered.
 	down   atomic.Bool
 	dialed atomic.Int64 // mono
+	// greeter is the store that answered the last connection, or 0.
+	greeter atomic.Uint64
 	// shunned is set while the node is draining, or a ping is overdue. It is too
 	// soon to give it up, but what others can answer had better go to them.
 	shunned atomic.Bool

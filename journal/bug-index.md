@@ -245,6 +245,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A returning voter never caught up with a range that kept splitting](bug-voter-chased-a-splitting-range.md) | |
 | [Two tests waited for a sync that a voter need not make](bug-voter-had-nothing-to-sync.md) | |
 | [A backup that was put back under a running client confirmed half transfers](bug-votes-outlived-a-restore.md) | |
+| [The client lost its cluster while idle, and hung behind a forwarded port](bug-client-could-not-reach-its-cluster.md) | |
 | [The client's clock fell when a paused node resumed](bug-falling-clock.md) | |
 | [Wedged engines kept their memory, and could pile up](bug-wedged-engines-piled-up.md) | `wedged-engine-memory` |
 | [The defence against hostile fences starved honest scans](bug-wide-counts.md) | |
