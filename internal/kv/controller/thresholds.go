@@ -71,10 +71,6 @@ func NamesFull(s *settings.Settings, span keys.Span, namedBytes int64) bool {
 	return namedBytes >= RequestLimit(s) && (namedBytes >= 2*RequestLimit(s) || !span.Divisible())
 }
 
-// TraceLimit is how much undated IDs and their traces may take before new traces are blurred, which refuses
-// nothing until a recovery. Traces take none of the room for IDs, and alone never outgrow that for a snapshot.
-func TraceLimit(s *settings.Settings) int64 { return min(RequestLimit(s), s.SnapshotBudget) / 4 * 3 }
-
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	d, keep := ctl.data(), ctl.env.Settings().RequestKeep
@@ -85,7 +81,7 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 		}
 	}
 	marks, elapsed := ctl.state().RequestMarks, ctl.env.Peers.Witnessed()-ctl.meter.markedAt
-	if d.RequestsSince == 0 && !d.InDoubt() && len(d.Traces) == 0 || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
+	if d.RequestsSince == 0 && !d.InDoubt() || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
 		return nil
 	}
 	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)

@@ -9,7 +9,7 @@ import (
 )
 
 // Ranges that are fully replicated have all that a damaged member of theirs had. They cannot speak
-// for any other store: it may hold what a recovery gave up, what an older copy replaced, or another
+// for any other store: it may hold what an older copy replaced, or another
 // cluster's data. So a store that was set aside is the operator's to delete, unless it has a
 // releaseFile, which names the cluster whose ranges can speak for it. A holdFile overrules that.
 const (
@@ -40,7 +40,7 @@ func (f Folder) ReleaseStore(label, cluster string) error {
 }
 
 // Hold marks the running store as the operator's to delete, should it ever be set aside, and its copies too. It is for
-// one in a dispute, which ends when the store is gone though it may have had the only right replica.
+// one in a dispute, which an operator may end against it though it had the only right replica.
 func (f Folder) Hold() error {
 	if _, err := f.FS.Stat(f.FS.PathJoin(f.Store, holdFile)); err == nil {
 		return f.syncDir(f.Store)

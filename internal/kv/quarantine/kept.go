@@ -74,9 +74,6 @@ func Due(all []Kept, i int, now time.Time, shortOfRoom bool) bool {
 
 // Delete removes what was kept, if the ranges have confirmed since then that all of its
 // span is on a full set of voters which agree and are live. Otherwise it says why not.
-//
-// A range that descends from a rebuilt one speaks for nothing. It has given writes up, and nothing
-// reliable says whether that was before or after the data was kept.
 func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64) bool) error {
 	if err := confirmed.Replicated(k.Span, 0); err != nil {
 		return err
@@ -84,9 +81,6 @@ func (f Folder) Delete(k Kept, confirmed *inquiry.Tiling, live func(store uint64
 	ranges, _ := confirmed.Ranges(k.Span) // Replicated has found no gap
 	for _, r := range ranges {
 		d := r.Route.Range
-		if inquiry.Rebuilt(d) {
-			return errHeld
-		}
 		if r.Disputed || r.Diverged || slices.ContainsFunc(d.Members, func(m *seampb.Member) bool { return !live(m.Store) }) {
 			return fmt.Errorf("range %d has a replica that is in doubt", d.Id)
 		}

@@ -172,41 +172,6 @@ func TestOnlyAReleasedStoreIsDeleted(t *testing.T) {
 	}
 }
 
-func TestReleasedStoreOutlastsARecovery(t *testing.T) {
-	for generation, left := range map[uint64]int{9: 0, 1<<32 + 9: 1} {
-		tiling := inquiry.NewTiling()
-		tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
-			Cluster: "ours", Id: 1, Generation: generation,
-			Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
-		}}}})
-		f := Folder{FS: vfs.NewMem(), Store: "data/store"}
-		create(t, f.FS, "data/store.aside/"+releaseFile, "ours")
-		all, _ := f.Kept()
-		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
-		if all, _ = f.Kept(); len(all) != left {
-			t.Errorf("on the word of generation %d, %v are left: %v", generation, all, err)
-		}
-	}
-}
-
-func TestCopyOutlastsARecoveryOfItsKeys(t *testing.T) {
-	// The second is from after a recovery, but a range that was lost again may have left no trace of that.
-	for _, generation := range []string{"7", "4294967303"} {
-		tiling := inquiry.NewTiling()
-		tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{
-			Id: 1, Generation: 1<<32 + 9,
-			Members: []*seampb.Member{{Store: 1, Replica: 1}, {Store: 2, Replica: 2}, {Store: 3, Replica: 3}},
-		}}}})
-		f := Folder{FS: vfs.NewMem(), Store: "data/store"}
-		create(t, f.FS, "data/store/diverged/range-1-replica-3.jsonl", `{"generation":"`+generation+`"}`)
-		all, _ := f.Kept()
-		err := f.Delete(all[0], tiling, func(uint64) bool { return true })
-		if all, _ = f.Kept(); len(all) != 1 {
-			t.Errorf("from generation %s, %v are left: %v", generation, all, err)
-		}
-	}
-}
-
 func TestCopyFromADisputeIsTheOperatorsToDelete(t *testing.T) {
 	tiling := inquiry.NewTiling()
 	tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{

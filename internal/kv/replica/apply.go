@@ -108,9 +108,6 @@ func (r *Replica) take(e raftgroup.Entry) []Call {
 }
 
 func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writes) error {
-	if g := writes.GetForfeit(); g != nil && r.rangeState.Frozen == nil {
-		r.data.Forfeit(decodeGap(g))
-	}
 	switch calls := r.take(e); {
 	case e.Change != nil:
 		r.applyChange(e.Change, e.Position)
@@ -135,10 +132,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 // applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
 func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes, calls []Call) error {
 	out, handled := &r.requests, r.data.Handled
-	proposed := eval.Proposal{
-		At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull, TracesFull: entry.TracesFull,
-		Era: seampb.Era(int(entry.Recoveries)), Applied: r.host.Now(),
-	}
+	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull, Applied: r.host.Now()}
 	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
 		if !span.Contains(w.Key) { // a split came first
@@ -237,7 +231,6 @@ func (r *Replica) raiseThresholds(t *wire.Thresholds) {
 	if d.RaiseDoubt(t.Doubt); t.ClearDoubt {
 		d.ClearDoubt()
 	}
-	d.Traces = d.Traces.After(d.RequestThreshold)
 }
 
 // Publish makes what Apply did visible, and answers the writes. Call it on the worker.

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -170,24 +171,34 @@ type keeping struct {
 // keepCopy answers once the copy is durable. The question is repeated until then.
 func (c *checker) keepCopy(store, replica uint64) {
 	r := c.replica
-	k := &c.keeping
+	answer := func() { r.tell(store, r.rangeID, &wire.Control{CopyKept: r.ID()}) }
 	switch {
-	case replica != r.ID(), k.busy:
+	case replica != r.ID():
+	case c.keeping.done, r.state == Uninitialized:
+		answer()
+	default:
+		c.keep(&c.keeping, keys.Span{}, answer)
+	}
+}
+
+// keep sets about a copy of the replica's keys in a span, unless it has, and calls then once that is durable.
+func (c *checker) keep(k *keeping, span keys.Span, then func()) {
+	r := c.replica
+	if k.busy || k.done {
 		return
-	case k.done, r.state == Uninitialized:
-		r.tell(store, r.rangeID, &wire.Control{CopyKept: r.ID()})
-		return
-	case r.env.Space() != storeenv.Ample:
+	}
+	if r.env.Space() != storeenv.Ample {
 		c.cannotKeep("the disk is nearly full")
 		return
 	}
 	k.busy = true
 	r.host.Background(Idle, func() Job {
-		data, ok := r.pin()
+		data, ok := r.pinSpan(span)
 		if k.busy = ok; !ok {
 			return nil
 		}
-		desc, at := r.desc(), r.data.Closed
+		desc, at, kept := r.desc().CloneVT(), r.data.Closed, r.span.Intersect(span)
+		desc.Start, desc.End = kept.Start, kept.End
 		return &keepJob{data, func() {
 			path, err := r.env.Keep(desc, r.ID(), data, at)
 			r.host.Post(func() {
@@ -197,7 +208,7 @@ func (c *checker) keepCopy(store, replica uint64) {
 				}
 				r.noCopy.Store(false)
 				r.logger().Error("kept a copy of this replica's data, which is in doubt", "kept", path)
-				c.keepCopy(store, replica)
+				then()
 			})
 		}}
 	})

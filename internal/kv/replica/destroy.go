@@ -73,9 +73,9 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 	if r.state == Installing || r.state >= Destroyed || r.PinnedBy() != nil {
 		return false, nil
 	}
-	since := cmp.Or(r.remnant.dismissedAt, r.host.Now())
-	r.remnant.dismissedAt = since
-	heard := r.HasTestified(nil, proof.by == nil)
+	since := cmp.Or(r.custody.dismissedAt, r.host.Now())
+	r.custody.dismissedAt = since
+	heard := r.HasTestified(nil)
 	if by := proof.by; by == nil && !r.MayClear(nil, since) || len(by.GetEnd()) > 0 && !r.MayClear(by.End, since) || !heard {
 		return false, nil
 	}

@@ -162,11 +162,13 @@ func (r *Replica) newView() *View {
 
 // pin opens the replica's data for a background job. The worker is the only one
 // to restrict the gate, so here the check and the pin are one step by themselves.
-func (r *Replica) pin() (*mvcc.View, bool) {
+func (r *Replica) pin() (*mvcc.View, bool) { return r.pinSpan(keys.Span{}) }
+
+func (r *Replica) pinSpan(span keys.Span) (*mvcc.View, bool) {
 	if !r.state.HasData() {
 		return nil, false
 	}
-	data, err := r.env.Engine.Pin(r.desc().Span(), r.data.Tombstones)
+	data, err := r.env.Engine.Pin(r.span.Intersect(span), r.data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)
 	}

@@ -12,7 +12,7 @@ import (
 // raiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
 // It must be given a range's entries in order, and each before any other store has it.
 func (r *Replica) raiseHighWater(entry *wire.Writes) {
-	latest := max(r.data.Closed, entry.Proposed, entry.Forfeit.GetUntil())
+	latest := max(r.data.Closed, entry.Proposed)
 	for _, w := range entry.Writes {
 		if w.Txn == nil {
 			latest = max(latest, w.Born)
@@ -93,12 +93,6 @@ func (f *fellows) count(members *quorum.Config, self uint64, delta int) {
 			}
 		}
 	}
-}
-
-func (f *fellows) forget() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	clear(f.replicas)
 }
 
 // Fellows is for [seampb.HighWater.Fellows]. They are in no order.

@@ -16,7 +16,6 @@ type Env struct {
 	Engine    *mvcc.Engine
 	Pacing    *controller.Pacing
 	Keep      Keeper
-	Remnants  Remnants
 	Recoverer Recoverer
 
 	// holdBytes is what the holds and decisions of all the replicas take.

@@ -91,8 +91,6 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 	switch at := read.Timestamp; {
 	case at < v.gcThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
-	case at < r.env.Forfeit.Load().GetUntil(): // even if the range has yet to log that
-		return seampb.Error_TOO_OLD, "the timestamp is from before an operator gave up writes"
 	case at > max(v.Closed, now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
 	}
@@ -138,7 +136,7 @@ func (r *Replica) earliestFor(read *seampb.Read, now int64) int64 {
 	if read.IfUnchanged {
 		return read.Timestamp
 	}
-	return max(r.oldestCurrent(read, now), read.NotBefore, r.env.Forfeit.Load().GetUntil())
+	return max(r.oldestCurrent(read, now), read.NotBefore)
 }
 
 func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -77,7 +76,6 @@ func (r *Replica) progress() wire.Progress {
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, TraceBytes: d.TraceBytes, DatedBytes: d.DatedBytes,
 		CallThreshold: d.CallThreshold, Doubt: d.Doubt, RareUntil: d.RareUntil, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
-		Lost: encodeGaps(d.Lost), Proofs: encodeProofs(d.Proofs), Traces: encodeTraces(d.Traces),
 	}
 }
 
@@ -88,58 +86,7 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, TraceBytes: p.TraceBytes, DatedBytes: p.DatedBytes,
 		CallThreshold: p.CallThreshold, Doubt: p.Doubt, RareUntil: p.RareUntil, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
-		Lost: decodeGaps(p.Lost), Proofs: decodeProofs(p.Proofs), Traces: decodeTraces(p.Traces),
 	}
-}
-
-func encodeGaps(gaps eval.Gaps) (encoded []*wire.Gap) {
-	for _, g := range gaps {
-		encoded = append(encoded, &wire.Gap{Start: g.Start, End: g.End, Generation: g.Generation, After: g.After, Until: g.Until})
-	}
-	return encoded
-}
-
-func decodeGaps(encoded []*wire.Gap) (gaps eval.Gaps) {
-	for _, g := range encoded {
-		gaps = append(gaps, decodeGap(g))
-	}
-	return gaps
-}
-
-func decodeGap(g *wire.Gap) eval.Gap {
-	return eval.Gap{Span: cloneSpan(g.Start, g.End), Generation: g.Generation, After: g.After, Until: g.Until}
-}
-
-func encodeProofs(proofs eval.Proofs) (encoded []*wire.Proof) {
-	for _, p := range proofs {
-		encoded = append(encoded, &wire.Proof{Start: p.Start, End: p.End, Timestamp: p.Timestamp, Nonce: p.Nonce, Leg: p.Leg})
-	}
-	return encoded
-}
-
-func decodeProofs(encoded []*wire.Proof) (proofs eval.Proofs) {
-	for _, p := range encoded {
-		proofs = append(proofs, eval.Proof{Span: cloneSpan(p.Start, p.End), Timestamp: p.Timestamp, Nonce: p.Nonce, Leg: p.Leg})
-	}
-	return proofs
-}
-
-func encodeTraces(traces eval.Traces) (encoded []*wire.Trace) {
-	for _, t := range traces {
-		encoded = append(encoded, &wire.Trace{Start: t.Start, End: t.End, Name: t.Name, OfKeys: t.OfKeys, Era: t.Era, Timestamp: t.Timestamp})
-	}
-	return encoded
-}
-
-func decodeTraces(encoded []*wire.Trace) (traces eval.Traces) {
-	for _, t := range encoded {
-		traces = append(traces, eval.Trace{Span: cloneSpan(t.Start, t.End), Name: t.Name, OfKeys: t.OfKeys, Era: t.Era, Timestamp: t.Timestamp})
-	}
-	return traces
-}
-
-func cloneSpan(start, end []byte) keys.Span {
-	return keys.Span{Start: slices.Clone(start), End: slices.Clone(end)}
 }
 
 // readRecord passes a record to decode, if it exists; or each of them, if there are many.

@@ -41,7 +41,7 @@ type Replica struct {
 	// spanDeletes is how much of data.Tombstones the engine has.
 	spanDeletes spanDeleteRecords
 	holdRecords holdRecords
-	remnant     remnant
+	custody     custody
 	witness     witness
 	// These are set while it counts in Env.outrun and Env.alone.
 	outrun, alone bool

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -62,7 +60,7 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 	}
 	desc := h.RangeState.Range
 	earlier := r.desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
-	if !earlier || r.rebuiltSince(h.Progress.Lost) {
+	if !earlier {
 		return
 	}
 	data, err := r.env.Engine.Pin(r.span.Intersect(desc.Span()), r.data.Tombstones)
@@ -71,13 +69,6 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 		return
 	}
 	c.Include(data, r.complete())
-}
-
-// rebuiltSince reports whether later data with these gaps may lack writes that the replica has.
-func (r *Replica) rebuiltSince(lost []*wire.Gap) bool {
-	return slices.ContainsFunc(lost, func(g *wire.Gap) bool {
-		return g.Generation > r.desc().Generation && !r.data.Lost.Include(decodeGap(g))
-	})
 }
 
 // complete returns the time up to which the replica has every write (R28).

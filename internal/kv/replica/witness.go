@@ -12,7 +12,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -25,15 +24,16 @@ import (
 //   - this store is one of its voters, and no two others are known to be independent.
 //
 // Each value that was written in the replica's time, and that the voter can still read, must be here and the same.
-// If it is not, the replica objects until the range's log has that, and then keeps a remnant.
+// If it is not, the replica objects until the range's log has that, and then keeps a copy of its keys in a file.
+//
+// It waits for its answers however long they take. That is no deadlock: it waits only for a replica of a higher
+// generation, which answers without a quorum, and whatever it is waiting for itself.
 
 const (
 	// A page ends after so many hashes, or after so many bytes have been read for it.
 	pageHashes, pageBytes = 8 << 10, 4 << 20
-	// voterPatience is how long one voter has to answer. After witnessPatience with no answer from
-	// any, keys that are in the way of another replica are saved as a remnant instead.
-	voterPatience   = 5 * peers.Interval
-	witnessPatience = 10 * time.Second
+	// voterPatience is how long one voter has to answer.
+	voterPatience = 5 * peers.Interval
 )
 
 // witness is the replica's part in that, on either side.
@@ -52,15 +52,17 @@ type testimony struct {
 	first []byte
 	rest  keys.Span
 	done  bool
-	// question is the open one. asked counts its copies, the first of which was sent at silentSince.
-	question             *wire.Values
-	asked                int
-	silentSince, askedAt time.Duration
-	comparing, inTheWay  bool
+	// question is the open one. asked counts its copies, the last of which was sent at askedAt.
+	question  *wire.Values
+	asked     int
+	askedAt   time.Duration
+	comparing bool
 	// contradicted is set while the question's answer awaits a verdict.
 	contradicted bool
 	// objected are the keys from the first that has had one.
 	objected *keys.Span
+	// keeping is how far it has got with a copy of those.
+	keeping keeping
 	// custodians are the answers in which voters have named their data's sources, by their first key.
 	custodians map[string][]*wire.Custody
 }
@@ -78,16 +80,9 @@ func (r *Replica) DroppedUnheard(later *seampb.Descriptor) bool {
 	return later.GetUnheard() > r.generation()
 }
 
-// NoteInTheWay is told that a snapshot waits for the replica to go. Call it exclusively.
-func (r *Replica) NoteInTheWay() {
-	if t := r.witness.testimony; t != nil {
-		t.inTheWay = true
-	}
-}
-
 // HasTestified reports whether the replica's keys from one on have shown all that they can. If not it
-// sets about that, so a later call will succeed. inTheWay says that another replica waits. Call it exclusively.
-func (r *Replica) HasTestified(from []byte, inTheWay bool) bool {
+// sets about that, so a later call will succeed. Call it exclusively.
+func (r *Replica) HasTestified(from []byte) bool {
 	if !r.state.HasData() || r.doubted() { // the log has its opinion
 		return true
 	}
@@ -100,34 +95,15 @@ func (r *Replica) HasTestified(from []byte, inTheWay bool) bool {
 		t = &testimony{applied: r.raft.Applied().Index, first: span.Start, rest: span, custodians: map[string][]*wire.Custody{}}
 		r.witness.testimony = t
 	}
-	t.inTheWay = t.inTheWay || inTheWay
-	owner := r.nextToCompare(t)
-	if t.done && t.objected == nil {
-		return true
-	}
-	keep, settled := *cmp.Or(t.objected, &t.rest), t.done || r.hasWaitedEnough(t, owner)
-	if settled && r.hasSaved(keep) {
+	if r.nextToCompare(t); t.done && (t.objected == nil || t.keeping.done) {
 		return true
 	}
 	r.host.Post(func() {
-		if r.testify(t); settled && r.testimony() == t && !r.remnant.busy && !r.hasSaved(keep) {
-			r.saveRemnant(keep)
+		if r.testify(t); r.testimony() == t && t.done && t.objected != nil {
+			r.checker.keep(&t.keeping, *t.objected, r.collectIfObsolete)
 		}
 	})
 	return false
-}
-
-// hasWaitedEnough reports whether a remnant must do instead of an answer. The keys' range may be lost, and others must not wait for it.
-func (r *Replica) hasWaitedEnough(t *testimony, owner *seampb.Route) bool {
-	if t.asked == 0 || t.comparing || t.contradicted {
-		return false
-	}
-	silence := r.host.Now() - t.silentSince
-	long := t.asked > placement.Replication && silence >= witnessPatience+r.remnant.slack
-	if r.DroppedUnheard(owner.GetRange()) {
-		return long && t.inTheWay
-	}
-	return long || r.hasSaved(t.rest) && silence >= r.RemnantPatience() // no voter would even say that it has them
 }
 
 // testimony returns nil unless one is under way for the present data.
@@ -204,9 +180,6 @@ func (r *Replica) testify(t *testimony) {
 	if t.done || t.comparing || t.asked > 0 && now < t.askedAt+voterPatience {
 		return
 	}
-	if t.asked == 0 {
-		t.silentSince = now
-	}
 	if t.asked, t.askedAt = t.asked+1, now; owner == nil {
 		return
 	}
@@ -248,7 +221,7 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 			return nil
 		}
 		span := r.span.Intersect(keys.Span{Start: answer.Start, End: answer.End})
-		answer.End, answer.ReadAt, answer.Lost = span.End, max(answer.ReadAt, r.data.GCThreshold), encodeGaps(r.data.Lost.Within(span))
+		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, r.data.GCThreshold)
 		var read int
 		return r.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
 			if len(answer.Hashes) == pageHashes || read >= pageBytes {
@@ -283,10 +256,6 @@ func (r *Replica) takeValues(a *wire.Values) {
 		return
 	}
 	q, a := t.question, a.CloneVT()
-	if r.rebuiltSince(a.Lost) {
-		r.passTo(t, a.End)
-		return
-	}
 	t.comparing = true
 	r.host.Background(Vouching, func() Job {
 		if r.testimony() != t {

@@ -11,7 +11,7 @@ import (
 
 func testifying(t *testing.T) (*Replica, *testimony) {
 	r, _ := liveReplica(t)
-	r.HasTestified(nil, true)
+	r.HasTestified(nil)
 	return r, r.testimony()
 }
 

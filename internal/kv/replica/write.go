@@ -99,7 +99,6 @@ func (q *requests) proposeWaitingWrites() {
 		}
 		if named {
 			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), r.desc().Span(), r.data.NamedBytes)
-			writes.Recoveries, writes.TracesFull = r.env.Recoveries.Load(), r.data.NamedBytes+r.data.TraceBytes >= controller.TraceLimit(r.env.Settings())
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)
@@ -139,9 +138,6 @@ func (q *requests) rationScans(calls []Call) []Call {
 }
 
 func (q *requests) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	if g := q.replica.env.Forfeit.Load(); g != nil && !q.replica.data.Lost.Include(decodeGap(g)) {
-		writes.Forfeit = g
-	}
 	q.replica.raiseHighWater(writes)
 	if index, ok = q.replica.raft.ProposeWrites(writes); ok {
 		l := q.replica.leading

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -35,7 +34,7 @@ type Affiliation struct {
 	// History tells apart what grew from different copies of the founder's disk.
 	// In Config, 0 accepts any.
 	History uint64
-	// Lineage is the cluster's recoveries. The folder records one before the store does.
+	// Lineage lists the recoveries in place that an older version of Seam put the cluster through. It never grows.
 	Lineage []uint64
 }
 
@@ -54,17 +53,7 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 		return fmt.Errorf("%w: it has been through a recovery that the folder around it has not", ErrOrphaned)
 	}
 	s.env.Directory.Confine(identity.Cluster)
-	s.noteLineage(want.Lineage)
 	return nil
-}
-
-// noteLineage has the store's leaders pass it on to their ranges. Nothing shows which
-// ranges a forfeit took writes from, or since when, so its gap has every key and no beginning.
-func (s *Store) noteLineage(lineage []uint64) {
-	if era, until := seampb.LastForfeit(lineage); era != 0 {
-		s.env.Forfeit.Store(&wire.Gap{Generation: era, Until: until})
-	}
-	s.env.Recoveries.Store(uint32(len(lineage)))
 }
 
 // Affiliate durably makes the store part of a cluster. It must come before Bootstrap,
@@ -82,7 +71,6 @@ func (s *Store) Affiliate(a Affiliation) error {
 		return fmt.Errorf("%w: it belongs to %s, not %s", ErrForeign, identity.Cluster, a.Cluster)
 	}
 	identity.Cluster, identity.History, identity.Lineage = a.Cluster, a.History, a.Lineage
-	s.noteLineage(a.Lineage)
 	return s.saveIdentity(identity)
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
@@ -41,8 +40,6 @@ type Config struct {
 	Dir      string
 	Settings settings.Settings
 	Workers  int
-	// Rebuild, if set, is carried out before any replica starts, unless it is out of date.
-	Rebuild *seampb.RecoverRequest
 	// Halted are the failures of earlier runs, whose replicas must apply nothing in this one.
 	Halted []*ReplicaError
 	// LostSector, if set, is a place in a table that has proved to be unreadable for good.

@@ -141,7 +141,7 @@ func TestLeftoverStagedFilesDoNotKeepAStoreShut(t *testing.T) {
 	opensBeside(t, "store/staging/000001.sst")
 }
 
-// The same if it is killed while it saves a remnant, or the copy of a replica that has diverged.
+// The same if it is killed while it saves the copy of a replica that has diverged.
 func TestUnfinishedCopyDoesNotKeepAStoreShut(t *testing.T) {
 	opensBeside(t, "store/diverged/range-1-replica-1.jsonl.new")
 }

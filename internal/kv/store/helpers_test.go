@@ -89,8 +89,6 @@ type stepped struct {
 	tune []func(*settings.Settings)
 	// halted is for each store that is opened.
 	halted []*ReplicaError
-	// rebuild is for the store that it names, as that is opened.
-	rebuild *seampb.RecoverRequest
 }
 
 type steppedStore struct {
@@ -138,7 +136,7 @@ func bootstrapStepped(t testing.TB, tune ...func(*settings.Settings)) *stepped {
 
 func (c *stepped) open(seed uint64, fs vfs.FS) *steppedStore {
 	s, cfg := &steppedStore{c: c, fs: fs}, c.gossip.config(seed, network(c.send))
-	cfg.Runtime, cfg.FS, cfg.Halted, cfg.Rebuild = s, fs, c.halted, c.rebuild
+	cfg.Runtime, cfg.FS, cfg.Halted = s, fs, c.halted
 	for _, tune := range c.tune {
 		tune(&cfg.Settings)
 	}

@@ -28,9 +28,6 @@ func (s *Store) Now() int64 { return s.env.Peers.Now() }
 // Time is Now, and whether the store is sure of it. If not, it may be behind by any amount.
 func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 
-// GuessTime is for a recovery. It may rest on this machine's clocks alone.
-func (s *Store) GuessTime() int64 { return s.env.Peers.Guess() }
-
 // HighWater returns a timestamp that is no earlier than any write that the store has logged. It is sure
 // of that once its ranges have recorded its incarnation, since its disk may be an old copy (R19). Nor does it
 // vouch while its directory may hide a range's new voters, since a covering read would not know to ask them.
@@ -91,25 +88,6 @@ func (s *Store) Replicas() []*seampb.ReplicaInfo {
 		}
 	}
 	return infos
-}
-
-// Transactions lists those that are under way in any replica. It stops the workers meanwhile,
-// or a split or a merge could carry a hold past the listing.
-func (s *Store) Transactions() (*seampb.Transactions, error) {
-	s.visitors.Add(1)
-	defer s.visitors.Add(-1)
-	s.world.Lock()
-	defer s.world.Unlock()
-	if s.stopped.Load() {
-		return nil, errStopped
-	}
-	list := &seampb.Transactions{}
-	for _, r := range s.index.all() {
-		if err := r.ListTransactions(list); err != nil {
-			return nil, err
-		}
-	}
-	return list, nil
 }
 
 // Stats are counts since the store was opened, and its present size.

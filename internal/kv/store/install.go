@@ -135,7 +135,6 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 			continue
 		}
 		if err := s.maySubsume(h, held.Value, plan); err != nil {
-			held.Value.NoteInTheWay()
 			w := s.workerOf(held.Value.RangeID())
 			if w.Post(held.Value.Wake); h.Pressing {
 				w.Post(held.Value.Raft().AskToBePressed)
@@ -146,11 +145,11 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 	}
 	witness := unheard(desc, plan.subsumed, widest)
 	if widest != nil && !widest.MayClear(desc.End, since) {
-		plan.retryUntil = since + widest.RemnantPatience() + 2*peers.Interval // by then it has begun to save them
+		plan.retryUntil = widest.AnswersDueBy(since)
 		return plan, fmt.Errorf("range %d may have the last copy of the keys beyond it", widest.RangeID())
 	}
 	if witness != nil {
-		plan.retryUntil = since + witness.RemnantPatience()
+		plan.retryUntil = witness.AnswersDueBy(since)
 		return plan, fmt.Errorf("range %d has keys that are yet to be compared", witness.RangeID())
 	}
 	plan.attachment, err = replica.DecodeAttachment(h.Attachment)
@@ -160,11 +159,11 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 // unheard returns a replica that must first compare keys which a snapshot would take from it (R22), or nil. They all set about it.
 func unheard(desc *seampb.Descriptor, subsumed []*replica.Replica, widest *replica.Replica) (witness *replica.Replica) {
 	for _, r := range subsumed {
-		if r.DroppedUnheard(desc) && !r.HasTestified(nil, true) {
+		if r.DroppedUnheard(desc) && !r.HasTestified(nil) {
 			witness = r
 		}
 	}
-	if widest != nil && !widest.HasTestified(desc.End, true) {
+	if widest != nil && !widest.HasTestified(desc.End) {
 		witness = widest
 	}
 	return witness

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"strings"
 
@@ -15,7 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// The copies of diverged replicas, and remnants, are files in this folder of the store, with this suffix.
+// The copies of diverged replicas are files in this folder of the store, with this suffix.
 const (
 	DivergedFolder = "diverged"
 	DivergedSuffix = ".jsonl"
@@ -24,8 +23,7 @@ const (
 )
 
 // DivergedHeader is the first line of such a file. Each further line is a key with its
-// value. Bytes are in base 64, and timestamps are decimal strings. A remnant goes on with a line
-// for each record, and ends with one that has no key, whose value is the replica's state.
+// value. Bytes are in base 64, and timestamps are decimal strings.
 type DivergedHeader struct {
 	Range uint64 `json:"range"`
 	Start []byte `json:"start"`
@@ -33,8 +31,6 @@ type DivergedHeader struct {
 	At    int64  `json:"at,string"`
 	// Generation is the range's.
 	Generation uint64 `json:"generation,string"`
-	// Complete is set only in a remnant that a recovery may use. It has every write up to then.
-	Complete int64 `json:"complete,string,omitempty"`
 }
 
 type divergedItem struct {
@@ -43,17 +39,6 @@ type divergedItem struct {
 	Modified int64  `json:"modified,string"`
 	Created  int64  `json:"created,string"`
 	Version  int64  `json:"version,string"`
-	// Record is set on the line of a record, whose data is the value.
-	Record *mvcc.RecordID `json:"record,omitempty"`
-	// Sum is a checksum of the header and of every item so far.
-	Sum uint32 `json:"sum"`
-}
-
-func (h DivergedHeader) sum() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, h)) }
-
-func (i divergedItem) sum(before uint32) uint32 {
-	sum := crc32.Update(before, crc32.IEEETable, fmt.Appendf(nil, "%q %d %d %d %v ", i.Key, i.Modified, i.Created, i.Version, i.Record))
-	return crc32.Update(sum, crc32.IEEETable, i.Value)
 }
 
 // keeper writes the copies. A file gets its name only once it is whole and durable.
@@ -77,10 +62,7 @@ func (k keeper) dropUnfinished() error {
 }
 
 func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, at int64) (string, error) {
-	return k.write(DivergedHeader{Range: desc.Id, Start: desc.Start, End: desc.End, At: at, Generation: desc.Generation}, replica, data, nil)
-}
-
-func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View, state []byte) (string, error) {
+	h := DivergedHeader{Range: desc.Id, Start: desc.Start, End: desc.End, At: at, Generation: desc.Generation}
 	if err := k.fs.MkdirAll(k.dir, 0o700); err != nil {
 		return "", err
 	}
@@ -97,22 +79,9 @@ func (k keeper) write(h DivergedHeader, replica uint64, data *mvcc.View, state [
 	buffered := bufio.NewWriter(f) // which remembers its first error
 	lines := json.NewEncoder(buffered)
 	_ = lines.Encode(h)
-	sum := h.sum()
-	add := func(line divergedItem) bool {
-		sum = line.sum(sum)
-		line.Sum = sum
-		return lines.Encode(line) == nil
-	}
 	err = data.Scan(h.At, func(item *seampb.Item) bool {
-		return add(divergedItem{Key: item.Key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version})
+		return lines.Encode(divergedItem{Key: item.Key, Value: item.Value, Modified: item.Modified, Created: item.Created, Version: item.Version}) == nil
 	})
-	if err == nil && h.Complete != 0 {
-		err = data.Records(func(r mvcc.Record) error {
-			add(divergedItem{Key: r.Key, Value: r.Data, Modified: r.Timestamp, Record: &r.ID})
-			return nil
-		})
-		add(divergedItem{Value: state})
-	}
 	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
 		return "", errors.Join(err, k.fs.Remove(path+unfinishedSuffix))
 	}

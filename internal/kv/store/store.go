@@ -105,8 +105,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg.FS = s.reads.Wrap(cfg.FS)
 	}
 	s.keeper = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}
-	s.env.Keep, s.env.Remnants = s.keeper.keep, remnants{s.keeper}
-	s.env.Recoverer = cfg.Recoverer
+	s.env.Keep, s.env.Recoverer = s.keeper.keep, cfg.Recoverer
 	err := s.openFiles(cfg, random)
 	if err == nil {
 		err = s.openReplicas(cfg, random)
@@ -219,9 +218,6 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	s.control = newControl(s, random.Uint64()>>32)
 	hostOf := func(rangeID uint64) replica.Host { return s.workerOf(rangeID) }
 	replicas, err := replica.LoadAll(&s.env, hostOf)
-	if err == nil && cfg.Rebuild.GetStore() == s.env.Store {
-		replicas, err = replica.Rebuild(&s.env, replicas, hostOf, cfg.Rebuild)
-	}
 	if err != nil {
 		return err
 	}

@@ -29,10 +29,6 @@ type Env struct {
 	// Disks, if set, is what the node has heard of the stores' disks.
 	Disks    quorum.Disks
 	Versions Versions
-	// Recoveries is the length of the cluster's lineage. It grows on every survivor before anything is rebuilt.
-	Recoveries atomic.Uint32
-	// Forfeit is the gap that every range must have, if an operator has given up what old disks have lost.
-	Forfeit atomic.Pointer[wire.Gap]
 
 	Log       *raftlog.Log
 	Peers     *peers.Table
@@ -78,7 +74,7 @@ func (e *Env) Superseded(key []byte, generation uint64) *seampb.Descriptor {
 }
 
 // DrawRangeIDs returns the first of so many range IDs that rest on no disk's memory (R6). Each boot shifts the first
-// range's counter to a random place, above the IDs of rebuilt ranges and below what JSON's readers would round, and
+// range's counter to a random place, above any that it counts to and below what JSON's readers would round, and
 // never follows it back. Call it on the first range's worker.
 func (e *Env) DrawRangeIDs(counter, count uint64) uint64 {
 	const lowest, places = 1 << 49, 14 << 49

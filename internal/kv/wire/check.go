@@ -23,7 +23,7 @@ const maxMembers = 32
 
 // WellFormed reports whether a store could have sent the message.
 func (m *Message) WellFormed() bool {
-	return m.Range != 0 && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
+	return (m.Range != 0 || m.Control.GetCustodyAnswer() != nil) && (m.Kind == Message_CONTROL) == (m.Control != nil) &&
 		max(m.From, m.To, m.Term, m.Index) < maxNumber &&
 		(len(m.Entries) == 0 || m.Index > 0 && m.EntriesTerm > 0 && m.LogTerm <= m.EntriesTerm && m.EntriesTerm <= m.Term) // a range's first entry is in no log
 }

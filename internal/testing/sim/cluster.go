@@ -125,8 +125,6 @@ type Cluster struct {
 	unproven bool
 	// forgot is set once some disk has been wiped or restored.
 	forgot bool
-	// lineage has a number for each recovery.
-	lineage []uint64
 
 	// stores holds every store that there has been, oldest first.
 	stores []*identity

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
@@ -60,8 +59,6 @@ type Node struct {
 	// onCrash is told when a trap or a disk error has ended the process.
 	onCrash func()
 	trap    *trap
-	// rebuild is what its store is to carry out as it opens.
-	rebuild *seampb.RecoverRequest
 }
 
 // syncCounter is the shared memory of R19.

@@ -84,8 +84,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
-		Recoverer: recoverer, Affiliation: store.Affiliation{Lineage: c.lineage},
-		Rebuild: n.rebuild, Halted: p.halted, Uncached: n.uncached(),
+		Recoverer: recoverer, Halted: p.halted, Uncached: n.uncached(),
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
 	if c.config.Still {

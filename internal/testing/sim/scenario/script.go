@@ -69,7 +69,6 @@
 //
 //	force NODE VIA         declares a node gone, if that is safe
 //	remove NODE            shuts a leaving node down, if no range names it
-//	recover A,B VIA        rebuilds what is lost with those nodes; recover-once is one round
 //
 // Time passes only in a request and in these, which fail after a minute:
 //

@@ -362,14 +362,23 @@ func TestWrongReplicaThatWasAwayStopsNoRangeThatWasVouchedFor(t *testing.T) {
 }
 
 // C's old replica is in the way of its new one, and no voter gives it any values.
-func TestReplicaThatNobodyAnswersKeepsItsKeysAndMakesWay(t *testing.T) {
+func TestReplicaThatNobodyAnswersKeepsItsKeysUntilOneDoes(t *testing.T) {
 	t.Parallel()
 	s := startWithRareChecks(t, 8)
 	do(t, s, "crash B kill", "fill b e 10", "run 2s", "crash C kill", "start B", "run 5s", "join", "run 30s")
-	do(t, s, "drop lost values_answer", "start C", "leave D", "until-no ^D r1")
-	if got := do(t, s, "kept C"); !strings.Contains(got, "range-1-replica") {
-		t.Errorf("C's keys were never compared, and %s", got)
+	do(t, s, "drop lost values_answer", "start C", "leave D", "run 2m")
+	if stats := s.Nodes[2].Store().Stats(); stats.ReplicasCollected+stats.SnapshotsApplied > 0 {
+		t.Errorf("C's keys were never compared, and are gone:\n%s", s.Status())
 	}
+	do(t, s, "release lost", "until-no ^D r1")
+}
+
+// The left half's snapshot reaches C long before any word of the right half does.
+func TestWrongLeaderIsFoundOutByAReplicaThatNobodyAnswered(t *testing.T) {
+	t.Parallel()
+	s := startWithAMissedSplit(t)
+	do(t, s, "drop right >C (r2|snapshot.*r2|.*values_answer)", "start C", "run 30s", "release right", "run 30s")
+	expectNoWrongRead(t, s, "y")
 }
 
 // C follows the log to its own removal, but no digest of its arrives, and nor does its first question.

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A replica that has missed a split holds keys of the right half, which counts this store among its
+// voters though it has nothing here yet. A snapshot or a dismissal from the left half clears those keys
+// too, and says nothing of them. If the right half's other voters are lost, they are its last copy.
+// So the keys stay until one of those says that it has them (R16).
+
+// custody is how far a replica has got with learning who else has its keys.
+type custody struct {
+	// dismissedAt is when the replica was first to be removed, or 0.
+	dismissedAt time.Duration
+	// askedAt is when it last asked who keeps its keys, and answeredAt when it last heard.
+	askedAt, answeredAt time.Duration
+	// slack is how much longer than usual the slowest of those asked may take.
+	slack time.Duration
+	// answers has the latest for each span, by its first key.
+	answers map[string]custodyAnswer
+}
+
+// custodyLasts is how long an answer counts. The last part of a span may be answered for hours after the first.
+const custodyLasts = 10 * time.Second
+
+// A custodyAnswer is a voter's word that it has the keys up to an end, and when it was asked.
+type custodyAnswer struct {
+	end     []byte
+	askedAt time.Duration
+}
+
+// MayClear reports whether the replica's keys from one on can go, though nothing takes their place. since is when
+// the clearing became due: nothing that was asked earlier counts. If they cannot, it asks who keeps them.
+// Call it exclusively.
+func (r *Replica) MayClear(from []byte, since time.Duration) bool {
+	k := &r.custody
+	if !r.state.HasData() {
+		return true
+	}
+	span := r.desc().Span().Intersect(keys.Span{Start: from})
+	if span.Empty() {
+		return true
+	}
+	doubts, known := r.doubts(span, max(since, r.host.Now()-custodyLasts-k.slack))
+	if known && len(doubts) == 0 {
+		return true
+	}
+	r.host.Post(func() {
+		if r.state.HasData() && len(doubts) > 0 && (k.askedAt < since || r.host.Now() >= k.askedAt+peers.Interval) {
+			r.askForCustody(doubts)
+		}
+	})
+	return false
+}
+
+// A doubt is the part of a replica's keys that is in a newer range, which counts this store among its voters.
+type doubt struct {
+	span    keys.Span
+	rangeID uint64
+	voters  []uint64
+}
+
+// doubts returns the parts of a span that no other voter has been found to keep, since a time.
+// It also reports whether the newer range of every key is known.
+func (r *Replica) doubts(span keys.Span, since time.Duration) (doubts []doubt, known bool) {
+	for key := span.Start; ; {
+		owner := r.env.Superseded(key, r.desc().Generation)
+		if owner == nil {
+			return doubts, false
+		}
+		part := owner.Span().Intersect(keys.Span{Start: key, End: span.End})
+		answer, answered := r.custody.answers[string(key)]
+		kept := answered && answer.askedAt >= since && keys.CompareEnds(answer.end, part.End) >= 0
+		if voters := owner.Voters(); !kept && slices.Contains(voters, r.env.Store) {
+			doubts = append(doubts, doubt{part, owner.Id, voters})
+		}
+		if key = owner.End; keys.CompareEnds(key, span.End) >= 0 {
+			return doubts, true
+		}
+	}
+}
+
+func (r *Replica) askForCustody(doubts []doubt) {
+	k := &r.custody
+	k.askedAt, k.slack = r.host.Now(), 0
+	for _, d := range doubts {
+		question := &wire.Custody{Range: r.rangeID, Generation: r.desc().Generation, AskedAt: int64(k.askedAt), Start: d.span.Start, End: d.span.End}
+		for _, store := range d.voters {
+			if store != r.env.Store {
+				k.slack = max(k.slack, r.env.Peers.Slack(store))
+				r.tell(store, d.rangeID, &wire.Control{CustodyQuestion: question})
+			}
+		}
+	}
+}
+
+// TakeCustody takes another voter's answer. Call it on the worker.
+func (r *Replica) TakeCustody(answer *wire.Custody) {
+	k, askedAt, start := &r.custody, time.Duration(answer.AskedAt), string(answer.Start)
+	if !r.state.HasData() || answer.Generation != r.desc().Generation {
+		return
+	}
+	if r.takeSources(answer); k.answers[start].askedAt >= askedAt {
+		return
+	}
+	if k.answers == nil {
+		k.answers = map[string]custodyAnswer{}
+	}
+	k.answers[start], k.answeredAt = custodyAnswer{answer.End, askedAt}, r.host.Now()
+	r.collectIfObsolete()
+}
+
+// Supersedes reports whether a view of the replica has its range's keys as of a higher generation, and they are not known to be
+// wrong. Since it must be higher, no two replicas can each stand in for the other. It may be called from anywhere.
+func (r *Replica) Supersedes(v *View, generation uint64) bool {
+	return v.State.HasData() && v.RangeState.Range.Generation > generation &&
+		v.Halted == "" && v.RangeState.Diverged != r.ID()
+}
+
+// AnswersDueBy returns until when it is worth waiting for the answers to what was first asked at a time.
+// Call it exclusively.
+func (r *Replica) AnswersDueBy(since time.Duration) time.Duration {
+	return max(since, min(r.custody.answeredAt, since+custodyLasts)) + time.Second + r.custody.slack
+}
