@@ -31,6 +31,8 @@ type Range struct {
 	Load float64
 	// MergeStatus says why the range is not absorbing its right neighbor.
 	MergeStatus string
+	// Disputed is set while its replicas differ and nothing shows which is right.
+	Disputed bool
 }
 
 // Replica says where a copy of a range is.
@@ -71,6 +73,13 @@ func (c *Client) Merge(ctx context.Context, key []byte) (Range, error) {
 // TransferLeader hands the leadership of key's range to its replica on a store.
 func (c *Client) TransferLeader(ctx context.Context, key []byte, store uint64) error {
 	_, err := c.askRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_TRANSFER, Key: key, Store: store})
+	return err
+}
+
+// KeepReplica ends the dispute of key's range in favor of its replica on a store. The replicas that
+// may differ from that one are rebuilt from it. It does nothing to a range that is not disputed.
+func (c *Client) KeepReplica(ctx context.Context, key []byte, store uint64) error {
+	_, err := c.askRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_KEEP, Key: key, Store: store})
 	return err
 }
 
@@ -183,7 +192,7 @@ func (c *Client) rangeOf(info *seampb.ReplicaInfo) Range {
 	r := Range{
 		ID: d.Id, Start: slices.Clone(d.Start), End: slices.Clone(d.End), Generation: d.Generation,
 		State: info.State, Closed: info.Closed, GCThreshold: info.GcThreshold,
-		LiveBytes: info.LiveBytes, StoredBytes: info.StoredBytes, Load: info.Load, MergeStatus: info.MergeStatus,
+		LiveBytes: info.LiveBytes, StoredBytes: info.StoredBytes, Load: info.Load, MergeStatus: info.MergeStatus, Disputed: info.Disputed,
 	}
 	stores := c.nodes.stores()
 	for _, m := range d.Members {

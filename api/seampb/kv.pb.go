@@ -271,6 +271,8 @@ const (
 	RangeOp_TRANSFER RangeOp_Kind = 3
 	// Lists the holds from key up to boundary or the range's end, whichever is first.
 	RangeOp_HOLDS RangeOp_Kind = 4
+	// Ends a dispute in favor of the given store's replica. Those that may differ from it are rebuilt.
+	RangeOp_KEEP RangeOp_Kind = 5
 )
 
 // Enum value maps for RangeOp_Kind.
@@ -281,6 +283,7 @@ var (
 		2: "MERGE",
 		3: "TRANSFER",
 		4: "HOLDS",
+		5: "KEEP",
 	}
 	RangeOp_Kind_value = map[string]int32{
 		"DESCRIBE": 0,
@@ -288,6 +291,7 @@ var (
 		"MERGE":    2,
 		"TRANSFER": 3,
 		"HOLDS":    4,
+		"KEEP":     5,
 	}
 )
 
@@ -3084,18 +3088,19 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +
-	"\x04SEAL\x10\x02\"\xbd\x01\n" +
+	"\x04SEAL\x10\x02\"\xc7\x01\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bboundary\x18\x03 \x01(\fR\bboundary\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x04R\x05store\"C\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\"M\n" +
 	"\x04Kind\x12\f\n" +
 	"\bDESCRIBE\x10\x00\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
-	"\x05HOLDS\x10\x04\"\xec\x05\n" +
+	"\x05HOLDS\x10\x04\x12\b\n" +
+	"\x04KEEP\x10\x05\"\xec\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +

@@ -22,7 +22,7 @@ import (
 )
 
 func newRange() *cobra.Command {
-	return group("range", "List, split or merge ranges", []*cobra.Command{newRangeList(), newRangeSplit(), newRangeMerge()})
+	return group("range", "List, split or merge ranges, or end a dispute", []*cobra.Command{newRangeList(), newRangeSplit(), newRangeMerge(), newRangeKeep()})
 }
 
 type rangeJSON struct {

@@ -31,11 +31,11 @@ func misstore(t *testing.T, dir string, key []byte) {
 }
 
 // Node 0 has the only right replica of a disputed range, and then sets its store aside. That says nothing
-// about who was right, so its opinion stands until an operator removes the store.
+// about who was right, so the dispute stands until an operator names the replica to keep.
 func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	kv, key, right := connect(t, c.Endpoints(), nil), []byte("k"), c.Node(0).StoreID()
+	kv, key := connect(t, c.Endpoints(), nil), []byte("k")
 	_, err := kv.Put(t.Context(), key, []byte("right"))
 	must(t, err)
 	must(t, kv.TransferLeader(t.Context(), key, c.Node(1).StoreID()))
@@ -54,13 +54,12 @@ func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 			return len(copies) > 0
 		})
 	}
-	time.Sleep(3 * time.Second) // for the log to say so
 
 	c.Stop(0)
 	scribble(t, filepath.Join(c.Dir(0), "store"))
 	c.Restart(0)
-	c.WaitStatus("the store to be replaced", func(s *seampb.StatusResponse) bool {
-		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == c.Node(0).StoreID() && n.Replicas == 1 })
+	c.WaitStatus("the node to have a new store", func(s *seampb.StatusResponse) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == c.Node(0).StoreID() })
 	})
 	for until := time.Now().Add(8 * time.Second); time.Now().Before(until); {
 		if got, err := kv.Get(briefly(t), key); err == nil {
@@ -68,8 +67,7 @@ func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 		}
 	}
 
-	_, err = c.Admin(1).Remove(t.Context(), &seampb.RemoveRequest{Store: right, Force: true})
-	must(t, err)
+	must(t, kv.KeepReplica(t.Context(), key, c.Node(1).StoreID()))
 	_, err = kv.Get(t.Context(), key)
 	must(t, err)
 }

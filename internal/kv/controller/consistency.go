@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -21,7 +22,7 @@ const (
 	checkRate     = 4 << 20
 	checkRound    = time.Hour
 	checkMinBytes = 128 << 10
-	// checkTimeout is how long the replicas have to answer, and tieTimeout how long the third has once two differ.
+	// checkTimeout is how long the replicas have to answer, and tieTimeout how long the others have once two differ.
 	checkTimeout = time.Minute
 	tieTimeout   = 10 * time.Second
 )
@@ -46,7 +47,7 @@ func (ctl *Controller) checkConsistency() bool {
 	switch {
 	case c == nil:
 		return ctl.beginCheck()
-	case len(c.answers) == placement.Replication, ctl.state().Disputed && len(ctl.awaited()) == 0 && ctl.state().Verdict(c.answers) != nil:
+	case ctl.heardAll(c), ctl.state().Disputed && len(ctl.awaited()) == 0:
 		return ctl.judge(c)
 	case len(c.missed) > 0 || ctl.clock.Now() >= c.until:
 		ctl.abandonCheck()
@@ -62,6 +63,11 @@ func (ctl *Controller) openCheck() *consistencyCheck {
 		ctl.abandonCheck()
 	}
 	return ctl.check
+}
+
+// heardAll reports whether a full set of voters has answered.
+func (ctl *Controller) heardAll(c *consistencyCheck) bool {
+	return len(c.answers) >= max(len(ctl.desc().Voters()), placement.Replication)
 }
 
 func (ctl *Controller) askForDigests() {
@@ -95,7 +101,7 @@ func (ctl *Controller) sawDifference() bool {
 func (ctl *Controller) seekVerdict() bool {
 	s := ctl.state()
 	left := func(p *wire.Party) bool { return !slices.Contains(s.Range.Voters(), p.Store) }
-	if len(s.Differing) > 0 || s.Disputed || s.Diverged != 0 || slices.ContainsFunc(ctl.differing, left) {
+	if len(s.Differing) > 0 || s.UnderVerdict() || slices.ContainsFunc(ctl.differing, left) {
 		ctl.differing = nil
 	}
 	if !ctl.sawDifference() || s.Range.Joint() {
@@ -103,7 +109,7 @@ func (ctl *Controller) seekVerdict() bool {
 	}
 	switch c := ctl.openCheck(); {
 	case s.Reshaping():
-	case c != nil && len(c.answers) == placement.Replication:
+	case c != nil && ctl.heardAll(c):
 		ctl.judge(c)
 	case len(s.Differing) == 0:
 		ctl.propose(&wire.Change{Generation: s.Range.Generation, Differing: ctl.differing})
@@ -135,13 +141,11 @@ func (ctl *Controller) beginCheck() bool {
 		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(2*int64(ctl.env.Settings().RangeCheckEvery)))
 	}
 	s, voters := ctl.state(), ctl.desc().Voters()
-	if now < m.checkAt || !s.Checkable() || s.Range.Joint() || len(voters) != placement.Replication || s.LearnerStore() != 0 && !s.Disputed {
+	if now < m.checkAt || !s.Checkable() || s.Range.Joint() || len(voters) < placement.Replication || s.LearnerStore() != 0 && !s.Disputed {
 		return false
 	}
 	for _, id := range voters {
-		store, _ := ctl.env.Cluster().Store(id)
-		dismissed := s.Disputed && store.Leaving && !s.Party(s.Range.OnStore(id).Replica).GetWasLeaving()
-		if dismissed || ctl.env.Peers.Health(id) != peers.Healthy {
+		if ctl.env.Peers.Health(id) != peers.Healthy {
 			return false
 		}
 	}
@@ -195,7 +199,7 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 			c.until = min(c.until, ctl.clock.Now()+tieTimeout)
 		}
 	}
-	if c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited()) == 0) || ctl.sawDifference() || len(c.answers) == placement.Replication {
+	if c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited()) == 0) || ctl.sawDifference() || ctl.heardAll(c) {
 		ctl.ReconcileIn(0)
 	}
 }
@@ -205,14 +209,9 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 	ctl.env.Counters.ConsistencyChecks.Add(1)
 	ctl.check, ctl.checkingSince = nil, 0
 	verdict := ctl.state().Verdict(c.answers)
-	for _, p := range verdict.Parties {
-		if store, _ := ctl.env.Cluster().Store(p.Store); store.Leaving && !ctl.state().Disputed {
-			p.WasLeaving = true
-		}
-	}
 	if verdict.Dispute == wire.Change_CLOSE {
 		for _, store := range ctl.desc().Voters() {
-			if answer := c.answers[store]; len(c.answers) == placement.Replication && len(answer.Sources) > 1 {
+			if answer := c.answers[store]; ctl.heardAll(c) && len(answer.Sources) > 1 {
 				ctl.tell(store, ctl.desc().Id, &wire.Control{DigestAgreed: answer})
 			}
 		}
@@ -243,13 +242,17 @@ func (ctl *Controller) MayOverwrite(replica uint64) bool {
 		return false
 	}
 	ctl.askForSources(replica)
-	inDoubt := replica == s.Diverged || ctl.sawDifference() || s.Disputed && s.Party(replica) == nil
+	inDoubt := s.HasDiverged(replica) || ctl.sawDifference() || s.Disputed && s.Party(replica) == nil
 	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!inDoubt || ctl.HasKept(replica))
 }
 
 // HasKept asks a member to keep a copy of its data, unless it has.
 func (ctl *Controller) HasKept(replica uint64) bool {
-	return ctl.hasKept(replica, ctl.desc().Replica(replica).Store)
+	kept := slices.Contains(ctl.keptBy, replica)
+	if !kept {
+		ctl.tell(ctl.desc().Replica(replica).Store, ctl.desc().Id, &wire.Control{KeepCopy: replica})
+	}
+	return kept
 }
 
 // holdsBack reports whether a step must wait, because it could destroy the right copy.
@@ -258,46 +261,39 @@ func (ctl *Controller) holdsBack(step placement.Step) bool {
 	if step.Action == placement.Transfer || step.Action == placement.Remove && s.Range.OnStore(step.Store).Replica == s.Tainted {
 		return false
 	}
-	if s.Disputed {
-		outgoing := s.Party(s.Range.OnStore(step.Outgoing).GetReplica())
-		// An earlier removal would end once its store is no member, even if that is dead, and so strike out its opinion.
-		return !step.Repair || outgoing != nil && (!outgoing.Kept || outgoing.WasLeaving)
-	}
-	m := s.Range.Replica(s.Diverged)
-	if m == nil {
-		return false
-	}
 	// A replica that can give no copy goes only once another has replaced it: one whose store is silent, or is full and being removed.
-	store, _ := ctl.env.Cluster().Store(m.Store)
 	replacing := step.Action != placement.EnterJoint || step.Store != 0
-	return ctl.env.Peers.Health(m.Store) != peers.Silent && !ctl.hasKept(m.Replica, m.Store) && !(store.Full && store.Leaving && replacing)
+	return slices.ContainsFunc(s.Range.Members, func(m *seampb.Member) bool {
+		if !s.HasDiverged(m.Replica) || ctl.env.Peers.Health(m.Store) == peers.Silent || ctl.HasKept(m.Replica) {
+			return false
+		}
+		store, _ := ctl.env.Cluster().Store(m.Store)
+		return !(store.Full && store.Leaving && replacing)
+	})
 }
 
-// tendDispute has each party keep a copy of its data, and dismisses those whose stores an operator has
-// taken away. It reports whether it proposed a change.
-func (ctl *Controller) tendDispute() bool {
-	s := ctl.state()
-	for _, p := range s.Parties {
-		switch store, known := ctl.env.Cluster().Store(p.Store); {
-		case p.WasLeaving && known && !store.Leaving:
-			return ctl.propose(s.NoteStaying(p))
-		case store.Status == placement.Gone, store.Leaving && p.Kept && !p.WasLeaving:
-			ctl.meter.checkAt = ctl.clock.Now()
-			return ctl.propose(s.Dismiss(p, store.Status != placement.Gone))
-		case !p.Kept && ctl.hasKept(p.Replica, p.Store):
-			return ctl.propose(s.NoteKept(p))
+// askPartiesForCopies gives the operator the files by which to choose among them.
+func (ctl *Controller) askPartiesForCopies() {
+	for _, p := range ctl.state().Parties {
+		if ctl.desc().Replica(p.Replica) != nil {
+			ctl.HasKept(p.Replica)
 		}
 	}
-	return false
 }
 
-// hasKept asks a replica to keep a copy of its data, unless it has.
-func (ctl *Controller) hasKept(replica, store uint64) bool {
-	kept := slices.Contains(ctl.keptBy, replica)
-	if !kept {
-		ctl.tell(store, ctl.desc().Id, &wire.Control{KeepCopy: replica})
+// Keep sets about ending a dispute in favor of a voter, or says why it will not. That may be left as the only
+// replica that can lead or refill the others, so it must be well and have the whole log.
+func (ctl *Controller) Keep(m *seampb.Member) (whyNot string) {
+	switch {
+	case m.Leaving:
+		return "that replica is on its way out of the range"
+	case m.Store != ctl.env.Store && (ctl.env.Peers.Health(m.Store) != peers.Healthy || !ctl.group.CaughtUp(m.Replica)):
+		return "that replica does not answer, or lacks writes that the range has acknowledged"
+	case !ctl.changing() && ctl.propose(ctl.state().Keep(m.Replica)):
+		ctl.logger().Warn("an operator has ended the dispute", "kept", m.Store)
+		ctl.check, ctl.checkingSince, ctl.keptBy, ctl.meter.checkAt = nil, 0, nil, ctl.clock.Now()
 	}
-	return kept
+	return ""
 }
 
 func (ctl *Controller) takeKept(replica uint64) {

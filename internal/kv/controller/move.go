@@ -52,7 +52,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		pace := ctl.env.Peers.Pace(m.Store)
 		member := placement.Member{
 			Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
-			Reachable: true, CaughtUp: true, Diverged: m.Replica == ctl.state().Diverged || m.Replica == ctl.state().Tainted,
+			Reachable: true, CaughtUp: true, Diverged: ctl.state().HasDiverged(m.Replica) || m.Replica == ctl.state().Tainted,
 			Wait: pace.Waits.Sum(), Shed: pace.Shed,
 		}
 		if m.Store != ctl.env.Store {

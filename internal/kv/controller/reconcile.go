@@ -117,6 +117,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	if ctl.holdsBack(step) {
 		step = placement.Step{}
 	}
+	ctl.askPartiesForCopies()
 	switch {
 	case ctl.seekVerdict():
 	case ctl.awaitsVoucher(step):
@@ -126,7 +127,6 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case !step.Repair && ctl.yieldsToScans():
 	case step.Action == placement.AddLearner && ctl.SplitsFirst():
 		ctl.split()
-	case ctl.tendDispute():
 	case (step.Repair || step.BeforeSplit) && ctl.takeStep(step):
 	case step.Repair && state.Reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && ctl.splitCanWait():
@@ -135,7 +135,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 		ctl.ReconcileIn(retrySoon / 4)
 	case state.LearnerStore() == 0 && state.Splittable() && ctl.split():
 	case ctl.takeStep(step):
-	case ctl.raiseThresholds():
+	case !state.Disputed && ctl.raiseThresholds():
 	case ctl.checkConsistency():
 	case state.Steady():
 		ctl.seekMerge()

@@ -31,11 +31,6 @@ func (ctl *Controller) raiseThresholds() bool {
 		h = cmp.Or(h, &wire.Thresholds{})
 		h.History = history
 	}
-	// The history that keeps a dispute open may be on a follower alone.
-	if ctl.state().Disputed && history >= d.GCThreshold+keep/2 {
-		h = cmp.Or(h, &wire.Thresholds{})
-		h.History, ctl.meter.checkAt = history, ctl.clock.Now()
-	}
 	if h != nil {
 		ctl.propose(&wire.Change{Thresholds: h})
 	}

@@ -82,7 +82,7 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 	} else if !ctl.vouchedFor(c) {
 		v.unheard = ctl.unanswered()
 	}
-	if c != nil && len(c.answers) == placement.Replication {
+	if c != nil && ctl.heardAll(c) {
 		ctl.judge(c) // they agree, or a verdict would be owed
 	} else if c != nil && len(ctl.awaited()) == 0 {
 		ctl.abandonCheck()
@@ -120,7 +120,7 @@ func (ctl *Controller) askForSources(replica uint64) {
 // NeedsWitness reports whether a store must hold a snapshot against its own data. After a verdict, the log says whose counts.
 func (ctl *Controller) NeedsWitness(store uint64) bool {
 	s := ctl.state()
-	return !s.Range.OnStore(store).Learner && !s.Disputed && s.Diverged == 0 &&
+	return !s.Range.OnStore(store).Learner && !s.UnderVerdict() &&
 		!slices.ContainsFunc(s.Range.Voters(), func(other uint64) bool {
 			return other != store && ctl.canDigest(other) && rangestate.Vouches(ctl.sources[ctl.env.Store], ctl.sources[other])
 		})
@@ -144,25 +144,20 @@ func (ctl *Controller) TakeObjection(store uint64) {
 // The voters cannot outvote one that was dropped unheard: they may all be copies, which a check has since found to agree.
 func (ctl *Controller) takeLateObjection(store, generation uint64) {
 	switch s := ctl.state(); {
-	case s.Disputed || s.Diverged != 0 || ctl.objection() != 0:
-	case s.Range.Unheard <= generation:
+	case len(s.Diverged) > 0 || ctl.objection() != 0:
+	case !s.Disputed && s.Range.Unheard <= generation:
 		ctl.TakeObjection(store)
-	case !s.Steady() || ctl.sawDifference() || ctl.changing():
-	case ctl.propose(s.DisputeWith(s.Range.OnStore(ctl.env.Store), store, ctl.leaving)):
+	case !s.Checkable() || ctl.sawDifference() || ctl.changing():
+	case ctl.propose(s.DisputeWith(s.Range.OnStore(ctl.env.Store), store, generation)):
 		ctl.env.Counters.Disagreements.Add(1)
 		ctl.logger().Error("replicas hold different data, as one that was replaced has shown", "store", store)
 		ctl.keptBy, ctl.meter.checkAt = nil, ctl.clock.Now()
 	}
 }
 
-func (ctl *Controller) leaving(id uint64) bool {
-	store, _ := ctl.env.Cluster().Store(id)
-	return store.Leaving
-}
-
 // objection returns the store whose objection awaits a verdict, or 0.
 func (ctl *Controller) objection() uint64 {
-	if s := ctl.state(); !ctl.sawDifference() || s.Disputed || s.Diverged != 0 {
+	if !ctl.sawDifference() || ctl.state().UnderVerdict() {
 		ctl.objector = 0
 	}
 	return ctl.objector

@@ -153,9 +153,9 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 		}
 	case seampb.RangeOp_HOLDS:
 		return validateSpan(op.Key, op.Boundary)
-	case seampb.RangeOp_TRANSFER:
+	case seampb.RangeOp_TRANSFER, seampb.RangeOp_KEEP:
 		if op.Store == 0 {
-			return invalid("the transfer names no store")
+			return invalid("the range operation names no store")
 		}
 	default:
 		return invalid("unknown range operation %d", op.Kind)

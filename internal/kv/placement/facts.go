@@ -106,8 +106,7 @@ type Range struct {
 	Splitting bool
 	// SplitWaits is set if it is due to split, and could once it has no learner.
 	SplitWaits bool
-	// Disputed is set while its replicas differ. It then keeps its voters unless it needs repair,
-	// and has a learner for nothing else, since no check could end the dispute meanwhile.
+	// Disputed is set while its replicas differ. It then keeps its voters, since any may be the only right one (R22).
 	Disputed bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,
 	// and Held how many replicas it has. Both are first-hand.

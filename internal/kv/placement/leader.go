@@ -95,7 +95,7 @@ func (p *plan) transferLeadership(reason string) Step {
 		return p.transferAmong(reason, p.readyWithRoom)
 	}
 	if own, _ := p.member(p.leader); own.Diverged && !slices.ContainsFunc(p.voters, p.ready) {
-		return p.transferAmong(reason, p.able)
+		return p.transferAmong(reason, func(s *store) bool { m, _ := p.member(s); return p.able(s) && !m.Diverged })
 	}
 	return p.transferAmong(reason, p.ready)
 }

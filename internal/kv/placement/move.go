@@ -38,8 +38,8 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		switch {
 		case m.Leaving:
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "it votes no more"}
-		case p.r.Disputed && !needsRepair:
-			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "the range is disputed, and needs no repair"}
+		case p.r.Disputed:
+			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "the range is disputed"}
 		case p.doomed(s), p.risks(s), !m.Reachable && s.Status != Live:
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
 		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && (needsRepair || p.r.SplitWaits):

@@ -55,13 +55,13 @@ func (p *plan) next() Step {
 		return step
 	}
 	switch {
+	case r.Disputed:
+		return Step{}
 	case needsRepair:
 		if step := p.repair(); step.Action != Stay || !r.Settled {
 			return step
 		}
 		return p.balanceLeaders()
-	case r.Disputed:
-		return Step{}
 	case len(r.Align) > 0:
 		return p.align()
 	case p.heading && slices.ContainsFunc(p.voters, p.misaligned):

@@ -124,7 +124,7 @@ func (g *Group) stagger() time.Duration {
 	voters := g.ReachableVoters()
 	wait := time.Duration(g.clock.Rand().Int64N(int64(campaignStagger / 3)))
 	self, _ := g.env.Cluster().Store(g.env.Store)
-	if self.Draining || self.Leaving || g.state.GetDiverged() == g.id || g.env.Space() != storeenv.Ample {
+	if self.Draining || self.Leaving || g.state.HasDiverged(g.id) || g.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry
 	}
 	if g.env.Peers.Pace(g.env.Store).Shed == 1 {

@@ -173,7 +173,7 @@ func (g *Group) noteCondition() {
 	}
 	for _, f := range l.followers {
 		recorded := g.members.Full(f.replica, g.env.Peers.Incarnation(f.store))
-		if g.env.Peers.Health(f.store) != peers.Healthy || !g.caughtUp(f) || !recorded || f.replica == g.state.Diverged {
+		if g.env.Peers.Health(f.store) != peers.Healthy || !g.caughtUp(f) || !recorded || g.state.HasDiverged(f.replica) {
 			c.behind = append(c.behind, f.store)
 		}
 	}

@@ -63,9 +63,7 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 			m.Learner, m.Joining = m.Learner || m.Leaving, false
 		}
 	case wire.MemberChange_REMOVE_LEARNER:
-		if member.Replica == next.Diverged {
-			next.Diverged = 0
-		}
+		next.Diverged = slices.DeleteFunc(next.Diverged, func(id uint64) bool { return id == member.Replica })
 		if member.Replica == next.Tainted {
 			next.Tainted = 0
 		}

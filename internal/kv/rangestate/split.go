@@ -21,7 +21,7 @@ import (
 
 // Splittable reports whether nothing that is under way rules a split out.
 func (s State) Splittable() bool {
-	return s.Merge == nil && s.Diverged == 0 && !s.Disputed && len(s.Differing) == 0 && !s.Range.Joint()
+	return s.Merge == nil && len(s.Diverged) == 0 && !s.Disputed && len(s.Differing) == 0 && !s.Range.Joint()
 }
 
 func (s State) split(c *wire.Change, at Position) State {

@@ -34,7 +34,7 @@ func TestChangeActsOnlyAtTheGenerationThatItNames(t *testing.T) {
 		"members": func(g uint64) *wire.Change {
 			return &wire.Change{Generation: g, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 2}}
 		},
-		"verdict": func(g uint64) *wire.Change { return &wire.Change{Generation: g, Diverged: 1} },
+		"verdict": func(g uint64) *wire.Change { return &wire.Change{Generation: g, Diverged: []uint64{1}} },
 	} {
 		before := s.CloneVT()
 		if s.Apply(change(4), somewhere) != s {

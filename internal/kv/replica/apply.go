@@ -119,8 +119,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	case writes == nil:
 	case len(writes.Writes) == 0:
 		r.applyAdvance(writes.Proposed, calls)
-	case r.doubted() && (len(calls) > 1 || len(calls) == 1 && !r.speaksFor(calls[0].Request.Write)):
-		// They were proposed before the verdict. Another replica's values may end the entry at any write but the first.
+	case r.doubted(): // they were proposed before the verdict, and the right replica may answer otherwise
 		r.requests.giveUp(calls)
 		return r.applyWrites(b, r.span, writes, nil)
 	default:

@@ -65,9 +65,6 @@ func (c *checker) takeDigest() {
 	}
 	digest := &wire.Digest{Index: applied.Index, Sources: c.lineage.from(r.env.Store)}
 	rest := r.data.Digest() + xxhash.Sum64(wire.Encode(r.rangeState.RangeState))
-	if r.rangeState.Disputed {
-		digest.StateSum = rest
-	}
 	queued := r.host.Digest(urgency, &digestJob{View: data, thresholds: r.data.Thresholds(), report: func(sum uint64) {
 		r.host.Post(func() {
 			if c.digest != digest { // an urgent one has overtaken it
@@ -113,7 +110,7 @@ func (j *digestJob) Step() (bool, error) {
 // is made durable at once, so that no restart opens it again.
 func (c *checker) takeVerdict(before rangestate.State) {
 	r := c.replica
-	switch named := r.diverged() && before.GetDiverged() != r.ID(); {
+	switch named := r.diverged() && !before.HasDiverged(r.ID()); {
 	case named:
 		r.host.AfterSync(func() {
 			r.env.Counters.Diverged.Add(1)
@@ -127,26 +124,6 @@ func (c *checker) takeVerdict(before rangestate.State) {
 	}
 }
 
-// holdsDoubted reports whether the replica's holds and decisions may not be the right ones.
-func (r *Replica) holdsDoubted() bool { return r.diverged() || r.rangeState.HoldsInDoubt() }
-
-// speaksFor reports whether every replica that may be right will do with a write what this one does.
-// A Resolve needs no such proof: whichever of them has the hold applies it.
-func (r *Replica) speaksFor(w *seampb.Write) bool {
-	if w.Txn != nil {
-		return !r.doubted() || w.Txn.Kind == seampb.TxnCommand_RESOLVE
-	}
-	return !r.doubted() || !r.holdsDoubted() && blind(w)
-}
-
-// blind reports whether a write does the same whatever value its key has, and asks for none.
-// A disputed range takes those, so that a key can be put right.
-func blind(w *seampb.Write) bool {
-	m := w.Mutation
-	overwrites := m.Kind == seampb.Mutation_PUT || m.Kind == seampb.Mutation_DELETE || m.Kind == seampb.Mutation_DELETE_SPAN
-	return overwrites && len(m.Conditions) == 0 && len(w.RequestId) == 0 && !w.WantPrevious
-}
-
 // answersInDispute reports whether a disputed range may serve a read. A digest tells only of its own replica.
 func answersInDispute(read *seampb.Read) bool {
 	return read.Shape == seampb.Read_DIGEST || read.Shape == seampb.Read_BOUNDS && read.Fix == nil
@@ -155,7 +132,7 @@ func answersInDispute(read *seampb.Read) bool {
 // disputes reports whether a dispute keeps the range from serving a request.
 func (r *Replica) disputes(request *seampb.Request) bool {
 	return r.rangeState.GetDisputed() &&
-		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil && !r.speaksFor(request.Write))
+		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
 }
 
 const whyDisputed = "its replicas hold different data, and nothing shows which is right"

@@ -356,7 +356,7 @@ func (q *requests) recoverHold(h holds.Hold) {
 	r := q.replica
 	n := &r.leading.contention
 	q.hurry()
-	if at, asked := n.asked[h.ID()]; !h.Undecided() || r.holdsDoubted() || asked && !r.clock.Due(at+askAgain) {
+	if at, asked := n.asked[h.ID()]; !h.Undecided() || r.doubted() || asked && !r.clock.Due(at+askAgain) {
 		return
 	}
 	if n.asked == nil {
@@ -423,7 +423,7 @@ func (q *requests) sweepHolds() {
 	if n.entryTakes > usualPatience {
 		q.watchHolds() // the disks may soon be quicker, or be so already
 	}
-	if table.Decisions() == 0 || r.holdsDoubted() || !r.clock.Due(n.decisionsAt) {
+	if table.Decisions() == 0 || r.doubted() || !r.clock.Due(n.decisionsAt) {
 		return
 	}
 	n.decisionsAt = now + closePatience/2

@@ -120,7 +120,7 @@ func (r *Replica) TakeCustody(answer *wire.Custody) {
 // wrong. Since it must be higher, no two replicas can each stand in for the other. It may be called from anywhere.
 func (r *Replica) Supersedes(v *View, generation uint64) bool {
 	return v.State.HasData() && v.RangeState.Range.Generation > generation &&
-		v.Halted == "" && v.RangeState.Diverged != r.ID()
+		v.Halted == "" && !v.RangeState.HasDiverged(r.ID())
 }
 
 // AnswersDueBy returns until when it is worth waiting for the answers to what was first asked at a time.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -73,7 +74,7 @@ func (o forRaft) FreezeCommitted(f *wire.Freeze) {
 // may be long before this replica can commit or apply it.
 func (o forRaft) MaySendSnapshot(replica uint64) bool {
 	for c := range o.r.raft.LoggedChanges() {
-		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) || c.Diverged == replica && !o.r.leading.HasKept(replica) {
+		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) || slices.Contains(c.Diverged, replica) && !o.r.leading.HasKept(replica) {
 			return false
 		}
 	}

@@ -24,6 +24,8 @@ func (q *requests) handleRangeOp(c Call) {
 		q.listHolds(c, op)
 	case seampb.RangeOp_MERGE:
 		q.requestMerge(c, op)
+	case seampb.RangeOp_KEEP:
+		q.keepReplica(c, r.desc().OnStore(op.Store))
 	case seampb.RangeOp_TRANSFER:
 		switch m := r.desc().OnStore(op.Store); {
 		case m == nil || m.Learner:
@@ -43,6 +45,24 @@ func (q *requests) describe(c Call) {
 	info := q.replica.Info()
 	info.MergeStatus = q.replica.leading.MergeStatus()
 	c.Respond(&seampb.Response{Timestamp: info.Closed, Replica: info})
+}
+
+// keepReplica ends a dispute on an operator's word (R22).
+func (q *requests) keepReplica(c Call, m *seampb.Member) {
+	switch r := q.replica; {
+	case m == nil || m.Learner:
+		q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
+	case r.rangeState.HasDiverged(m.Replica):
+		q.refuse(c, seampb.Error_REFUSED, "that replica has been ruled out, and is being rebuilt")
+	case !r.rangeState.Disputed:
+		q.describe(c)
+	default:
+		if why := r.leading.Keep(m); why != "" {
+			q.refuse(c, seampb.Error_REFUSED, why)
+		} else {
+			q.park(c, "the dispute has not ended yet")
+		}
+	}
 }
 
 // requestMerge starts or keeps up a caller's merge.

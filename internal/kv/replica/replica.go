@@ -212,10 +212,10 @@ func (r *Replica) setRangeState(s rangestate.State) {
 }
 
 // diverged reports whether the log names this replica's data as wrong (R22).
-func (r *Replica) diverged() bool { return r.rangeState.GetDiverged() == r.ID() }
+func (r *Replica) diverged() bool { return r.rangeState.HasDiverged(r.ID()) }
 
 // doubted reports whether the replica's data is wrong, or may be.
-func (r *Replica) doubted() bool { return r.diverged() || r.rangeState.GetDisputed() }
+func (r *Replica) doubted() bool { return r.rangeState.Doubts(r.ID()) }
 
 // tell sends a control message to a store's replica of a range.
 func (r *Replica) tell(store, rangeID uint64, c *wire.Control) {
@@ -231,7 +231,7 @@ func (r *Replica) info(v *View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.gcThreshold,
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
-		Diverged: v.RangeState.GetDiverged() == r.ID(), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
+		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
 	}
 	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.noCopy.Load()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()

@@ -90,9 +90,8 @@ func (q *requests) proposeWaitingWrites() {
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
 			w := r.toLog(calls[len(writes.Writes)].Request)
 			writes.Writes = append(writes.Writes, w)
-			// Other ranges get their turn between entries, and not within one. And replicas whose
-			// values differ may reach maxHandled at different writes, though never before the first.
-			if size += w.SizeVT(); eval.Scans(w) || r.rangeState.GetDisputed() {
+			// Other ranges get their turn between entries, and not within one.
+			if size += w.SizeVT(); eval.Scans(w) {
 				size = entryBytes
 			}
 			named = named || len(w.RequestId) > 0 || w.Txn != nil

@@ -105,7 +105,7 @@ func (p *planner) elect(rangeID uint64) {
 				c.known = max(c.known, r.Committed)
 			}
 		}
-		c.wrong = latest.Diverged == c.Id || latest.Tainted == c.Id
+		c.wrong = slices.Contains(latest.Diverged, c.Id) || latest.Tainted == c.Id
 		c.verdict = p.judge(c, rivals)
 	}
 	rivals = slices.DeleteFunc(slices.Clone(rivals), func(c *candidate) bool { return !p.readable(c) })

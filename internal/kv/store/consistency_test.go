@@ -135,27 +135,3 @@ func TestCopyOfADamagedEntryOutvotesNobody(t *testing.T) {
 		}
 	}
 }
-
-// Each follower has stored a write under a wrong key. Deleting those leaves the leader no garbage
-// of its own to collect, and by the settings no check is due for a long time.
-func TestDisputeEndsSoonAfterStrayKeysAreDeleted(t *testing.T) {
-	t.Parallel()
-	c := newStepped(t, func(s *settings.Settings) { s.RangeCheckEvery, s.HistoryKeep = 5*time.Minute, 10*time.Second })
-	leader, nonce := c.stores[0], uint64(0)
-	c.lead(leader)
-	plain := func(kind seampb.Mutation_Kind, key string) *seampb.Request {
-		nonce++
-		return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Nonce: nonce, Born: leader.Wall(), Mutation: &seampb.Mutation{Kind: kind}}}
-	}
-	c.flipping(plain(seampb.Mutation_PUT, "first"), c.stores[1], "first")
-	c.flipping(plain(seampb.Mutation_PUT, "second"), c.stores[2], "second")
-	disputed := func() bool { return leader.Stats().Disputed > 0 }
-	c.runUntil(11*time.Minute, disputed)
-	for _, key := range []string{"first", "second", "girst", "recond"} {
-		c.served(plain(seampb.Mutation_DELETE, key))
-		c.run(30 * time.Second)
-	}
-	if disputed() {
-		t.Error("the replicas have held the same keys for longer than the history, and the range is still disputed")
-	}
-}

@@ -81,36 +81,6 @@ func TestDisputedRangeAcknowledgesNoPutThatAReplicaSkips(t *testing.T) {
 	}
 }
 
-// An entry ends early once it has examined too much, and a put that is sent again examines the value that it replaced.
-func TestDisputedRangeAcknowledgesNoPutThatAReplicaHasNoTimeFor(t *testing.T) {
-	t.Parallel()
-	c := newChecked(t)
-	c.disputeOver(c.plainPut("held", strings.Repeat("v", 512<<10)), "held", "gold")
-	c.run(5 * time.Second)
-	overwrite := c.plainPut("gold", "1")
-	c.served(overwrite)
-	overwrite.Write.Replay = true
-	var together []*seampb.Request
-	for range 10 {
-		together = append(together, overwrite.CloneVT())
-	}
-	together = append(together, c.plainPut("last", "1"))
-	acknowledged := 0
-	c.stores[0].Submit(together, responder(func(r *seampb.Response) {
-		if r.Error == nil {
-			acknowledged++
-		}
-	}))
-	if c.run(time.Second); acknowledged != len(together) {
-		t.Fatalf("%d of %d puts are acknowledged", acknowledged, len(together))
-	}
-	for i, s := range c.stores {
-		if item, err := s.env.Engine.Get([]byte("last"), math.MaxInt64, mvcc.Tombstones{}); item == nil || err != nil {
-			t.Errorf("store %d lacks the last put: %v", i, err)
-		}
-	}
-}
-
 // Other ranges would act on the leader's decision, and a hold that names the wrong home would be aborted on every replica.
 func TestDisputedLeaderFinishesNoTransactionOnItsOwnWord(t *testing.T) {
 	t.Parallel()
@@ -124,7 +94,7 @@ func TestDisputedLeaderFinishesNoTransactionOnItsOwnWord(t *testing.T) {
 	}
 }
 
-func TestDisputeOverValuesAloneHoldsUpNoTransactionAndNoPut(t *testing.T) {
+func TestDisputeStopsWritesAndTransactionsUntilAReplicaIsKept(t *testing.T) {
 	t.Parallel()
 	c := newChecked(t)
 	c.countRecoveries()
@@ -132,12 +102,18 @@ func TestDisputeOverValuesAloneHoldsUpNoTransactionAndNoPut(t *testing.T) {
 	c.served(c.commitFor("payee"))
 	c.disputeOver(c.plainPut("key", "right"), "right", "wrong")
 	n := c.countRecoveries()
+	c.run(20 * time.Second)
+	if answer := c.answerOf(c.stores[0], c.plainPut("key", "right")); answer.Error.GetCode() != seampb.Error_UNAVAILABLE || *n != (recoveryCount{}) {
+		t.Errorf("a put gives %v, and the leader asked for the recovery of %+v", answer, *n)
+	}
+	c.served(keep(c.stores[0]))
 	if c.run(5 * time.Second); n.holds == 0 || n.decisions == 0 {
 		t.Errorf("it asked for the recovery of %+v", *n)
 	}
-	if answer := c.answerOf(c.stores[0], c.plainPut("key", "right")); answer.Error != nil {
-		t.Error(answer.Error)
-	}
+}
+
+func keep(s *steppedStore) *seampb.Request {
+	return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_KEEP, Store: s.ID()}}
 }
 
 // Nobody is answered until a transaction's writes are resolved, and its home then forgets the decision. A replica
@@ -178,10 +154,14 @@ func TestLeaderInDoubtAcknowledgesNoResolveThatAReplicaHasNoTimeFor(t *testing.T
 			acknowledged++
 		}
 	}))
-	c.run(time.Second)
-	for _, resolve := range resolves[acknowledged:] {
+	if c.run(time.Second); acknowledged > 0 {
+		t.Fatalf("it has acknowledged %d Resolves", acknowledged)
+	}
+	c.served(keep(leader))
+	for _, resolve := range resolves {
 		c.served(resolve)
 	}
+	c.run(time.Minute)
 	for i, s := range c.stores {
 		if item, err := s.env.Engine.Get([]byte("last"), math.MaxInt64, mvcc.Tombstones{}); item == nil || err != nil {
 			t.Errorf("every Resolve is acknowledged, and store %d lacks the last one's put: %v", i, err)

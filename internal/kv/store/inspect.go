@@ -158,7 +158,7 @@ func (s *Store) Stats() Stats {
 		for h := range v.Holds.All() {
 			stats.OldestHold = max(stats.OldestHold, s.runtime.Mono()-h.At)
 		}
-		if v.RangeState.GetDiverged() == r.ID() {
+		if v.RangeState.HasDiverged(r.ID()) {
 			stats.Wrong++
 		} else if v.RangeState.GetDisputed() {
 			stats.Disputed++

@@ -1163,9 +1163,8 @@ type Values struct {
 	End       []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	WrittenBy int64  `protobuf:"fixed64,5,opt,name=written_by,json=writtenBy,proto3" json:"written_by,omitempty"`
 	ReadAt    int64  `protobuf:"fixed64,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
-	// In an answer: the hashes in the order of their keys, and the span's gaps.
+	// In an answer: the hashes in the order of their keys.
 	Hashes        []uint64 `protobuf:"fixed64,7,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	Lost          []*Gap   `protobuf:"bytes,8,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,13 +1248,6 @@ func (x *Values) GetHashes() []uint64 {
 	return nil
 }
 
-func (x *Values) GetLost() []*Gap {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
 // Digest is a hash of all of a range's replicated state, as of a check's entry in its log.
 type Digest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,8 +1255,6 @@ type Digest struct {
 	// In an answer: the replica is past that entry, and has no digest of it.
 	Missed bool   `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
 	Sum    uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	// The part of the sum that covers all but the keys and their records. It is 0 unless the range was disputed at the entry.
-	StateSum uint64 `protobuf:"fixed64,4,opt,name=state_sum,json=stateSum,proto3" json:"state_sum,omitempty"`
 	// In an answer: the replica's store, and those of its Lineage.
 	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1318,13 +1308,6 @@ func (x *Digest) GetMissed() bool {
 func (x *Digest) GetSum() uint64 {
 	if x != nil {
 		return x.Sum
-	}
-	return 0
-}
-
-func (x *Digest) GetStateSum() uint64 {
-	if x != nil {
-		return x.StateSum
 	}
 	return 0
 }
@@ -2164,7 +2147,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x0fvalues_question\x18M \x01(\v2\x14.seam.wire.v1.ValuesR\x0evaluesQuestion\x129\n" +
 	"\rvalues_answer\x18N \x01(\v2\x14.seam.wire.v1.ValuesR\fvaluesAnswer\x122\n" +
 	"\tobjection\x18O \x01(\v2\x14.seam.wire.v1.ValuesR\tobjection\x12=\n" +
-	"\x0fobjection_heard\x18P \x01(\v2\x14.seam.wire.v1.ValuesR\x0eobjectionHeard\"\xdd\x01\n" +
+	"\x0fobjection_heard\x18P \x01(\v2\x14.seam.wire.v1.ValuesR\x0eobjectionHeard\"\xbc\x01\n" +
 	"\x06Values\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
 	"\n" +
@@ -2175,14 +2158,12 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"written_by\x18\x05 \x01(\x10R\twrittenBy\x12\x17\n" +
 	"\aread_at\x18\x06 \x01(\x10R\x06readAt\x12\x16\n" +
-	"\x06hashes\x18\a \x03(\x06R\x06hashes\x12%\n" +
-	"\x04lost\x18\b \x03(\v2\x11.seam.wire.v1.GapR\x04lost\"\x7f\n" +
+	"\x06hashes\x18\a \x03(\x06R\x06hashesJ\x04\b\b\x10\t\"h\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1b\n" +
-	"\tstate_sum\x18\x04 \x01(\x06R\bstateSum\x12\x18\n" +
-	"\asources\x18< \x03(\x04R\asources\"\xa4\x02\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
+	"\asources\x18< \x03(\x04R\asourcesJ\x04\b\x04\x10\x05\"\xa4\x02\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -2290,10 +2271,9 @@ var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(*Reach)(nil),             // 17: seam.wire.v1.Reach
 	(*seampb.Route)(nil),      // 18: seam.v1.Route
 	(*Attempt)(nil),           // 19: seam.wire.v1.Attempt
-	(*Gap)(nil),               // 20: seam.wire.v1.Gap
-	(*seampb.Descriptor)(nil), // 21: seam.v1.Descriptor
-	(*RangeState)(nil),        // 22: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 23: seam.wire.v1.Progress
+	(*seampb.Descriptor)(nil), // 20: seam.v1.Descriptor
+	(*RangeState)(nil),        // 21: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 22: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
@@ -2326,18 +2306,17 @@ var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	7,  // 27: seam.wire.v1.Control.values_answer:type_name -> seam.wire.v1.Values
 	7,  // 28: seam.wire.v1.Control.objection:type_name -> seam.wire.v1.Values
 	7,  // 29: seam.wire.v1.Control.objection_heard:type_name -> seam.wire.v1.Values
-	20, // 30: seam.wire.v1.Values.lost:type_name -> seam.wire.v1.Gap
-	18, // 31: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	21, // 32: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 33: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	15, // 34: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	22, // 35: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	23, // 36: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	18, // 30: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	20, // 31: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 32: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	15, // 33: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	21, // 34: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	22, // 35: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }

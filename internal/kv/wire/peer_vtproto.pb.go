@@ -249,13 +249,6 @@ func (m *Values) CloneVT() *Values {
 		copy(tmpContainer, rhs)
 		r.Hashes = tmpContainer
 	}
-	if rhs := m.Lost; rhs != nil {
-		tmpContainer := make([]*Gap, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Lost = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -275,7 +268,6 @@ func (m *Digest) CloneVT() *Digest {
 	r.Index = m.Index
 	r.Missed = m.Missed
 	r.Sum = m.Sum
-	r.StateSum = m.StateSum
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -942,23 +934,6 @@ func (this *Values) EqualVT(that *Values) bool {
 			return false
 		}
 	}
-	if len(this.Lost) != len(that.Lost) {
-		return false
-	}
-	for i, vx := range this.Lost {
-		vy := that.Lost[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Gap{}
-			}
-			if q == nil {
-				q = &Gap{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -982,9 +957,6 @@ func (this *Digest) EqualVT(that *Digest) bool {
 		return false
 	}
 	if this.Sum != that.Sum {
-		return false
-	}
-	if this.StateSum != that.StateSum {
 		return false
 	}
 	if len(this.Sources) != len(that.Sources) {
@@ -2300,18 +2272,6 @@ func (m *Values) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Lost) > 0 {
-		for iNdEx := len(m.Lost) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lost[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x42
-		}
-	}
 	if len(m.Hashes) > 0 {
 		for iNdEx := len(m.Hashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2411,12 +2371,6 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.StateSum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateSum))
-		i--
-		dAtA[i] = 0x21
 	}
 	if m.Sum != 0 {
 		i -= 8
@@ -3531,12 +3485,6 @@ func (m *Values) SizeVT() (n int) {
 	if len(m.Hashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Hashes)*8)) + len(m.Hashes)*8
 	}
-	if len(m.Lost) > 0 {
-		for _, e := range m.Lost {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3554,9 +3502,6 @@ func (m *Digest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Sum != 0 {
-		n += 9
-	}
-	if m.StateSum != 0 {
 		n += 9
 	}
 	if len(m.Sources) > 0 {
@@ -6478,40 +6423,6 @@ func (m *Values) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
 			}
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Lost = append(m.Lost, &Gap{})
-			if err := m.Lost[len(m.Lost)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6611,16 +6522,6 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StateSum", wireType)
-			}
-			m.StateSum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StateSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType == 0 {
@@ -11061,40 +10962,6 @@ func (m *Values) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
 			}
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Lost = append(m.Lost, &Gap{})
-			if err := m.Lost[len(m.Lost)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11194,16 +11061,6 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StateSum", wireType)
-			}
-			m.StateSum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StateSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType == 0 {

@@ -374,8 +374,8 @@ type RangeState struct {
 	Frozen *Freeze `protobuf:"bytes,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Only in the first range, which no merge can remove.
 	NextRangeId uint64 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
-	// A replica whose data differs from the others', until it is removed.
-	Diverged     uint64        `protobuf:"varint,7,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The replicas whose data is wrong, each until it is removed.
+	Diverged     []uint64      `protobuf:"varint,7,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	Incarnations *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The replicas' data differs, and nothing shows which is right.
 	Disputed bool     `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
@@ -471,11 +471,11 @@ func (x *RangeState) GetNextRangeId() uint64 {
 	return 0
 }
 
-func (x *RangeState) GetDiverged() uint64 {
+func (x *RangeState) GetDiverged() []uint64 {
 	if x != nil {
 		return x.Diverged
 	}
-	return 0
+	return nil
 }
 
 func (x *RangeState) GetIncarnations() *Incarnations {
@@ -1663,8 +1663,8 @@ type Change struct {
 	Members     *MemberChange      `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
 	Thresholds  *Thresholds        `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
 	GrantIds    *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
-	// A replica whose data differs from the others'.
-	Diverged uint64         `protobuf:"varint,14,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The replicas whose data is wrong.
+	Diverged []uint64       `protobuf:"varint,14,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	Record   *Incarnations  `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
 	Dispute  Change_Dispute `protobuf:"varint,60,opt,name=dispute,proto3,enum=seam.wire.v1.Change_Dispute" json:"dispute,omitempty"`
 	// With OPEN, they replace the RangeState's.
@@ -1804,11 +1804,11 @@ func (x *Change) GetGrantIds() *IDRequest {
 	return nil
 }
 
-func (x *Change) GetDiverged() uint64 {
+func (x *Change) GetDiverged() []uint64 {
 	if x != nil {
 		return x.Diverged
 	}
-	return 0
+	return nil
 }
 
 func (x *Change) GetRecord() *Incarnations {
@@ -2345,7 +2345,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05merge\x18\x04 \x01(\v2\x17.seam.wire.v1.OpenMergeR\x05merge\x12,\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
 	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
-	"\bdiverged\x18\a \x01(\x04R\bdiverged\x12>\n" +
+	"\bdiverged\x18\a \x03(\x04R\bdiverged\x12>\n" +
 	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12(\n" +
@@ -2481,7 +2481,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"thresholds\x18\f \x01(\v2\x18.seam.wire.v1.ThresholdsR\n" +
 	"thresholds\x124\n" +
 	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12\x1a\n" +
-	"\bdiverged\x18\x0e \x01(\x04R\bdiverged\x122\n" +
+	"\bdiverged\x18\x0e \x03(\x04R\bdiverged\x122\n" +
 	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\x126\n" +
 	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\x12-\n" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12\x14\n" +

@@ -103,7 +103,6 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.Merge = m.Merge.CloneVT()
 	r.Frozen = m.Frozen.CloneVT()
 	r.NextRangeId = m.NextRangeId
-	r.Diverged = m.Diverged
 	r.Incarnations = m.Incarnations.CloneVT()
 	r.Disputed = m.Disputed
 	r.OnlyKeysDiffer = m.OnlyKeysDiffer
@@ -128,6 +127,11 @@ func (m *RangeState) CloneVT() *RangeState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Splits = tmpContainer
+	}
+	if rhs := m.Diverged; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Diverged = tmpContainer
 	}
 	if rhs := m.Parties; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
@@ -565,7 +569,6 @@ func (m *Change) CloneVT() *Change {
 	r.Members = m.Members.CloneVT()
 	r.Thresholds = m.Thresholds.CloneVT()
 	r.GrantIds = m.GrantIds.CloneVT()
-	r.Diverged = m.Diverged
 	r.Record = m.Record.CloneVT()
 	r.Dispute = m.Dispute
 	r.Check = m.Check
@@ -578,6 +581,11 @@ func (m *Change) CloneVT() *Change {
 		} else {
 			r.Begin = proto.Clone(rhs).(*seampb.Descriptor)
 		}
+	}
+	if rhs := m.Diverged; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Diverged = tmpContainer
 	}
 	if rhs := m.Parties; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
@@ -893,8 +901,14 @@ func (this *RangeState) EqualVT(that *RangeState) bool {
 	if this.NextRangeId != that.NextRangeId {
 		return false
 	}
-	if this.Diverged != that.Diverged {
+	if len(this.Diverged) != len(that.Diverged) {
 		return false
+	}
+	for i, vx := range this.Diverged {
+		vy := that.Diverged[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Incarnations.EqualVT(that.Incarnations) {
 		return false
@@ -1574,8 +1588,14 @@ func (this *Change) EqualVT(that *Change) bool {
 	if !this.GrantIds.EqualVT(that.GrantIds) {
 		return false
 	}
-	if this.Diverged != that.Diverged {
+	if len(this.Diverged) != len(that.Diverged) {
 		return false
+	}
+	for i, vx := range this.Diverged {
+		vy := that.Diverged[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Record.EqualVT(that.Record) {
 		return false
@@ -2142,10 +2162,25 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.Diverged != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
+	if len(m.Diverged) > 0 {
+		var pksize2 int
+		for _, num := range m.Diverged {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Diverged {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x3a
 	}
 	if m.NextRangeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRangeId))
@@ -3451,10 +3486,25 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.Diverged != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
+	if len(m.Diverged) > 0 {
+		var pksize2 int
+		for _, num := range m.Diverged {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Diverged {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x70
+		dAtA[i] = 0x72
 	}
 	if m.GrantIds != nil {
 		size, err := m.GrantIds.MarshalToSizedBufferVT(dAtA[:i])
@@ -4075,8 +4125,12 @@ func (m *RangeState) SizeVT() (n int) {
 	if m.NextRangeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRangeId))
 	}
-	if m.Diverged != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Diverged))
+	if len(m.Diverged) > 0 {
+		l = 0
+		for _, e := range m.Diverged {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Incarnations != nil {
 		l = m.Incarnations.SizeVT()
@@ -4603,8 +4657,12 @@ func (m *Change) SizeVT() (n int) {
 		l = m.GrantIds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Diverged != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Diverged))
+	if len(m.Diverged) > 0 {
+		l = 0
+		for _, e := range m.Diverged {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Record != nil {
 		l = m.Record.SizeVT()
@@ -5453,23 +5511,80 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
-			}
-			m.Diverged = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Diverged = append(m.Diverged, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Diverged |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.Diverged) == 0 {
+					m.Diverged = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Diverged = append(m.Diverged, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 		case 8:
 			if wireType != 2 {
@@ -8527,23 +8642,80 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
-			}
-			m.Diverged = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Diverged = append(m.Diverged, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Diverged |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.Diverged) == 0 {
+					m.Diverged = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Diverged = append(m.Diverged, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 		case 15:
 			if wireType != 2 {
@@ -10226,23 +10398,80 @@ func (m *RangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
-			}
-			m.Diverged = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Diverged = append(m.Diverged, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Diverged |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.Diverged) == 0 {
+					m.Diverged = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Diverged = append(m.Diverged, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 		case 8:
 			if wireType != 2 {
@@ -13279,23 +13508,80 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
-			}
-			m.Diverged = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Diverged = append(m.Diverged, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Diverged |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.Diverged) == 0 {
+					m.Diverged = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Diverged = append(m.Diverged, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
 		case 15:
 			if wireType != 2 {

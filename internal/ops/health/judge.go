@@ -173,7 +173,7 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	switch {
 	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store, d.Id) == "" }):
 	case leader.has(seampb.Trouble_DISPUTED, d.Id):
-		faults = append(faults, "the replicas hold different data, and nothing shows which is right")
+		faults = append(faults, "the replicas hold different data, and nothing shows which is right: choose one with seam range keep")
 	case leader.hasIn(seampb.Trouble_STALLED, route):
 		faults = append(faults, "the leader gets nothing committed and applied")
 	case leader.has(seampb.Trouble_FROZEN, d.Id):

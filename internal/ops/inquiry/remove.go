@@ -101,8 +101,8 @@ func MayRetire(store uint64, t *Tiling) error {
 	return err
 }
 
-// MayDisown is MayRetire for a store that its node has set aside. To count it as gone would strike out
-// its opinion in a dispute, which only an operator may do (R22).
+// MayDisown is MayRetire for a store that its node has set aside. It may have had the only right
+// replica of a disputed range, which only an operator may give up (R22).
 func MayDisown(store uint64, t *Tiling) error {
 	ranges, _ := t.Ranges(keys.Span{}) // MayRetire reports a gap
 	if i := slices.IndexFunc(ranges, (*seampb.ReplicaInfo).GetDisputed); i >= 0 {

@@ -304,7 +304,7 @@ func corruptScript() Script {
 }
 
 // disputedScript refills one replica while another is wrong. A leader and its copy are one opinion,
-// so nobody may be outvoted, and the range waits for an operator to write the key afresh (R22).
+// so nobody may be outvoted, and the range waits for an operator to name the replica to keep (R22).
 func disputedScript() Script {
 	return Script{nodes: 3, settings: []string{neverMerge, "history.keep=2s"}, play: func(r *run) error {
 		nodes, kv := r.cluster.Nodes(), r.goClients[0]
@@ -318,7 +318,7 @@ func disputedScript() Script {
 		insist := func(try func(context.Context) error) func() error {
 			return func() error { return await(r.ctx, settleLimit, try) }
 		}
-		err := inOrder(
+		return inOrder(
 			func() error { return r.writeAll(100) },
 			func() error { return r.garble(wrong, blindSpot, insist(put)) },
 			func() error { r.kill(refilled); return errors.Join(refilled.Wipe(), r.start(refilled)) },
@@ -328,13 +328,12 @@ func disputedScript() Script {
 				defer cancel()
 				return expect(failure(kv.Get(ctx, key)) != nil && r.whole(r.ctx) != nil, "the range is disputed, and passes for sound")
 			},
-			insist(func(ctx context.Context) error { return failure(kv.Delete(ctx, key)) }),
-			insist(put),
+			func() error { return expect(r.total(nodes, divergedCount) == 0, "a replica was outvoted") },
+			func() error { return r.seam(r.ctx, nil, "range", "keep", string(key), nodes[1].Addr) },
 			func() error { return r.seam(r.ctx, nil, "node", "drain", "--cancel", wrong.Addr) },
 			r.awaitWhole,
 			insist(isRight),
 		)
-		return errors.Join(err, expect(r.total(nodes, divergedCount) == 0, "a replica was outvoted"))
 	}}
 }
 

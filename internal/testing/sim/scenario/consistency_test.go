@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/settings"
 )
 
 func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
@@ -25,13 +24,10 @@ func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
 }
 
 // startDisputed leaves the one range disputed. B has a wrong value, leads, and has passed it to C in a snapshot.
-func startDisputed(t *testing.T, changes ...func(*settings.Settings)) *Script {
+func startDisputed(t *testing.T) *Script {
 	config := Config()
 	config.Settings.LogMaxEntries, config.Settings.NodeDeadAfter = 8, 5*time.Second
 	config.Settings.RangeCheckEvery, config.Settings.HistoryKeep = 10*time.Second, 10*time.Second
-	for _, change := range changes {
-		change(&config.Settings)
-	}
 	s := start(t, config)
 	do(t, s, "put a 1", "run 1s", "crash C kill", "corrupt B a", "transfer a B", "fill b e 10", "run 2s", "start C", "until ^A r1 .*disputed")
 	return s
@@ -39,7 +35,7 @@ func startDisputed(t *testing.T, changes ...func(*settings.Settings)) *Script {
 
 func expectUndecided(t *testing.T, s *Script) {
 	t.Helper()
-	for _, request := range []string{"get a", "on B get a recent", "add n 1"} {
+	for _, request := range []string{"get a", "on B get a recent", "add n 1", "put n 1"} {
 		if got := do(t, s, request); !strings.Contains(got, "UNAVAILABLE") {
 			t.Errorf("nothing shows which replica is right, and %q gave %q:\n%s", request, got, s.Status())
 		}
@@ -49,8 +45,8 @@ func expectUndecided(t *testing.T, s *Script) {
 func TestReplacedDiskLeavesADisputeItsRightReplica(t *testing.T) {
 	t.Parallel()
 	s := startDisputed(t)
-	do(t, s, "crash C kill", "wipe C", "start C", "until ^C r1 .*live", "run 100ms")
-	do(t, s, "crash A kill", "fill b e 10", "run 2s", "start A", "run 20s")
+	do(t, s, "crash C kill", "wipe C", "start C", "run 20s")
+	do(t, s, "crash A kill", "run 2s", "start A", "run 20s")
 	if got := do(t, s, "stored A a"); got != "A stores a=1\n" {
 		t.Errorf("A had the only right value, and now %s%s", got, s.Status())
 	}
@@ -72,26 +68,51 @@ func TestDisputeOutlastsARemovalWithoutAnotherCheck(t *testing.T) {
 	expectUndecided(t, s)
 }
 
-func TestDisputedRangeIsRepairedWhenANodeDies(t *testing.T) {
+func TestDisputedRangeIsRepairedOnceAReplicaIsKept(t *testing.T) {
 	t.Parallel()
 	s := startDisputed(t)
-	do(t, s, "run 10s", "join", "crash C kill", "run 1m")
-	if spare := s.Nodes[3]; spare.Replica(1) == nil {
-		t.Errorf("a minute after C died, the spare node has no replica:\n%s", s.Status())
+	if do(t, s, "run 10s", "join", "crash C kill", "run 1m"); s.Nodes[3].Replica(1) != nil {
+		t.Errorf("data in dispute was copied to the spare node:\n%s", s.Status())
 	}
 	expectUndecided(t, s)
+	if got := do(t, s, "keep a A", "run 1m", "get a", "stored D a"); got != "a=1\nD stores a=1\n" {
+		t.Errorf("the range was not repaired: %s%s", got, s.Status())
+	}
+	do(t, s, "start C", "run 1m")
+	expectRightEverywhere(t, s)
 }
 
-// All three members come to agree, on the wrong value, since the only right replica was replaced while it was away.
-func TestOpinionOutlastsItsReplica(t *testing.T) {
+// The two that are to be rebuilt are a majority, and one of them leads.
+func TestOnlyRightReplicaPrevailsOnceItIsKept(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string][]string{
+		"at once":           {},
+		"it restarts":       {"crash A kill", "run 5s", "start A"},
+		"the power is cut":  {"crash A,B,C power-loss", "start A,B,C"},
+		"there is a spare":  {"join"},
+		"the word is twice": {"keep a A", "keep a A"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startDisputed(t)
+			if got := do(t, s, "keep a A", "get a"); got != "a=1\n" {
+				t.Errorf("a read gives %s%s", got, s.Status())
+			}
+			do(t, s, append(then, "run 1m")...)
+			expectRightEverywhere(t, s)
+		})
+	}
+}
+
+func TestOnlyRightReplicaIsNotReplacedWhileItIsAway(t *testing.T) {
 	t.Parallel()
 	s := startDisputed(t)
-	do(t, s, "run 10s", "join", "crash A kill", "until ^D r1 .*live", "run 1m", "start A", "until-no ^A r1", "run 1m")
-	expectUndecided(t, s)
-	if kept := do(t, s, "kept A"); strings.Contains(kept, "[]") {
-		t.Errorf("A had the only right value, and %s", kept)
+	if got := do(t, s, "run 10s", "join", "crash A kill", "run 1m", "keep a A", "keep a D"); strings.Count(got, "REFUSED") != 2 {
+		t.Errorf("neither can refill the others, and to keep them gives %s", got)
 	}
-	do(t, s, "leave A", "until-no disputed")
+	do(t, s, "start A", "run 1m")
+	expectUndecided(t, s)
+	do(t, s, "keep a A", "run 1m")
+	expectRightEverywhere(t, s)
 }
 
 func TestDisputedRangeOutlastsTwoRestartsInTurn(t *testing.T) {
@@ -102,21 +123,12 @@ func TestDisputedRangeOutlastsTwoRestartsInTurn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startDisputed(t)
-			do(t, s, "run 10s", "crash C kill", "fill b e 10", "run 2s", "start C", "run 1m")
+			do(t, s, "run 10s", "crash C kill", "run 2s", "start C", "run 1m")
 			do(t, s, second...)
-			if out := do(t, s, "delete z"); out != "" {
+			if out := do(t, s, "keep a B", "delete z"); out != "" {
 				t.Errorf("the range takes no write: %s%s", out, s.Status())
 			}
 		})
-	}
-}
-
-func TestDisputeEndsOnceTheWrongValueIsOverwrittenAndForgotten(t *testing.T) {
-	t.Parallel()
-	s := startDisputed(t)
-	do(t, s, "put a 2", "run 1m", "until-no disputed")
-	if got := do(t, s, "get a"); got != "a=2\n" {
-		t.Errorf("got %s", got)
 	}
 }
 
@@ -287,27 +299,6 @@ func TestDivergedLeaderHandsOverToAVoterThatIsOnItsWayOut(t *testing.T) {
 	}
 }
 
-// No check begins while a range has a learner, and only a check can find that the replicas have come to agree.
-func TestDisputeEndsThoughARepairWasBegunInVain(t *testing.T) {
-	t.Parallel()
-	s := startDisputed(t)
-	do(t, s, "run 10s", "join", "hold filling ^.>D snapshot", "crash C kill", "until ^D r1 ", "start C", "run 2s", "release filling")
-	do(t, s, "put a 2", "run 1m")
-	if got := do(t, s, "get a"); got != "a=2\n" {
-		t.Errorf("the wrong value is long gone, and %s%s", got, s.Status())
-	}
-}
-
-// A range that is too large for a snapshot splits before it is repaired, but a disputed one cannot.
-func TestDisputedRangeIsRepairedThoughItHasOutgrownItsSnapshots(t *testing.T) {
-	t.Parallel()
-	s := startDisputed(t, func(s *settings.Settings) { s.SnapshotBudget = 64 << 10 })
-	do(t, s, "run 10s", "fill f j 2000", "join", "crash C kill", "run 30s")
-	if spare := s.Nodes[3]; spare.Replica(1).GetApplied() == 0 {
-		t.Errorf("C has died, and the spare node has no replica:\n%s", s.Status())
-	}
-}
-
 // B has rebooted, so nothing commits without C, which needs a snapshot. A has won the election, and may send none.
 func TestDivergedLeaderThatCanCommitNothingHandsOver(t *testing.T) {
 	t.Parallel()
@@ -363,7 +354,7 @@ func TestReplicaWithNoRoomForACopySaysSoAndIsNoDeadEnd(t *testing.T) {
 		return s
 	}
 	for name, begin := range map[string]func(*testing.T) *Script{"diverged": diverged, "behind in a dispute": behind} {
-		for way, steps := range map[string][]string{"room": {"space B ample"}, "removal": {"join", "leave B"}} {
+		for way, steps := range map[string][]string{"room": {"space B ample"}, "removal": {"join", "leave B", "keep a A"}} {
 			t.Run(name+"/"+way, func(t *testing.T) {
 				s := begin(t)
 				if !s.Nodes[1].Replica(1).NoCopy {

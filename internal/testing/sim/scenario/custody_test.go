@@ -104,3 +104,14 @@ func TestOldWordOfAVoterDoesNotStandInForTheLastCopy(t *testing.T) {
 		t.Errorf("on new words, it still has %s", got)
 	}
 }
+
+// B and C have each missed a split that only the other can speak for, and every range needs them both.
+func TestReplicasThatWaitForEachOtherAreBothAnswered(t *testing.T) {
+	t.Parallel()
+	s := startWithRareChecks(t, 8)
+	do(t, s, "split m", "put h 1", "put y 1", "settle", "transfer a A", "transfer m A")
+	do(t, s, "drop b >B (r[13]|snapshot)", "drop c >C (r[24]|snapshot)", "split g", "split t", "fill a c 10", "fill m o 10", "run 2s")
+	if got := do(t, s, "crash A kill", "release b c", "run 20s", "add h 1", "add y 1", "put a 1", "put m 1", "get h", "get y"); got != "h=2\ny=2\n" {
+		t.Errorf("two voters of every range run, and %s%s", got, s.Status())
+	}
+}

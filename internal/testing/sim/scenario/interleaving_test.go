@@ -87,6 +87,10 @@ func subsumeWhileReading(t *testing.T, history string, pause time.Duration, scan
 		if c.Replica(2) != nil {
 			passedOldGate = len(calls)
 		}
+		if pieces >= 16 && c.Replica(2) != nil { // a store keeps only 32 waiting scans pinned
+			scans.Step()
+			scans.Step()
+		}
 		if pieces == scansEnd {
 			scans.Release()
 		}

@@ -86,6 +86,8 @@ func (s *Script) request(verb string, a *args) *seampb.Request {
 		return &seampb.Read{Key: a.key(), End: a.key(), Shape: seampb.Read_BOUNDS, Fix: &seampb.Fix{Step: kind}}
 	}
 	switch verb {
+	case "keep":
+		return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_KEEP, Key: a.key(), Store: a.node().ID()}}
 	case "look":
 		return &seampb.Request{Read: step(seampb.Fix_LOOK)}
 	case "fence":

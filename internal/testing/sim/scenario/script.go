@@ -13,6 +13,7 @@
 //	put KEY VALUE          add KEY DELTA          delete KEY
 //	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
 //	split KEY              merge KEY              transfer KEY NODE
+//	keep KEY NODE          ends the dispute of the key's range in favor of that node
 //	scan-all FROM TO [snapshot]   the Go client's current scan, over any number of ranges
 //	bounds FROM TO [snapshot]     one range's current timestamp
 //	look FROM TO           fence FROM TO ID HOLD  seal FROM TO ID SINCE AT [HOLD]

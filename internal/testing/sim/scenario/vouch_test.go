@@ -177,8 +177,8 @@ func TestRemovalThatBringsOutADisputeDoesNotSettleIt(t *testing.T) {
 		do(t, s, "release late", "until-no disputed", "stay C", "run 30s")
 		expectRightEverywhere(t, s)
 	})
-	t.Run("or a new removal", func(t *testing.T) {
-		do(t, begin(t), "stay C", "run 5s", "leave C", "until-no ^C r1")
+	t.Run("or an operator", func(t *testing.T) {
+		do(t, begin(t), "keep a C", "until-no ^C r1")
 	})
 }
 
@@ -191,8 +191,8 @@ func TestNodeThatDiesWhileItsRemovalWaitsKeepsItsOpinion(t *testing.T) {
 		t.Errorf("the removal of the only right replica went on: %s%s%s", got, do(t, s, "on D get a recent"), s.Status())
 	}
 	expectUndecided(t, s)
-	if do(t, s, "force C A", "run 20s"); strings.Contains(s.Status(), "disputed") || s.Nodes[0].Replica(1).Route.Range.OnStore(s.Nodes[3].ID()).GetLearner() {
-		t.Errorf("a removal by force has not ended the dispute:\n%s", s.Status())
+	if do(t, s, "force C A", "keep a A", "run 20s"); strings.Contains(s.Status(), "disputed") || s.Nodes[0].Replica(1).Route.Range.OnStore(s.Nodes[3].ID()).GetLearner() {
+		t.Errorf("an operator has not ended the dispute:\n%s", s.Status())
 	}
 }
 
@@ -238,7 +238,8 @@ func expectNoWrongRead(t *testing.T, s *Script, key string) {
 			t.Errorf("a read on %s gives %s%s", n.Name, got, s.Status())
 		}
 	}
-	if got := do(t, s, "get "+key); !strings.Contains(got, "UNAVAILABLE") || !strings.Contains(s.Status(), "disputed") {
+	got := do(t, s, "on A get "+key, "get "+key)
+	if !strings.HasPrefix(got, key+": UNAVAILABLE") || strings.Contains(got, key+"=") || strings.Contains(got, ": nothing\n") || !strings.Contains(s.Status(), "disputed") {
 		t.Errorf("a read gives %s%s", got, s.Status())
 	}
 }
@@ -253,7 +254,7 @@ func TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway(t *testing.T) {
 	if got := do(t, s, "kept C"); !strings.Contains(got, "range-1-replica") {
 		t.Errorf("C had the only right value, and %s", got)
 	}
-	do(t, s, "leave C", "until-no disputed")
+	do(t, s, "keep a A", "until-no disputed")
 }
 
 func TestReplacedReplicaIsHeardWhateverHappensMeanwhile(t *testing.T) {
