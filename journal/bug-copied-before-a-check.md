@@ -1,6 +1,6 @@
 # A wrong leader was copied over both followers before any check
 
-A part of this is still open, as the known issue `copied-before-a-check`.
+The last part of this, the known issue `copied-before-a-check`, ended when [remnants were deleted](no-remnants.md).
 
 ## How it showed
 

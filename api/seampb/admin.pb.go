@@ -267,58 +267,6 @@ func (Slowness_Cause) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
-type RecoverRequest_Step int32
-
-const (
-	// Rebuild and keep. The node must be in the lineage.
-	RecoverRequest_REBUILD RecoverRequest_Step = 0
-	// Let the store enter the lineage, which is one recovery longer than its own.
-	RecoverRequest_INVITE RecoverRequest_Step = 1
-	// Enter it. This succeeds only once the store has restarted in it.
-	RecoverRequest_FOLLOW RecoverRequest_Step = 2
-)
-
-// Enum value maps for RecoverRequest_Step.
-var (
-	RecoverRequest_Step_name = map[int32]string{
-		0: "REBUILD",
-		1: "INVITE",
-		2: "FOLLOW",
-	}
-	RecoverRequest_Step_value = map[string]int32{
-		"REBUILD": 0,
-		"INVITE":  1,
-		"FOLLOW":  2,
-	}
-)
-
-func (x RecoverRequest_Step) Enum() *RecoverRequest_Step {
-	p := new(RecoverRequest_Step)
-	*p = x
-	return p
-}
-
-func (x RecoverRequest_Step) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RecoverRequest_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_seampb_admin_proto_enumTypes[4].Descriptor()
-}
-
-func (RecoverRequest_Step) Type() protoreflect.EnumType {
-	return &file_api_seampb_admin_proto_enumTypes[4]
-}
-
-func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RecoverRequest_Step.Descriptor instead.
-func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{25, 0}
-}
-
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that answer are all that there are: found a cluster without the rest.
@@ -1169,9 +1117,7 @@ type InspectResponse struct {
 	// How far the machine's clock is ahead of the cluster's.
 	ClockOffsetSeconds float64 `protobuf:"fixed64,43,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	// The keys that the node was lately asked for most, estimated from a sample.
-	HotKeys       []*HotKey     `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	Transactions  *Transactions `protobuf:"bytes,50,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	Remnants      []*Remnant    `protobuf:"bytes,51,rep,name=remnants,proto3" json:"remnants,omitempty"`
+	HotKeys       []*HotKey `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,129 +1257,6 @@ func (x *InspectResponse) GetHotKeys() []*HotKey {
 	return nil
 }
 
-func (x *InspectResponse) GetTransactions() *Transactions {
-	if x != nil {
-		return x.Transactions
-	}
-	return nil
-}
-
-func (x *InspectResponse) GetRemnants() []*Remnant {
-	if x != nil {
-		return x.Remnants
-	}
-	return nil
-}
-
-// Remnant is a file with the keys of a replica that was cleared while they may have had no other copy.
-type Remnant struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	File  string                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	// Its descriptor has the span that was saved, and no members.
-	Of            *ReplicaInfo `protobuf:"bytes,2,opt,name=of,proto3" json:"of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Remnant) Reset() {
-	*x = Remnant{}
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Remnant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Remnant) ProtoMessage() {}
-
-func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
-func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Remnant) GetFile() string {
-	if x != nil {
-		return x.File
-	}
-	return ""
-}
-
-func (x *Remnant) GetOf() *ReplicaInfo {
-	if x != nil {
-		return x.Of
-	}
-	return nil
-}
-
-// Transactions is what a store's replicas know, at one instant, of the attempts that are under way.
-type Transactions struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that are undecided. One for a Prepare that is only logged has a timestamp that its vote cannot precede.
-	Holds []*Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	// Those that are not closed. One for a Commit that is only logged has no outcome, and the home's legs too.
-	Decisions     []*Decision `protobuf:"bytes,2,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Transactions) Reset() {
-	*x = Transactions{}
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Transactions) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Transactions) ProtoMessage() {}
-
-func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
-func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Transactions) GetHolds() []*Hold {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
-}
-
-func (x *Transactions) GetDecisions() []*Decision {
-	if x != nil {
-		return x.Decisions
-	}
-	return nil
-}
-
 type HotKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1445,7 +1268,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1280,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[12]
+	mi := &file_api_seampb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1293,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1495,7 +1318,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1330,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[13]
+	mi := &file_api_seampb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1343,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 // Both lists are oldest first. Times are the machine's, in Unix nanoseconds.
@@ -1534,7 +1357,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1369,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[14]
+	mi := &file_api_seampb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1382,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryResponse) GetSamples() []*Sample {
@@ -1595,7 +1418,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1430,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[15]
+	mi := &file_api_seampb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1443,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sample) GetTime() int64 {
@@ -1685,7 +1508,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1520,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[16]
+	mi := &file_api_seampb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1533,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetTime() int64 {
@@ -1761,7 +1584,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1596,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[17]
+	mi := &file_api_seampb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1609,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Activity) GetReads() uint64 {
@@ -1871,7 +1694,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1706,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[18]
+	mi := &file_api_seampb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1719,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1921,7 +1744,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1756,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[19]
+	mi := &file_api_seampb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1769,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type UpgradeResponse struct {
@@ -1960,7 +1783,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +1795,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[20]
+	mi := &file_api_seampb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +1808,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpgradeResponse) GetPrevious() uint32 {
@@ -2012,7 +1835,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +1847,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[21]
+	mi := &file_api_seampb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +1860,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -2057,7 +1880,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +1892,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[22]
+	mi := &file_api_seampb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +1905,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainResponse) GetLeaders() uint32 {
@@ -2120,7 +1943,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +1955,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[23]
+	mi := &file_api_seampb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +1968,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveRequest) GetStore() uint64 {
@@ -2212,7 +2035,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_seampb_admin_proto_msgTypes[24]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2047,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[24]
+	mi := &file_api_seampb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,193 +2060,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{24}
-}
-
-// RecoverRequest is carried out whole, or not at all if the store's replicas have changed.
-type RecoverRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	// The node must know that these stores are gone.
-	Lost     []uint64   `protobuf:"varint,2,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	Rebuilds []*Rebuild `protobuf:"bytes,3,rep,name=rebuilds,proto3" json:"rebuilds,omitempty"`
-	// If the first range is rebuilt, the range IDs that it grants leap this far beyond
-	// both its old counter and the highest ID in sight.
-	RangeIdLeap    uint64 `protobuf:"varint,4,opt,name=range_id_leap,json=rangeIdLeap,proto3" json:"range_id_leap,omitempty"`
-	HighestRangeId uint64 `protobuf:"varint,5,opt,name=highest_range_id,json=highestRangeId,proto3" json:"highest_range_id,omitempty"`
-	// Where the history of the new ranges begins. No lost store has given out a later timestamp.
-	Now int64 `protobuf:"fixed64,6,opt,name=now,proto3" json:"now,omitempty"`
-	// Ranges whose replicas the recovery passes over. The store first saves a copy of each that it has.
-	Keep          []uint64            `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
-	Step          RecoverRequest_Step `protobuf:"varint,8,opt,name=step,proto3,enum=seam.v1.RecoverRequest_Step" json:"step,omitempty"`
-	Lineage       []uint64            `protobuf:"fixed64,9,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverRequest) Reset() {
-	*x = RecoverRequest{}
-	mi := &file_api_seampb_admin_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverRequest) ProtoMessage() {}
-
-func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
-func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *RecoverRequest) GetStore() uint64 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
-func (x *RecoverRequest) GetLost() []uint64 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetRebuilds() []*Rebuild {
-	if x != nil {
-		return x.Rebuilds
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetRangeIdLeap() uint64 {
-	if x != nil {
-		return x.RangeIdLeap
-	}
-	return 0
-}
-
-func (x *RecoverRequest) GetHighestRangeId() uint64 {
-	if x != nil {
-		return x.HighestRangeId
-	}
-	return 0
-}
-
-func (x *RecoverRequest) GetNow() int64 {
-	if x != nil {
-		return x.Now
-	}
-	return 0
-}
-
-func (x *RecoverRequest) GetKeep() []uint64 {
-	if x != nil {
-		return x.Keep
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetStep() RecoverRequest_Step {
-	if x != nil {
-		return x.Step
-	}
-	return RecoverRequest_REBUILD
-}
-
-func (x *RecoverRequest) GetLineage() []uint64 {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
-}
-
-type Rebuild struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The new range, with the store as its only member.
-	Range *Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The store's replica whose data it takes over.
-	From *Descriptor `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// Or else the file of a remnant. With neither, it starts empty.
-	Remnant string `protobuf:"bytes,3,opt,name=remnant,proto3" json:"remnant,omitempty"`
-	// The time up to which that replica was shown to have every write.
-	Complete      int64 `protobuf:"fixed64,4,opt,name=complete,proto3" json:"complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Rebuild) Reset() {
-	*x = Rebuild{}
-	mi := &file_api_seampb_admin_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Rebuild) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Rebuild) ProtoMessage() {}
-
-func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_admin_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
-func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_api_seampb_admin_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Rebuild) GetRange() *Descriptor {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-func (x *Rebuild) GetFrom() *Descriptor {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
-func (x *Rebuild) GetRemnant() string {
-	if x != nil {
-		return x.Remnant
-	}
-	return ""
-}
-
-func (x *Rebuild) GetComplete() int64 {
-	if x != nil {
-		return x.Complete
-	}
-	return 0
+	return file_api_seampb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 var File_api_seampb_admin_proto protoreflect.FileDescriptor
@@ -2538,7 +2175,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xfe\x04\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xa1\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2557,15 +2194,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"free_bytes\x18) \x01(\x03R\tfreeBytes\x12!\n" +
 	"\fsync_seconds\x18* \x01(\x01R\vsyncSeconds\x120\n" +
 	"\x14clock_offset_seconds\x18+ \x01(\x01R\x12clockOffsetSeconds\x12*\n" +
-	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeys\x129\n" +
-	"\ftransactions\x182 \x01(\v2\x15.seam.v1.TransactionsR\ftransactions\x12,\n" +
-	"\bremnants\x183 \x03(\v2\x10.seam.v1.RemnantR\bremnantsJ\x04\b-\x10.\"C\n" +
-	"\aRemnant\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\tR\x04file\x12$\n" +
-	"\x02of\x18\x02 \x01(\v2\x14.seam.v1.ReplicaInfoR\x02of\"d\n" +
-	"\fTransactions\x12#\n" +
-	"\x05holds\x18\x01 \x03(\v2\r.seam.v1.HoldR\x05holds\x12/\n" +
-	"\tdecisions\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\tdecisions\".\n" +
+	"\bhot_keys\x18, \x03(\v2\x0f.seam.v1.HotKeyR\ahotKeysJ\x04\b-\x10.J\x04\b2\x103J\x04\b3\x104\".\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\x10\n" +
@@ -2619,28 +2248,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vwritten_off\x18Z \x03(\x04R\n" +
 	"writtenOff\x12\x18\n" +
 	"\acluster\x182 \x01(\tR\aclusterJ\x04\b\x01\x10\x02J\x04\b3\x104\"\x10\n" +
-	"\x0eRemoveResponse\"\xd5\x02\n" +
-	"\x0eRecoverRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\x04R\x04lost\x12,\n" +
-	"\brebuilds\x18\x03 \x03(\v2\x10.seam.v1.RebuildR\brebuilds\x12\"\n" +
-	"\rrange_id_leap\x18\x04 \x01(\x04R\vrangeIdLeap\x12(\n" +
-	"\x10highest_range_id\x18\x05 \x01(\x04R\x0ehighestRangeId\x12\x10\n" +
-	"\x03now\x18\x06 \x01(\x10R\x03now\x12\x12\n" +
-	"\x04keep\x18\a \x03(\x04R\x04keep\x120\n" +
-	"\x04step\x18\b \x01(\x0e2\x1c.seam.v1.RecoverRequest.StepR\x04step\x12\x18\n" +
-	"\alineage\x18\t \x03(\x06R\alineage\"+\n" +
-	"\x04Step\x12\v\n" +
-	"\aREBUILD\x10\x00\x12\n" +
-	"\n" +
-	"\x06INVITE\x10\x01\x12\n" +
-	"\n" +
-	"\x06FOLLOW\x10\x02\"\x93\x01\n" +
-	"\aRebuild\x12)\n" +
-	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12'\n" +
-	"\x04from\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x04from\x12\x18\n" +
-	"\aremnant\x18\x03 \x01(\tR\aremnant\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\x10R\bcomplete2\xa4\x03\n" +
+	"\x0eRemoveResponse2\xa4\x03\n" +
 	"\x05Admin\x123\n" +
 	"\x04Init\x12\x14.seam.v1.InitRequest\x1a\x15.seam.v1.InitResponse\x129\n" +
 	"\x06Status\x12\x16.seam.v1.StatusRequest\x1a\x17.seam.v1.StatusResponse\x12<\n" +
@@ -2662,90 +2270,73 @@ func file_api_seampb_admin_proto_rawDescGZIP() []byte {
 	return file_api_seampb_admin_proto_rawDescData
 }
 
-var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_seampb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_seampb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_seampb_admin_proto_goTypes = []any{
-	(Finding_Effect)(0),      // 0: seam.v1.Finding.Effect
-	(Trouble_Kind)(0),        // 1: seam.v1.Trouble.Kind
-	(NodeStatus_State)(0),    // 2: seam.v1.NodeStatus.State
-	(Slowness_Cause)(0),      // 3: seam.v1.Slowness.Cause
-	(RecoverRequest_Step)(0), // 4: seam.v1.RecoverRequest.Step
-	(*InitRequest)(nil),      // 5: seam.v1.InitRequest
-	(*InitResponse)(nil),     // 6: seam.v1.InitResponse
-	(*StatusRequest)(nil),    // 7: seam.v1.StatusRequest
-	(*StatusResponse)(nil),   // 8: seam.v1.StatusResponse
-	(*Finding)(nil),          // 9: seam.v1.Finding
-	(*Trouble)(nil),          // 10: seam.v1.Trouble
-	(*NodeStatus)(nil),       // 11: seam.v1.NodeStatus
-	(*Slowness)(nil),         // 12: seam.v1.Slowness
-	(*InspectRequest)(nil),   // 13: seam.v1.InspectRequest
-	(*InspectResponse)(nil),  // 14: seam.v1.InspectResponse
-	(*Remnant)(nil),          // 15: seam.v1.Remnant
-	(*Transactions)(nil),     // 16: seam.v1.Transactions
-	(*HotKey)(nil),           // 17: seam.v1.HotKey
-	(*HistoryRequest)(nil),   // 18: seam.v1.HistoryRequest
-	(*HistoryResponse)(nil),  // 19: seam.v1.HistoryResponse
-	(*Sample)(nil),           // 20: seam.v1.Sample
-	(*Event)(nil),            // 21: seam.v1.Event
-	(*Activity)(nil),         // 22: seam.v1.Activity
-	(*Histogram)(nil),        // 23: seam.v1.Histogram
-	(*UpgradeRequest)(nil),   // 24: seam.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),  // 25: seam.v1.UpgradeResponse
-	(*DrainRequest)(nil),     // 26: seam.v1.DrainRequest
-	(*DrainResponse)(nil),    // 27: seam.v1.DrainResponse
-	(*RemoveRequest)(nil),    // 28: seam.v1.RemoveRequest
-	(*RemoveResponse)(nil),   // 29: seam.v1.RemoveResponse
-	(*RecoverRequest)(nil),   // 30: seam.v1.RecoverRequest
-	(*Rebuild)(nil),          // 31: seam.v1.Rebuild
-	(*ReplicaInfo)(nil),      // 32: seam.v1.ReplicaInfo
-	(*Hold)(nil),             // 33: seam.v1.Hold
-	(*Decision)(nil),         // 34: seam.v1.Decision
-	(*Descriptor)(nil),       // 35: seam.v1.Descriptor
+	(Finding_Effect)(0),     // 0: seam.v1.Finding.Effect
+	(Trouble_Kind)(0),       // 1: seam.v1.Trouble.Kind
+	(NodeStatus_State)(0),   // 2: seam.v1.NodeStatus.State
+	(Slowness_Cause)(0),     // 3: seam.v1.Slowness.Cause
+	(*InitRequest)(nil),     // 4: seam.v1.InitRequest
+	(*InitResponse)(nil),    // 5: seam.v1.InitResponse
+	(*StatusRequest)(nil),   // 6: seam.v1.StatusRequest
+	(*StatusResponse)(nil),  // 7: seam.v1.StatusResponse
+	(*Finding)(nil),         // 8: seam.v1.Finding
+	(*Trouble)(nil),         // 9: seam.v1.Trouble
+	(*NodeStatus)(nil),      // 10: seam.v1.NodeStatus
+	(*Slowness)(nil),        // 11: seam.v1.Slowness
+	(*InspectRequest)(nil),  // 12: seam.v1.InspectRequest
+	(*InspectResponse)(nil), // 13: seam.v1.InspectResponse
+	(*HotKey)(nil),          // 14: seam.v1.HotKey
+	(*HistoryRequest)(nil),  // 15: seam.v1.HistoryRequest
+	(*HistoryResponse)(nil), // 16: seam.v1.HistoryResponse
+	(*Sample)(nil),          // 17: seam.v1.Sample
+	(*Event)(nil),           // 18: seam.v1.Event
+	(*Activity)(nil),        // 19: seam.v1.Activity
+	(*Histogram)(nil),       // 20: seam.v1.Histogram
+	(*UpgradeRequest)(nil),  // 21: seam.v1.UpgradeRequest
+	(*UpgradeResponse)(nil), // 22: seam.v1.UpgradeResponse
+	(*DrainRequest)(nil),    // 23: seam.v1.DrainRequest
+	(*DrainResponse)(nil),   // 24: seam.v1.DrainResponse
+	(*RemoveRequest)(nil),   // 25: seam.v1.RemoveRequest
+	(*RemoveResponse)(nil),  // 26: seam.v1.RemoveResponse
+	(*ReplicaInfo)(nil),     // 27: seam.v1.ReplicaInfo
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
-	11, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
-	9,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
-	11, // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
+	10, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
+	8,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
+	10, // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
 	0,  // 3: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
 	1,  // 4: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
 	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	12, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
+	11, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
 	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	32, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	22, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	17, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
-	16, // 11: seam.v1.InspectResponse.transactions:type_name -> seam.v1.Transactions
-	15, // 12: seam.v1.InspectResponse.remnants:type_name -> seam.v1.Remnant
-	32, // 13: seam.v1.Remnant.of:type_name -> seam.v1.ReplicaInfo
-	33, // 14: seam.v1.Transactions.holds:type_name -> seam.v1.Hold
-	34, // 15: seam.v1.Transactions.decisions:type_name -> seam.v1.Decision
-	20, // 16: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
-	21, // 17: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
-	23, // 18: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	23, // 19: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	31, // 20: seam.v1.RecoverRequest.rebuilds:type_name -> seam.v1.Rebuild
-	4,  // 21: seam.v1.RecoverRequest.step:type_name -> seam.v1.RecoverRequest.Step
-	35, // 22: seam.v1.Rebuild.range:type_name -> seam.v1.Descriptor
-	35, // 23: seam.v1.Rebuild.from:type_name -> seam.v1.Descriptor
-	5,  // 24: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	7,  // 25: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	13, // 26: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	18, // 27: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	26, // 28: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	28, // 29: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	24, // 30: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
-	6,  // 31: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	8,  // 32: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	14, // 33: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	19, // 34: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	27, // 35: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	29, // 36: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	25, // 37: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
-	31, // [31:38] is the sub-list for method output_type
-	24, // [24:31] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	27, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	19, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	14, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	17, // 11: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	18, // 12: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	20, // 13: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	20, // 14: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	4,  // 15: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	6,  // 16: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	12, // 17: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	15, // 18: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	23, // 19: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	25, // 20: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	21, // 21: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
+	5,  // 22: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	7,  // 23: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	13, // 24: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	16, // 25: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	24, // 26: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	26, // 27: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	22, // 28: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -2760,8 +2351,8 @@ func file_api_seampb_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_admin_proto_rawDesc), len(file_api_seampb_admin_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   27,
+			NumEnums:      4,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -84,14 +83,6 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 func (s *Store) testify(sequence uint64) {
 	if s.syncCounter != nil {
 		s.syncCounter.Store(s.env.Incarnation, sequence)
-	}
-}
-
-// Prevail must come before an operator's word lets an old copy go on. The copy may then acknowledge
-// writes that no sound voter has, so a disk that it displaced is old, though it has made more syncs.
-func (s *Store) Prevail() {
-	if counter, ok := s.syncCounter.(PeakCounter); ok {
-		counter.SetPeak(math.MaxUint64)
 	}
 }
 

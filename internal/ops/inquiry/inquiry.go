@@ -85,8 +85,6 @@ func (t *Tiling) Replicated(span keys.Span, without uint64) error {
 // Canvass is what the stores said of themselves when each was asked.
 type Canvass struct {
 	Cluster string
-	// Lineage is that of every store that has answered.
-	Lineage []uint64
 	// Nodes are those that one of them knows of, and Hints its directory.
 	Nodes []*seampb.NodeStatus
 	Hints []*seampb.Route
