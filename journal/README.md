@@ -18,6 +18,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [returning-disks](returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
 | [identity](identity.md) | Who is a store, when addresses are reused and folders are copied? |
 | [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
+| [no-remnants](no-remnants.md) | When may a replica clear keys that may have no other copy? |
+| [one-rule-for-disputes](one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [witnessed-reads](witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
