@@ -98,7 +98,7 @@ func TestPlanOfOneRange(t *testing.T) {
 	}
 	expectPlan(t, "the tail moves it to lost stores", "- MINORITY s1 r1 @12", store(1, copyOf(all, 2, move...)), store(2, short()))
 
-	verdict := &wire.Change{Generation: 5, Diverged: 1}
+	verdict := &wire.Change{Generation: 5, Diverged: []uint64{1}}
 	expectPlan(t, "one has diverged", "- SOUND s2 r1 @11", store(1, copyOf(all, 2, verdict)), store(2, copyOf(all, 2, verdict)))
 	disputed := rangeOf(1, "", "", 5)
 	disputed.Disputed = true
