@@ -103,7 +103,7 @@ func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
 	w := &k.write
 	w.Key, w.Mutation, w.WantPrevious, w.Nonce = key, chain, o.wantPrevious, max(rand.Uint64(), 1)
 	if o.requestID != "" || o.date != 0 {
-		w.RequestId, w.Dated, w.Born = []byte(o.requestID), o.date != 0, o.date
+		w.RequestId, w.Date = []byte(o.requestID), o.date
 	}
 	for m := chain; m != nil; m = m.Otherwise {
 		k.branches++

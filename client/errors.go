@@ -42,7 +42,7 @@ var (
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = txn.ErrInvalid
 	// ErrRefused means that a range cannot be changed in that way as things stand,
-	// or that a key has no room for another [RequestID].
+	// or that a range has no room for another [RequestID].
 	ErrRefused = txn.ErrRefused
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("client closed")

@@ -189,27 +189,19 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 // RequestID names a write. Made again with the same name and key, by any
 // client, it changes nothing and returns the first result. Names are kept for
 // the cluster's request.keep setting; using one for a different write to the
-// same key is [ErrInvalid]. An empty id names nothing. A transaction that
-// "seam range recover" may have undone in part gets [ErrUnknownOutcome] for good,
-// and so may a span delete. A write that it lost whole, with its name, applies anew.
+// same key is [ErrInvalid]. An empty id names nothing.
 //
-// A key that holds request.max-bytes of names, by default over two million, answers
-// new ones with [ErrRefused]. One that is so busy needs [DatedRequestID].
+// A key that holds request.max-bytes of names, by default over two million, has new ones kept
+// elsewhere. Each such write then costs about as much as a transaction.
 //
 // Writes have no name by default, as the client's own retries apply once without one, and a record for every write
 // raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md). Name a write that
 // another call or process may repeat.
 func RequestID(id string) WriteOption { return WriteOption{requestID: id} }
 
-// DatedRequestID is [RequestID] for a name that comes with a date: [Client.Now] from
-// before its first use, which must be saved with it and given unchanged every time.
-// Such a write never applies twice, however late it is repeated. It fails with
-// [ErrUnknownOutcome] if the name may have been forgotten, which is after
-// request.keep, or sooner on a key with request.max-bytes of newer ones. So does
-// a transaction or a span delete that "seam range recover" may have made the cluster forget.
-//
-// It is not the default, as the caller must keep the date. Use it on a busy key: by arithmetic, 2,000 undated
-// names a second fill one in 20 minutes. That was not measured at full size (journal/request-ids.md).
+// DatedRequestID is [RequestID] with a date: [Client.Now] from before the name's first use.
+// The date is no part of the name, so a repeat may leave it out. One that gives it never
+// applies twice, however late it comes: after request.keep it fails with [ErrUnknownOutcome].
 func DatedRequestID(id string, date int64) WriteOption {
 	return WriteOption{requestID: id, date: max(date, 1)}
 }

@@ -41,6 +41,8 @@ func (k *call) failed(e *seampb.Error) {
 	again, err := k.judge(e)
 	k.mu.Unlock()
 	switch {
+	case err == errSpill:
+		k.spill()
 	case err != nil:
 		k.finish(nil, err)
 	case again:
@@ -109,6 +111,8 @@ func (k *call) verdict(e *seampb.Error) error {
 	switch k.retry.Failed(&k.req, e) {
 	case retry.Refused:
 		return errorOf(e)
+	case retry.Spilled:
+		return errSpill
 	case retry.Unknown:
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, e.Message)
 	}

@@ -396,8 +396,7 @@ const (
 	// The write's born is ahead of the clock, or older than the range's memory
 	// of writes. Whether an earlier attempt was applied cannot be told.
 	Error_BAD_BIRTH Error_Code = 7
-	// The RangeOp cannot be done as things stand, or the key has no room for
-	// another request ID that is not dated.
+	// The RangeOp cannot be done as things stand, or the range has no room for another request ID.
 	Error_REFUSED Error_Code = 8
 	// The request ID has no record, but may have had one. No attempt can tell whether it was applied.
 	Error_FORGOTTEN Error_Code = 100
@@ -926,9 +925,6 @@ type Write struct {
 	Replay bool  `protobuf:"varint,6,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The caller's own name for the write, scoped to its key.
 	RequestId []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The name is request_id and born together, and every caller that uses it gives
-	// the same born. A busy key may forget such a name early, and then answers BAD_BIRTH.
-	Dated bool `protobuf:"varint,50,opt,name=dated,proto3" json:"dated,omitempty"`
 	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty.
 	Txn *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	// Comes with each piece but the first of a span delete whose request ID has no date.
@@ -1020,13 +1016,6 @@ func (x *Write) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
-}
-
-func (x *Write) GetDated() bool {
-	if x != nil {
-		return x.Dated
-	}
-	return false
 }
 
 func (x *Write) GetTxn() *TxnCommand {
@@ -3008,7 +2997,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
 	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\xd9\x02\n" +
+	"\f_incarnation\"\xc9\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -3017,12 +3006,11 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04born\x18\x05 \x01(\x10R\x04born\x12\x16\n" +
 	"\x06replay\x18\x06 \x01(\bR\x06replay\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\fR\trequestId\x12\x14\n" +
-	"\x05dated\x182 \x01(\bR\x05dated\x12%\n" +
+	"request_id\x18\a \x01(\fR\trequestId\x12%\n" +
 	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\x12$\n" +
 	"\x05sweep\x18G \x01(\v2\x0e.seam.v1.SweepR\x05sweep\x12\x12\n" +
 	"\x04date\x18d \x01(\x10R\x04date\x12\x12\n" +
-	"\x04asks\x18e \x01(\bR\x04asks\"V\n" +
+	"\x04asks\x18e \x01(\bR\x04asksJ\x04\b2\x103\"V\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12'\n" +

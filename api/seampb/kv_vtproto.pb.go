@@ -184,7 +184,6 @@ func (m *Write) CloneVT() *Write {
 	r.Nonce = m.Nonce
 	r.Born = m.Born
 	r.Replay = m.Replay
-	r.Dated = m.Dated
 	r.Txn = m.Txn.CloneVT()
 	r.Sweep = m.Sweep.CloneVT()
 	r.Date = m.Date
@@ -1037,9 +1036,6 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
-		return false
-	}
-	if this.Dated != that.Dated {
 		return false
 	}
 	if !this.Txn.EqualVT(that.Txn) {
@@ -2423,18 +2419,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
-	}
-	if m.Dated {
-		i--
-		if m.Dated {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -4462,9 +4446,6 @@ func (m *Write) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Dated {
-		n += 3
-	}
 	if m.Txn != nil {
 		l = m.Txn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6326,26 +6307,6 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Dated = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Txn", wireType)
@@ -12021,26 +11982,6 @@ func (m *Write) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RequestId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Dated = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Txn", wireType)

@@ -75,6 +75,7 @@ func (o *Outcome) Merge(other *Outcome) {
 		return
 	}
 	o.Timestamp, o.Rebuilt = max(o.Timestamp, other.Timestamp), max(o.Rebuilt, other.Rebuilt)
+	o.Call = max(o.Call, other.Call)
 	o.Losses, o.Traces = Earliest(o.Losses, other.Losses...), Latest(o.Traces, other.Traces...)
 	for _, id := range other.Failed {
 		o.Fail(id)

@@ -160,10 +160,11 @@ const (
 	TxnReply_REPLAY TxnReply_Status = 4
 	// Its record is of a different transaction.
 	TxnReply_REUSED TxnReply_Status = 5
-	// Its date is older than the range's records or than a recovery of its keys, or it was asked for before records were last forgotten.
-	// Or a recovery may have lost its record, and left some of its writes.
+	// The request ID has no record, but may have had one.
 	TxnReply_FORGOTTEN TxnReply_Status = 6
-	// The range has no room for another that is not dated.
+	// Likewise, because records have expired since it was asked for. A slow clock may explain that.
+	TxnReply_LATE TxnReply_Status = 100
+	// The range has no room for another.
 	TxnReply_NAMES_FULL TxnReply_Status = 7
 	// An add cannot be reserved, so its key had better be the home.
 	TxnReply_TIGHT TxnReply_Status = 8
@@ -183,20 +184,21 @@ const (
 // Enum value maps for TxnReply_Status.
 var (
 	TxnReply_Status_name = map[int32]string{
-		0:  "DONE",
-		1:  "BARRED",
-		2:  "MOVED",
-		3:  "BAD_BIRTH",
-		4:  "REPLAY",
-		5:  "REUSED",
-		6:  "FORGOTTEN",
-		7:  "NAMES_FULL",
-		8:  "TIGHT",
-		11: "REBUILT",
-		12: "STAND_ASIDE",
-		13: "REBOOTED",
-		9:  "LOST",
-		10: "UNSURE",
+		0:   "DONE",
+		1:   "BARRED",
+		2:   "MOVED",
+		3:   "BAD_BIRTH",
+		4:   "REPLAY",
+		5:   "REUSED",
+		6:   "FORGOTTEN",
+		100: "LATE",
+		7:   "NAMES_FULL",
+		8:   "TIGHT",
+		11:  "REBUILT",
+		12:  "STAND_ASIDE",
+		13:  "REBOOTED",
+		9:   "LOST",
+		10:  "UNSURE",
 	}
 	TxnReply_Status_value = map[string]int32{
 		"DONE":        0,
@@ -206,6 +208,7 @@ var (
 		"REPLAY":      4,
 		"REUSED":      5,
 		"FORGOTTEN":   6,
+		"LATE":        100,
 		"NAMES_FULL":  7,
 		"TIGHT":       8,
 		"REBUILT":     11,
@@ -1676,7 +1679,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xef\x02\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xf9\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
@@ -1684,7 +1687,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xbc\x01\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xc6\x01\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1695,7 +1698,8 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06REPLAY\x10\x04\x12\n" +
 	"\n" +
 	"\x06REUSED\x10\x05\x12\r\n" +
-	"\tFORGOTTEN\x10\x06\x12\x0e\n" +
+	"\tFORGOTTEN\x10\x06\x12\b\n" +
+	"\x04LATE\x10d\x12\x0e\n" +
 	"\n" +
 	"NAMES_FULL\x10\a\x12\t\n" +
 	"\x05TIGHT\x10\b\x12\v\n" +

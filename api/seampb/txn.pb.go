@@ -166,7 +166,7 @@ type Txn struct {
 	// kept in the range that a key of the same spelling would be in, so an ID that is
 	// also one of the transaction's keys costs least. A nested Txn has none.
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// If not 0, the name is request_id and this date together, as in a dated Write.
+	// As in a Write: it can refuse the request ID, and is no part of it.
 	Date int64 `protobuf:"fixed64,5,opt,name=date,proto3" json:"date,omitempty"`
 	// The cluster's clock when the call was made, or 0 for when its coordinator gets it.
 	// A repeat that has been so long on its way that it may have outlasted its record is refused.

@@ -18,9 +18,6 @@ type native struct {
 func (n native) Send(req *Request, done func(Result)) {
 	var op client.Op
 	c, id := n.clients[req.Sender%len(n.clients)], client.RequestID(req.ID)
-	if req.Busy {
-		id = client.DatedRequestID(req.ID, c.Now())
-	}
 	switch {
 	case req.Kind == Get && req.At == 0:
 		op = client.OpGet(req.Key)

@@ -51,9 +51,8 @@ type Request struct {
 	// Guess is the counter's likely total before an Add.
 	Guess    int64
 	Deadline time.Time
-	// ID is a write's request ID, if it has one. A key that is Busy needs it dated.
-	ID   string
-	Busy bool
+	// ID is a write's request ID, if it has one.
+	ID string
 	// Sender tells apart the goroutines that send, so that a Store can give each
 	// a connection of its own.
 	Sender int

@@ -131,7 +131,7 @@ func (l *lane) send(o *op, due time.Duration) {
 	}
 	o.Key = l.layout.key(o.key)
 	if l.RequestIDs && o.Kind != Get {
-		o.ID, o.Busy = l.requestID(), o.key == houseKey
+		o.ID = l.requestID()
 	}
 	if o.length > 1 {
 		go o.scan()

@@ -33,7 +33,7 @@ func (s *Settings) Definitions() []Definition {
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
-		{"request.max-bytes", "room for one key's request IDs; past it dated ones are forgotten early, and others refused", size{&s.RequestMaxBytes, 1 << 10}},
+		{"request.max-bytes", "room for one key's request IDs; past it they are kept in other ranges, and cost a transaction each", size{&s.RequestMaxBytes, 1 << 10}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version, so that an upgrade can be taken back; 0 is no limit", count{&s.NodeMaxVersion, 0}},

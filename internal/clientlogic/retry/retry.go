@@ -22,6 +22,8 @@ const (
 	Refused
 	// Unknown ends a write of which no attempt can tell whether it was applied.
 	Unknown
+	// Spilled ends a write that has changed nothing, and that its key takes only as txn.Spill makes it.
+	Spilled
 )
 
 // State is what a request must remember between attempts. The zero State is before the first.
@@ -36,11 +38,11 @@ type State struct {
 func (s *State) InDoubt() bool { return s.doubt }
 
 // Prepare readies a write for an attempt, at a time of the cluster's clock. Its birth
-// is fixed by the first attempt that may have been applied, or by its caller if it is dated or
+// is fixed by the first attempt that may have been applied, or by its caller if it
 // is a step of a transaction. With a request ID it is dated back by the age of the call, which
 // may be a repeat of another, and must not outlast that one's record unnoticed.
 func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
-	if w.Replay = s.doubt; s.doubt || w.Dated || w.Txn != nil {
+	if w.Replay = s.doubt; s.doubt || w.Txn != nil {
 		return
 	}
 	if w.Born = max(now, s.goodBirth); len(w.RequestId) > 0 {
@@ -52,14 +54,13 @@ func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
 // Of a transaction's steps, only its Commit can leave a doubt.
 func (s *State) Unanswered(request *seampb.Request) {
 	w := request.Write
-	s.doubt = s.doubt || w != nil && (w.Txn == nil || w.Txn.Kind == seampb.TxnCommand_COMMIT)
+	s.doubt = s.doubt || w != nil && !w.Asks && (w.Txn == nil || w.Txn.Kind == seampb.TxnCommand_COMMIT)
 }
 
 // Failed takes the failure of an attempt.
 func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
-	// Another call may have applied it. Without a date, the first such refusal may only be for a slow clock.
-	w := request.Write
-	forgotten := e.GoodBirth != 0 && (w.GetDated() || len(w.GetRequestId()) > 0 && s.goodBirth != 0)
+	// Another call may have applied it. The first refusal of its birth may only be for a slow clock.
+	forgotten := e.Code == seampb.Error_FORGOTTEN || e.GoodBirth != 0 && len(request.Write.GetRequestId()) > 0 && s.goodBirth != 0
 	s.goodBirth = max(s.goodBirth, e.GoodBirth)
 	if forgotten || e.Code == seampb.Error_UNKNOWN_OUTCOME {
 		s.Unanswered(request)
@@ -69,6 +70,11 @@ func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
 		// An invalid write is final even after a doubtful attempt: a replay is
 		// evaluated only if no earlier attempt was applied, and then fences them.
 		return Refused
+	case seampb.Error_SPILL:
+		s.doubt = false // the key will send any copy away too
+		return Spilled
+	case seampb.Error_FORGOTTEN:
+		return Unknown
 	case seampb.Error_BAD_BIRTH, seampb.Error_REFUSED:
 		if s.doubt {
 			return Unknown

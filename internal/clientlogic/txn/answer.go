@@ -87,7 +87,7 @@ func (a *attempt) askAgain(commit *seampb.Write, outcome *seampb.Outcome, then f
 
 // replayed takes the decision of an earlier call, whose legs may not all be resolved yet. Any of them may have been its home.
 func (a *attempt) replayed(outcome *seampb.Outcome) {
-	result, via := a.resultOf(outcome, true), passing{a.caller, a.heard}
+	result, via := a.resultOf(outcome, outcome.Call == 0 || outcome.Call != a.txn.Call), passing{a.caller, a.heard}
 	written := slices.DeleteFunc(slices.Clone(a.legs), func(l *seampb.Leg) bool { return len(l.Writes) == 0 })
 	answer := func(err error) {
 		if err == errRebooted { // a restore may have taken the record, and the next attempt will see

@@ -14,7 +14,7 @@ import (
 
 const maxPause = 50 * time.Millisecond
 
-var errForgotten = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
+var errLate = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
 
 // A transaction makes one attempt at a time. It begins another only when the last can never
 // commit (R25), so at most one does.
@@ -212,7 +212,7 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	if a.empty != nil {
 		a.votes.JudgeIfEmpty(a.empty)
 	}
-	a.votes.Obstacles = append(a.votes.Obstacles, a.failures...)
+	a.votes.Obstacles, a.votes.Call = append(a.votes.Obstacles, a.failures...), a.txn.Call
 	if a.size+a.votes.Seen() > maxCommitBytes { // only the home may refuse it, since it may be a repeat
 		a.votes.Sightings, a.votes.SawTooMuch = nil, true
 	}
@@ -253,7 +253,7 @@ func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
 	if len(a.txn.RequestId) > 0 && len(o.Sightings) > 0 {
 		return o.CloneVT()
 	}
-	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch, Generation: o.Generation, Nonce: o.Nonce}
+	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch, Generation: o.Generation, Nonce: o.Nonce, Call: o.Call}
 }
 
 // refused takes a range's word that the attempt will never commit.
@@ -266,16 +266,16 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.done(nil, ErrRequestIDReused)
 		return
 	case seampb.TxnReply_FORGOTTEN:
-		if a.txn.Date != 0 || a.doubtedClock && resp.Txn.Generation != 0 {
-			a.done(nil, fmt.Errorf("%w, or than a recovery of its keys", errForgotten))
-			return
-		} else if a.doubtedClock {
-			a.done(nil, errForgotten)
+		a.done(nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, seampb.WhyForgotten))
+		return
+	case seampb.TxnReply_LATE:
+		if a.doubtedClock {
+			a.done(nil, errLate)
 			return
 		}
 		a.goodBirth, a.doubtedClock = resp.Timestamp, true
 	case seampb.TxnReply_NAMES_FULL:
-		a.done(nil, fmt.Errorf("%w: the range has request.max-bytes of request IDs; give new ones a date", ErrRefused))
+		a.done(nil, fmt.Errorf("%w: %s", ErrRefused, seampb.WhyNamesFull))
 		return
 	case seampb.TxnReply_TIGHT:
 		for _, l := range a.legs {

@@ -55,6 +55,8 @@ func (p *plan) make(t *seampb.Txn) error {
 		return invalid("the request ID has %d bytes, and the limit is %d", len(t.RequestId), maxRequestIDSize)
 	case t.GetDate() < 0, t.GetDate() != 0 && len(t.RequestId) == 0:
 		return invalid("a date must be a timestamp, and needs a request ID")
+	case t.GetGenerated() && t.Date == 0:
+		return invalid("a generated request ID needs a date")
 	}
 	if err := p.addBlock(t, nil, 0); err != nil {
 		return err
@@ -69,7 +71,7 @@ func (p *plan) make(t *seampb.Txn) error {
 	if p.detach(); named != nil {
 		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
 		p.requestID, p.fingerprint = named.Key, p.scope.Fingerprint(t.RequestId)
-		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date}
+		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date, Generated: t.Generated}
 		for _, l := range p.legs {
 			if t.Date == 0 && l != named && len(l.Writes) > 0 {
 				l.Trace = p.fingerprint
@@ -197,7 +199,7 @@ func (p *plan) reportOf(s *seampb.Step) seampb.Leg_Report {
 	switch {
 	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
 		return seampb.Leg_NOTHING
-	case s.WantValue && (len(p.txn.RequestId) > 0 || s.Kind == seampb.Step_ADD):
+	case s.WantValue && (len(p.txn.RequestId) > 0 && !p.txn.Generated || s.Kind == seampb.Step_ADD):
 		return seampb.Leg_WHOLE
 	case s.End != nil:
 		return seampb.Leg_NOTHING

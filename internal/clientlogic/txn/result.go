@@ -19,6 +19,7 @@ type reader struct {
 	obstacle    *seampb.Obstacle
 	decline     *seampb.Decline
 	block, step uint32
+	depth       uint32
 }
 
 // resultOf says what a decision means to the caller.
@@ -50,12 +51,11 @@ func (r *reader) steps(steps []*seampb.Step) []*seampb.StepResult {
 		number, result := r.step, &results[i]
 		list[i] = result
 		r.step++
-		if b := r.obstacle; b != nil && b.Step == number {
-			r.decline = &seampb.Decline{Reason: b.Reason, Key: s.Key, Step: uint32(i), Counter: b.Counter}
-		}
 		switch l := r.stepLegs[number]; {
 		case s.Kind == seampb.Step_NESTED:
+			r.depth++
 			result.Nested = r.branch(s.Nested)
+			r.depth--
 		case l == nil:
 		case r.reportOf(s) == seampb.Leg_NOTHING:
 			result.ValueOmitted = s.WantValue
@@ -63,6 +63,9 @@ func (r *reader) steps(steps []*seampb.Step) []*seampb.StepResult {
 			result.Items = r.itemsOf(l)
 		default:
 			r.report(s, l, result)
+		}
+		if b := r.obstacle; b != nil && b.Step == number {
+			r.decline = &seampb.Decline{Reason: b.Reason, Key: s.Key, Step: uint32(i), Counter: b.Counter, Before: result.Before, Depth: r.depth}
 		}
 	}
 	return list
@@ -86,12 +89,16 @@ func (r *reader) report(s *seampb.Step, l *seampb.Leg, result *seampb.StepResult
 		}
 	}
 	if item := result.Before; !s.WantValue && item.GetValue() != nil {
-		result.Before = &seampb.Item{Modified: item.Modified, Created: item.Created, Version: item.Version}
+		result.Before = metadataOf(item)
 	}
 	if s.Kind == seampb.Step_ADD {
 		counter, _ := strconv.ParseInt(string(result.Before.GetValue()), 10, 64) // absent is 0
 		result.Total = counter + s.Delta
 	}
+}
+
+func metadataOf(item *seampb.Item) *seampb.Item {
+	return &seampb.Item{Modified: item.Modified, Created: item.Created, Version: item.Version}
 }
 
 // fingerprintOf hashes what a transaction asks for. It is stored, so it does not rest on a

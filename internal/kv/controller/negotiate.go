@@ -61,10 +61,6 @@ func (ctl *Controller) unwilling() string {
 	if ctl.clock.Now() < ctl.since+observeFor {
 		return "has a new leader"
 	}
-	// A merge takes the later threshold, so the neighbor would forget its own.
-	if d := ctl.data(); d.DatedThreshold > max(d.RequestThreshold, ctl.env.Peers.Ago(ctl.env.Settings().RequestKeep)) {
-		return "has forgotten dated request IDs early"
-	}
 	return ctl.meter.usage(ctl.clock.Now(), ctl.data().LiveBytes).Unwilling(ctl.env.Settings())
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -45,10 +46,6 @@ func (ctl *Controller) raiseThresholds() bool {
 //
 // A repeat that is made just in time takes a while to arrive. So records are kept for a grace beyond
 // request.keep, and a call that has been under way for longer when some are forgotten is refused.
-//
-// A key's records cannot be split apart, so they are bounded too. Those of dated IDs
-// go early, oldest first, which is safe because a retry gives away its age. Others
-// never do: new ones are refused instead.
 const (
 	marksPerKeep = 4
 	// longestUnlogged is the most ageing that a restart of all the replicas can lose.
@@ -57,24 +54,26 @@ const (
 	gracesPerKeep, shortestGrace, longestGrace = 8, 2 * time.Second, 15 * time.Minute
 )
 
-// RequestLimit is one key's room for the records of each kind of request ID. It binds
-// once the key has a range to itself, so that no other key is refused or forgets with it.
+// RequestLimit is one key's room for the records of request IDs. The key has a range to itself by then.
 func RequestLimit(s *settings.Settings) int64 { return max(s.RequestMaxBytes, 2*s.RangeMaxBytes) }
 
-// NamesFull reports whether a range refuses new IDs that have no date. One that is kept from splitting has twice the room.
-func NamesFull(s *settings.Settings, span keys.Span, namedBytes int64) bool {
-	return namedBytes >= RequestLimit(s) && (namedBytes >= 2*RequestLimit(s) || !span.Divisible())
+// Spills reports whether a range has one key, which must have new request IDs kept elsewhere.
+func Spills(s *settings.Settings, span keys.Span, d *eval.State) bool {
+	return d.NamedBytes >= RequestLimit(s) && !span.Divisible() && !d.Divided // or its size is a guess
+}
+
+// leastRoom keeps a range from refusing request IDs in the moments that it takes to split, however small the settings are.
+const leastRoom = 16 << 20
+
+// NamesFull reports whether a range refuses new request IDs. It must have been kept from splitting
+// for long, or be one key at which that many span deletes have begun.
+func NamesFull(s *settings.Settings, d *eval.State) bool {
+	return d.NamedBytes >= max(2*RequestLimit(s), leastRoom)
 }
 
 // requestThresholds returns what the leader should log about request IDs, or nil.
 func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	d, keep := ctl.data(), ctl.env.Settings().RequestKeep
-	alone := !ctl.desc().Span().Divisible() && !d.Divided // or its size is a guess
-	if alone && d.DatedBytes > RequestLimit(ctl.env.Settings()) && d.DatedSince > d.DatedThreshold {
-		if to := min(d.DatedSince+(d.Closed-d.DatedSince)/2, ctl.env.Peers.Expired(minHistory)); to > d.DatedSince {
-			return &wire.Thresholds{Dated: to}
-		}
-	}
 	marks, elapsed := ctl.state().RequestMarks, ctl.env.Peers.Witnessed()-ctl.meter.markedAt
 	if d.RequestsSince == 0 && !d.InDoubt() || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
 		return nil

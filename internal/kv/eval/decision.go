@@ -1,10 +1,6 @@
 package eval
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 
@@ -163,59 +159,12 @@ func (a *attempt) recall(reply *seampb.TxnReply) (known bool, err error) {
 // remember leaves a record of an attempt's outcome, or of its bar.
 func (a *attempt) remember(home []byte, id holds.ID, decided *seampb.Outcome) {
 	a.s.RecordsUntil = max(a.s.RecordsUntil, id.Born)
-	a.putRecord(home, outcomeRecord(id), max(a.s.Closed, id.Born)+1, encodeOutcome(decided, 0))
+	a.s.putRecord(a.b, mvcc.Record{Key: home, ID: outcomeRecord(id), Timestamp: max(a.s.Closed, id.Born) + 1, Data: encodeOutcome(decided, 0)})
 }
 
 // outcomeRecord returns the record of an attempt. A caller chooses its own nonces, so the birth is
 // negated to keep it apart from the record of any single write, which is encoded differently.
 func outcomeRecord(id holds.ID) mvcc.RecordID { return attemptRecord(-id.Born, id.Nonce) }
-
-// nameRecord returns the record of a transaction's request ID. It is apart
-// from those of writes to the key that is spelled like the ID.
-func nameRecord(name *seampb.Name) mvcc.RecordID {
-	id := mvcc.RecordID{Kind: mvcc.NamedRecord}
-	copy(id.ID[:], transactionName[:])
-	if name.Date != 0 {
-		id.Kind = mvcc.DatedRecord
-		binary.BigEndian.PutUint64(id.ID[:], uint64(name.Date))
-	}
-	return id
-}
-
-// transactionName is the hash of the one request ID that no write can have.
-var transactionName = sha256.Sum256(nil)
-
-// lookUpName says in reply why the request ID cannot be used, if it cannot (R32).
-func (a *attempt) lookUpName(l *seampb.Leg, reply *seampb.TxnReply) error {
-	dated, threshold := l.Name.Date != 0, a.s.RequestThreshold
-	if dated {
-		threshold = a.s.DatedThreshold
-	}
-	record, found, err := a.b.Record(l.Key, nameRecord(l.Name), threshold)
-	switch {
-	case err != nil:
-	case found:
-		a.s.Handled += int64(len(record))
-		var fingerprint uint64
-		reply.Status = seampb.TxnReply_REPLAY
-		if reply.Outcome, fingerprint, err = decodeOutcome(record); fingerprint != l.Name.Fingerprint {
-			reply.Status, reply.Outcome = seampb.TxnReply_REUSED, nil
-		}
-	case cmp.Or(l.Name.Date, a.w.Txn.Asked, a.w.Born) < a.s.earliestCall(dated):
-		reply.Status = seampb.TxnReply_FORGOTTEN
-	case !dated && a.proposed.NamesFull:
-		reply.Status = seampb.TxnReply_NAMES_FULL
-	}
-	return err
-}
-
-func (a *attempt) recordName(l *seampb.Leg, decided *seampb.Outcome) {
-	stamp := max(a.s.Closed, l.Name.Date+1)
-	if l.Name.Date == 0 {
-		stamp = max(stamp, a.proposed.Latest) // as for a write
-	}
-	a.putRecord(l.Key, nameRecord(l.Name), stamp, encodeOutcome(decided, l.Name.Fingerprint))
-}
 
 func encodeOutcome(o *seampb.Outcome, fingerprint uint64) []byte {
 	record := newRecord(fingerprint, o.SizeVT())
@@ -225,8 +174,8 @@ func encodeOutcome(o *seampb.Outcome, fingerprint uint64) []byte {
 
 func decodeOutcome(record []byte) (o *seampb.Outcome, fingerprint uint64, err error) {
 	o = new(seampb.Outcome)
-	if len(record) < recordHeaderSize || record[0] != recordFormat || o.UnmarshalVT(record[recordHeaderSize:]) != nil {
-		return nil, 0, fmt.Errorf("%w: a transaction's record", mvcc.ErrCorrupt)
+	if fingerprint, err = openRecord(record, o); err != nil {
+		return nil, 0, err
 	}
-	return o, binary.LittleEndian.Uint64(record[1:]), nil
+	return o, fingerprint, nil
 }

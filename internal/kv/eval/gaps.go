@@ -128,7 +128,7 @@ func (gaps Gaps) mayHide(home []byte, generation uint64) bool {
 // Any other write is lost together with its record, and so applies once.
 func (gaps Gaps) doubtPiece(w *seampb.Write, recorded bool, timestamp int64) bool {
 	return slices.ContainsFunc(gaps, func(g Gap) bool {
-		return g.Contains(w.Key) && w.Born <= g.Until && (!recorded || timestamp > g.After)
+		return g.Contains(w.Key) && w.Date <= g.Until && (!recorded || timestamp > g.After)
 	})
 }
 
@@ -191,7 +191,7 @@ func (a *attempt) noteOutlasted(taken []holds.Hold, decided *seampb.Outcome) {
 		switch outlasted := func(g Gap) bool { return h.Timestamp < min(g.Until, ts) && g.doubts(decided) && l.Overlaps(g.Span) }; {
 		case !slices.ContainsFunc(a.s.Lost, outlasted):
 		case !l.IsSpan():
-			a.putRecord(l.Key, proofRecord(ts, h.Nonce), max(a.s.Closed, a.proposed.Latest), newRecord(0, 0))
+			a.s.putRecord(a.b, mvcc.Record{Key: l.Key, ID: proofRecord(ts, h.Nonce), Timestamp: a.stamp(), Data: newRecord(0, 0)})
 		case !bytes.Equal(l.Key, h.Home):
 			a.s.Proofs = a.s.Proofs.Join(Proof{keys.Span{Start: l.Key, End: l.End}, ts, h.Nonce, l.Index})
 		}
@@ -219,4 +219,8 @@ func (a *attempt) outlasted(l *seampb.Leg, decided *seampb.Outcome) (bool, error
 	}
 	_, found, err := a.b.Record(l.Key, proofRecord(decided.Timestamp, decided.Nonce), a.s.RequestThreshold)
 	return found, err
+}
+
+func (a *attempt) doubtsPiece(recorded bool, out *seampb.Response) bool {
+	return a.w.Date != 0 && a.deletesSpan() && a.s.Lost.doubtPiece(a.w, recorded, out.GetTimestamp())
 }

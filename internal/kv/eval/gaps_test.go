@@ -220,7 +220,7 @@ func TestRebuiltRangeTakesNoDatedIDFromBeforeTheRecovery(t *testing.T) {
 }
 
 func datedDelete(start, end string, date int64) *seampb.Write {
-	return &seampb.Write{Key: []byte(start), Mutation: deleteUpTo(end), RequestId: []byte("archive"), Dated: true, Born: date}
+	return &seampb.Write{Key: []byte(start), Mutation: deleteUpTo(end), RequestId: []byte("archive"), Date: date}
 }
 
 // The lost stores deleted up to m, and a range that lives deleted the rest, and has since taken a put.
@@ -231,7 +231,7 @@ func TestDatedSpanDeleteWhoseRecordARecoveryLostDeletesNothingAgain(t *testing.T
 	r.bounds.End = []byte("m")
 	r.rebuild(0)
 	r.bounds.End = nil // the two have merged
-	if response := r.apply(datedDelete("a", "z", date)); response.Error.GetGoodBirth() == 0 || r.get("n") == nil {
+	if response := r.apply(datedDelete("a", "z", date)); response.Error.GetCode() != seampb.Error_FORGOTTEN || r.get("n") == nil {
 		t.Errorf("the repeat is answered {%v}, and leaves {%v}", response, r.get("n"))
 	}
 	for _, w := range []*seampb.Write{datedDelete("m", "z", date), datedDelete("a", "z", r.Closed)} {
@@ -249,7 +249,7 @@ func TestDatedSpanDeleteGoesOnOnlyFromAPieceThatTheSurvivorHadCommitted(t *testi
 	r.apply(logged)
 	r.rebuild(first.Timestamp)
 	same(t, r.apply(committed), first)
-	if response := r.apply(logged); response.Error.GetGoodBirth() == 0 {
+	if response := r.apply(logged); response.Error.GetCode() != seampb.Error_FORGOTTEN {
 		t.Errorf("the piece from the end of the log is answered {%v}", response)
 	}
 }

@@ -3,7 +3,6 @@ package eval
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -43,8 +42,10 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 	}
 
 	id := attemptRecord(w.Born, w.Nonce)
-	if found, err := a.answerFromRecord(id, s.GCThreshold, 0, out); found || err != nil {
+	if record, found, err := a.b.Record(w.Key, id, s.GCThreshold); err != nil {
 		return err
+	} else if found {
+		return a.answerWith(record, 0, out)
 	}
 	if !leavesRecord {
 		return a.evaluate(out)
@@ -56,73 +57,6 @@ func (a *attempt) byNonce(out *seampb.Response) error {
 		s.RecordsUntil = max(s.RecordsUntil, w.Born)
 	}
 	return a.evaluateAndRecord(id, s.Closed, 0, out)
-}
-
-func (a *attempt) byRequestID(proposed Proposal, out *seampb.Response) error {
-	w, s := a.w, a.s
-	// A merge takes the later threshold, so even a slow clock must not make a record look old.
-	id, threshold, stamp := writeRecordID(w), s.recordThreshold(w.Dated), max(s.Closed, proposed.Latest)
-	if w.Dated {
-		stamp = s.Closed
-	}
-	fingerprint := fingerprintOf(w)
-	switch found, err := a.answerFromRecord(id, threshold, fingerprint, out); {
-	case err != nil:
-		return err
-	case w.Dated && a.deletesSpan() && s.Lost.doubtPiece(w, found, out.GetTimestamp()):
-		return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the span delete is older than a recovery of its keys", GoodBirth: s.Closed})
-	case found:
-		return nil
-	case w.Born < s.earliestCall(w.Dated) && (w.Born != 0 || w.Replay):
-		return a.refuseAsTooOld(out)
-	case a.sweeps() && a.pieceMayRepeat():
-		return refuse(out, &seampb.Error{Code: seampb.Error_BAD_BIRTH, Message: "the span delete may be older than a recovery of its keys", GoodBirth: s.Closed})
-	case proposed.NamesFull && !w.Dated && !a.continuesSweep():
-		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: "the key has request.max-bytes of request IDs; give new ones a date"})
-	}
-	return a.evaluateAndRecord(id, stamp, fingerprint, out)
-}
-
-// NamesPiece reports whether a write is a span delete with a request ID. Each repeat of the whole
-// sends every piece again, one after another, so one that has a record must not wait for holds.
-func NamesPiece(w *seampb.Write) bool {
-	return len(w.RequestId) > 0 && w.Txn == nil && w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN
-}
-
-// repeatsPiece reports whether the write is such a piece, and byRequestID will answer it from a record.
-func (a *attempt) repeatsPiece() (bool, error) {
-	if !NamesPiece(a.w) {
-		return false, nil
-	}
-	_, found, err := a.b.Record(a.w.Key, writeRecordID(a.w), a.s.recordThreshold(a.w.Dated))
-	return found && err == nil, err
-}
-
-// recordThreshold returns the time before which the records of request IDs count as gone.
-func (s *State) recordThreshold(dated bool) int64 {
-	if dated {
-		return s.DatedThreshold
-	}
-	return s.RequestThreshold
-}
-
-// earliestCall returns the time from which a call that finds no record of its request ID is no repeat
-// that was made in time. That is the ID's date if it has one, and otherwise when the call was made.
-func (s *State) earliestCall(dated bool) int64 {
-	if dated {
-		return s.DatedThreshold
-	}
-	return max(s.RequestThreshold, s.CallThreshold)
-}
-
-func writeRecordID(w *seampb.Write) mvcc.RecordID {
-	id, name := mvcc.RecordID{Kind: mvcc.NamedRecord}, sha256.Sum256(w.RequestId)
-	copy(id.ID[:], name[:])
-	if w.Dated {
-		id.Kind = mvcc.DatedRecord
-		binary.BigEndian.PutUint64(id.ID[:], uint64(w.Born)) // so that a key's records expire in their order
-	}
-	return id
 }
 
 func (a *attempt) refuseAsTooOld(out *seampb.Response) error {
@@ -161,30 +95,21 @@ func fingerprintOf(w *seampb.Write) uint64 {
 	return h.sum &^ (1 << 63)
 }
 
-func (a *attempt) answerFromRecord(id mvcc.RecordID, threshold int64, fingerprint uint64, out *seampb.Response) (bool, error) {
-	record, found, err := a.b.Record(a.w.Key, id, threshold)
-	if !found || err != nil {
-		return false, err
-	}
+// answerWith repeats the answer in a record.
+func (a *attempt) answerWith(record []byte, fingerprint uint64, out *seampb.Response) error {
 	a.s.Handled += int64(len(record) &^ 1023) // rounded, so that an error's wording cannot count
 	if out == nil {
-		return true, nil
+		return nil
 	}
-	return true, decodeRecord(record, fingerprint, out)
+	return decodeRecord(record, fingerprint, out)
 }
 
 func decodeRecord(record []byte, fingerprint uint64, out *seampb.Response) error {
-	if len(record) < recordHeaderSize || record[0] != recordFormat {
-		return fmt.Errorf("%w: the header of a write's record", mvcc.ErrCorrupt)
+	if len(record) >= recordHeaderSize && binary.LittleEndian.Uint64(record[1:]) != fingerprint {
+		return refuse(out, invalid("the request ID was already used for a different write to this key"))
 	}
-	if binary.LittleEndian.Uint64(record[1:]) != fingerprint {
-		out.Error = invalid("the request ID was already used for a different write to this key")
-		return nil
-	}
-	if err := out.UnmarshalVT(record[recordHeaderSize:]); err != nil {
-		return fmt.Errorf("%w: a write's record: %v", mvcc.ErrCorrupt, err)
-	}
-	return nil
+	_, err := openRecord(record, out)
+	return err
 }
 
 // answerFromVersion repeats the answer of a first attempt that changed the key.
@@ -211,26 +136,8 @@ func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint
 	if _, err := response.MarshalToSizedBufferVT(record[recordHeaderSize:]); err != nil {
 		return err
 	}
-	if a.putRecord(a.w.Key, id, ts, record); out == nil {
+	if a.s.putRecord(a.b, mvcc.Record{Key: a.w.Key, ID: id, Timestamp: ts, Data: record}); out == nil {
 		return nil
 	}
 	return decodeRecord(record, fingerprint, out)
-}
-
-func (a *attempt) putRecord(key []byte, id mvcc.RecordID, ts int64, record []byte) {
-	s, before := a.s, a.b.Grown()
-	a.b.PutRecord(key, id, ts, record)
-	switch size := a.b.Grown() - before; id.Kind {
-	case mvcc.AttemptRecord:
-		s.addGarbage(mvcc.GarbageSize(key, record), ts)
-	case mvcc.NamedRecord:
-		if s.RequestsSince = mvcc.Earliest(s.RequestsSince, ts); id.IsTrace() {
-			s.TraceBytes += size
-		} else {
-			s.NamedBytes += size
-		}
-	case mvcc.DatedRecord:
-		s.DatedBytes, s.RequestsSince = s.DatedBytes+size, mvcc.Earliest(s.RequestsSince, ts)
-		s.DatedSince = mvcc.Earliest(s.DatedSince, ts)
-	}
 }

@@ -115,17 +115,19 @@ func TestRequestIDs(t *testing.T) {
 }
 
 func TestNamedWriteThatOutlivesItsRecordIsRefused(t *testing.T) {
-	for _, dated := range []bool{false, true} {
-		r := newReplica(t)
-		w := r.newWrite("k", add(70))
-		w.RequestId, w.Dated = []byte("rent"), dated
-		first := r.apply(w)
-		r.RequestThreshold, r.DatedThreshold = first.Timestamp-1, first.Timestamp-1
-		same(t, r.apply(asReplay(w)), first)
-		r.RequestThreshold, r.DatedThreshold = first.Timestamp, first.Timestamp
-		expect(t, r.apply(asReplay(w)), `error {code: BAD_BIRTH good_birth: 4}`)
-		expect(t, r.apply(w), `error {code: BAD_BIRTH good_birth: 5}`)
-	}
+	r := newReplica(t)
+	w := r.newWrite("k", add(70))
+	w.RequestId = []byte("rent")
+	first := r.apply(w)
+	r.RequestThreshold = first.Timestamp - 1
+	same(t, r.apply(asReplay(w)), first)
+	r.RequestThreshold = first.Timestamp
+	expect(t, r.apply(asReplay(w)), `error {code: BAD_BIRTH good_birth: 4}`)
+	expect(t, r.apply(w), `error {code: BAD_BIRTH good_birth: 5}`)
+	w.Date = r.Closed
+	expect(t, r.apply(w), `error {code: BAD_BIRTH good_birth: 6}`)
+	w.Date, w.Born = w.Born, r.Closed
+	expect(t, r.apply(w), `error {code: FORGOTTEN}`)
 }
 
 // A merge brings the threshold of a range whose clock was right.
@@ -137,43 +139,6 @@ func TestRecordIsNotMadeOldByASlowClock(t *testing.T) {
 	r.Closed, r.RequestThreshold = 1000, 900
 	r.collect(1, 0)
 	same(t, r.apply(w), first)
-}
-
-// Its caller's ID belongs to the key where the whole span starts.
-func TestFullKeyTakesALaterPieceOfASpanDelete(t *testing.T) {
-	r := newReplica(t)
-	r.proposal.NamesFull = true
-	piece := func(sweep *seampb.Sweep) *seampb.Response {
-		span := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("l")}
-		return r.apply(&seampb.Write{Key: []byte("k"), Mutation: span, RequestId: []byte("piece"), Born: 1, Sweep: sweep})
-	}
-	expect(t, piece(nil), `error {code: REFUSED}`)
-	if got := piece(&seampb.Sweep{Name: 7}); got.Error != nil {
-		t.Errorf("got %v", got)
-	}
-}
-
-func TestFullKeyAnswersOldNamesAndTakesDatedOnes(t *testing.T) {
-	r := newReplica(t)
-	named := func(id string, dated bool) *seampb.Response {
-		return r.apply(&seampb.Write{Key: []byte("k"), Mutation: add(1), RequestId: []byte(id), Dated: dated, Born: 1})
-	}
-	first := named("old", false)
-	r.proposal.NamesFull = true
-	same(t, named("old", false), first)
-	expect(t, named("new", false), `error {code: REFUSED}`)
-	if got := named("new", true); got.Total != 2 {
-		t.Errorf("got %v", got)
-	}
-	counted := r.State
-	if tally, _ := r.collect(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != counted.DatedBytes || tally.DatedBytes == 0 {
-		t.Errorf("a collection counted %+v, and the writes %+v", tally, counted)
-	}
-	r.DatedThreshold = r.Closed
-	if tally, _ := r.collect(1, 0); tally.NamedBytes != counted.NamedBytes || tally.DatedBytes != 0 {
-		t.Errorf("after the dated one has expired, a collection counted %+v", tally)
-	}
-	same(t, named("old", false), first)
 }
 
 func TestRetriedSpanDeleteFollowsTheSameChain(t *testing.T) {
@@ -200,7 +165,7 @@ func randomWrite(rnd *rand.Rand, r *replica) *seampb.Write {
 	}
 	w := r.newWrite(numbered(key), m)
 	if rnd.IntN(6) == 0 {
-		w.RequestId, w.Dated = []byte{byte(rnd.IntN(2))}, rnd.IntN(3) == 0
+		w.RequestId, w.Date = []byte{byte(rnd.IntN(2))}, w.Born*rnd.Int64N(2)
 	}
 	return w
 }

@@ -17,8 +17,8 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 		return nil
 	case w.Txn != nil:
 		return prereadLegs(b, tombstones, bounds, w.Txn)
-	case len(w.RequestId) > 0:
-		_, _, err = b.Record(w.Key, writeRecordID(w), 0)
+	case len(w.RequestId) > 0, w.Asks:
+		_, _, err = b.Record(w.Key, requestRecordID(w.RequestId), 0)
 	case w.Replay || a.deletesSpan():
 		if _, _, err = b.Record(w.Key, attemptRecord(w.Born, w.Nonce), 0); err == nil && !a.deletesSpan() {
 			_, err = b.FindNonce(w.Key, w.Nonce, w.Born)
@@ -43,7 +43,7 @@ func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, c 
 			err = prereadSpan(b, tombstones, l.Clip(bounds))
 		case bounds.Contains(l.Key):
 			if l.Name != nil {
-				_, _, err = b.Record(l.Key, nameRecord(l.Name), 0)
+				_, _, err = b.Record(l.Key, nameRecordID(l.Name), 0)
 			} else if l.Trace != 0 && recovered {
 				_, _, err = b.Record(l.Key, mvcc.TraceID(l.Trace), 0)
 			}

@@ -3,6 +3,7 @@ package eval
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -25,6 +26,14 @@ func newRecord(fingerprint uint64, size int) []byte {
 	return record
 }
 
+// openRecord decodes the answer in a record.
+func openRecord(record []byte, answer interface{ UnmarshalVT([]byte) error }) (fingerprint uint64, err error) {
+	if len(record) < recordHeaderSize || record[0] != recordFormat || answer.UnmarshalVT(record[recordHeaderSize:]) != nil {
+		return 0, fmt.Errorf("%w: a request's record", mvcc.ErrCorrupt)
+	}
+	return binary.LittleEndian.Uint64(record[1:]), nil
+}
+
 // requestRecordID returns the ID of the record that a write's request ID has, under the write's key.
 func requestRecordID(requestID []byte) mvcc.RecordID {
 	hash := sha256.Sum256(requestID)
@@ -41,7 +50,7 @@ func isRare(id mvcc.RecordID) bool { return binary.BigEndian.Uint64(id.ID[:]) ==
 // OutcomeRecord returns the record that a leg with a name gets once its transaction has committed.
 // It ages from ts, or from its date if that is later.
 func OutcomeRecord(l *seampb.Leg, decided *seampb.Outcome, ts int64) mvcc.Record {
-	return mvcc.Record{Key: l.Key, ID: TransactionRecordID, Timestamp: max(ts, l.Name.Date+1), Data: encodeOutcome(decided, l.Name.Fingerprint)}
+	return mvcc.Record{Key: l.Key, ID: nameRecordID(l.Name), Timestamp: max(ts, l.Name.Date+1), Data: encodeOutcome(decided, l.Name.Fingerprint)}
 }
 
 // UnknownRecord returns a record that answers every transaction of a request ID with "outcome unknown".

@@ -104,7 +104,8 @@ func (a *attempt) leaveTrace(l *seampb.Leg, generation uint64) {
 	case a.proposed.TracesFull:
 		t.Span, t.Name, t.OfKeys = keys.Only(l.Key), 0, true
 	default:
-		a.putRecord(l.Key, mvcc.TraceID(l.Trace), t.Timestamp, newRecord(t.Era, 0)) // with its era for a fingerprint
+		size := a.s.putRecord(a.b, mvcc.Record{Key: l.Key, ID: mvcc.TraceID(l.Trace), Timestamp: t.Timestamp, Data: newRecord(t.Era, 0)})
+		a.s.NamedBytes, a.s.TraceBytes = a.s.NamedBytes-size, a.s.TraceBytes+size
 		return
 	}
 	if len(t.End) > maxTraceBound {
@@ -124,7 +125,7 @@ func (a *attempt) findTraces(l *seampb.Leg, vote *seampb.Outcome) error {
 			vote.Traces = seampb.Latest(vote.Traces, &seampb.Moment{Era: era, Timestamp: by})
 		}
 	}
-	if cmp.Or(a.w.Txn.Asked, a.w.Born) < a.s.earliestCall(false) { // its trace may have expired meanwhile
+	if cmp.Or(a.w.Txn.Asked, a.w.Born) < a.s.earliestCall() { // its trace may have expired meanwhile
 		note(0, a.s.Closed)
 	}
 	for _, t := range a.s.Traces {
@@ -151,7 +152,7 @@ func mayLeaveTrace(h holds.Hold, l *seampb.Leg, w *seampb.Write) bool {
 }
 
 // sweeps reports whether the write is a piece of a span delete whose request ID has no date.
-func (a *attempt) sweeps() bool { return NamesPiece(a.w) && !a.w.Dated }
+func (a *attempt) sweeps() bool { return NamesPiece(a.w) && a.w.Date == 0 }
 
 // continuesSweep reports whether it is a later piece, whose caller's ID another key has had room for.
 func (a *attempt) continuesSweep() bool { return a.sweeps() && a.w.Sweep != nil && !a.w.WantPrevious }

@@ -76,10 +76,14 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
 	case len(w.Sweep.GetLosses()) > seampb.MaxMoments:
 		return invalid("the write names more recoveries than a cluster can have")
+	case w.Date < 0 || w.Date > maxBorn || w.Date != 0 && len(w.RequestId) == 0 && !w.Asks:
+		return invalid("a date must be a timestamp, and needs a request ID")
+	case w.Asks && (w.Txn != nil || m.SizeVT() > 0):
+		return invalid("a write that asks about a request ID does nothing else")
+	case w.Asks:
+		return validateSpan(w.Key, nil)
 	case w.Txn != nil:
 		return validateTxn(w)
-	case w.Dated && (len(w.RequestId) == 0 || w.Born == 0):
-		return invalid("a dated write needs a request ID and a date")
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
 		return invalid("a write needs a request ID, or a nonce and the time of its birth")
 	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0:

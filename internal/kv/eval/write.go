@@ -17,8 +17,8 @@ const maxPointDeletes = 32
 type Proposal struct {
 	// At is its clock. Latest is later if another clock was, and may have been right.
 	At, Latest int64
-	// NamesFull means that there is no room for more request IDs that are not dated.
-	NamesFull bool
+	// Spills means that the range's one key has had its share of request IDs, and NamesFull that the range has room for none.
+	Spills, NamesFull bool
 	// TracesFull means that there is none for the traces that they leave with single keys.
 	TracesFull bool
 	// Era is the first generation since the cluster's latest recovery began, or 0.
@@ -48,8 +48,10 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	if a.sweeps() {
 		defer a.passOnLoss(out)
 	}
-	if len(w.RequestId) > 0 {
-		return false, a.byRequestID(proposed, out)
+	if w.Asks {
+		return false, a.tell(out)
+	} else if len(w.RequestId) > 0 {
+		return false, a.byRequestID(out)
 	}
 	a.nonce = w.Nonce
 	return false, a.byNonce(out)

@@ -131,7 +131,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 // applyWrites evaluates an entry's writes. calls is nil unless it was proposed here.
 func (r *Replica) applyWrites(b *mvcc.Batch, span keys.Span, entry *wire.Writes, calls []Call) error {
 	out, handled := &r.requests, r.data.Handled
-	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, NamesFull: entry.NamesFull, Applied: r.host.Now()}
+	proposed := eval.Proposal{At: entry.Proposed, Latest: entry.Latest, Spills: entry.Spills, NamesFull: entry.NamesFull, Applied: r.host.Now()}
 	responses, answered := make([]seampb.Response, len(calls)), calls[:0]
 	for i, w := range entry.Writes {
 		if !span.Contains(w.Key) { // a split came first

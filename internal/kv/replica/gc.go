@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -50,7 +49,7 @@ func (c *collector) consider() {
 		return
 	case d.Vacant():
 		urgency = Urgent // it takes no time
-	case d.WorthReclaiming(d.GCThreshold), d.DatedBytes > controller.RequestLimit(r.env.Settings()):
+	case d.WorthReclaiming(d.GCThreshold):
 		urgency = Reclaiming
 	}
 	c.queued = true

@@ -75,9 +75,9 @@ func (q *requests) proposeWaitingWrites() {
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 			return true
 		}
-		early := c.Request.Write.Born > max(now+peers.Margin, r.data.Closed) && c.Request.Write.Txn == nil
+		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, r.data.Closed) && c.Request.Write.Txn == nil
 		if early {
-			q.refuse(c, seampb.Error_BAD_BIRTH, "the write was born ahead of the clock")
+			q.refuse(c, seampb.Error_BAD_BIRTH, "the write's birth or date is ahead of the clock")
 		}
 		return early
 	})
@@ -97,7 +97,8 @@ func (q *requests) proposeWaitingWrites() {
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {
-			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), r.desc().Span(), r.data.NamedBytes)
+			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), &r.data)
+			writes.Spills = controller.Spills(r.env.Settings(), r.desc().Span(), &r.data)
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)

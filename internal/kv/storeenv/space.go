@@ -51,5 +51,5 @@ func AddsData(w *seampb.Write) bool {
 		})
 	}
 	m := w.GetMutation()
-	return m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)
+	return !w.GetAsks() && m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)
 }

@@ -1545,8 +1545,10 @@ type Writes struct {
 	Writes   []*seampb.Write        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The latest that the time may have been, if the leader could not be sure of proposed.
 	Latest int64 `protobuf:"fixed64,50,opt,name=latest,proto3" json:"latest,omitempty"`
-	// The range takes no new request IDs that are not dated.
+	// The range takes no new request IDs.
 	NamesFull bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
+	// Its one key has had its share of them, and sends new ones away.
+	Spills bool `protobuf:"varint,100,opt,name=spills,proto3" json:"spills,omitempty"`
 	// It has no room for the traces that such IDs leave with single keys.
 	TracesFull bool `protobuf:"varint,53,opt,name=traces_full,json=tracesFull,proto3" json:"traces_full,omitempty"`
 	// How many recoveries the leader's store had been through, if there is a step of a transaction or a request ID.
@@ -1613,6 +1615,13 @@ func (x *Writes) GetLatest() int64 {
 func (x *Writes) GetNamesFull() bool {
 	if x != nil {
 		return x.NamesFull
+	}
+	return false
+}
+
+func (x *Writes) GetSpills() bool {
+	if x != nil {
+		return x.Spills
 	}
 	return false
 }
@@ -2446,13 +2455,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\x8d\x02\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xa5\x02\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
-	"names_full\x183 \x01(\bR\tnamesFull\x12\x1f\n" +
+	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
+	"\x06spills\x18d \x01(\bR\x06spills\x12\x1f\n" +
 	"\vtraces_full\x185 \x01(\bR\n" +
 	"tracesFull\x12\x1e\n" +
 	"\n" +

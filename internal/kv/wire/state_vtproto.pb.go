@@ -526,6 +526,7 @@ func (m *Writes) CloneVT() *Writes {
 	r.Proposed = m.Proposed
 	r.Latest = m.Latest
 	r.NamesFull = m.NamesFull
+	r.Spills = m.Spills
 	r.TracesFull = m.TracesFull
 	r.Recoveries = m.Recoveries
 	r.Forfeit = m.Forfeit.CloneVT()
@@ -1527,6 +1528,9 @@ func (this *Writes) EqualVT(that *Writes) bool {
 		return false
 	}
 	if !this.Forfeit.EqualVT(that.Forfeit) {
+		return false
+	}
+	if this.Spills != that.Spills {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3273,6 +3277,18 @@ func (m *Writes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spills {
+		i--
+		if m.Spills {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Forfeit != nil {
 		size, err := m.Forfeit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4591,6 +4607,9 @@ func (m *Writes) SizeVT() (n int) {
 	if m.Forfeit != nil {
 		l = m.Forfeit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Spills {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8165,6 +8184,26 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spills", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spills = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13031,6 +13070,26 @@ func (m *Writes) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spills", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spills = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,7 @@ func (g *Writes) Next(now int64) *seampb.Write {
 			{Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_DELETE_SPAN, End: []byte("d")},
 		}[g.IntN(5)]
 		if w.WantPrevious = g.IntN(2) == 0; g.IntN(3) == 0 {
-			w.RequestId, w.Dated = g.Key(), g.IntN(2) == 0
+			w.RequestId, w.Date = g.Key(), w.Born*g.Int64N(2)
 		}
 		return w
 	}
@@ -85,7 +85,7 @@ func (g *Writes) AddTraces(w *seampb.Write) (era uint64) {
 			c.Outcome.Generation, c.Outcome.Losses = anyEra(), losses
 		}
 	} else if g.IntN(2) == 0 {
-		w.Mutation, w.RequestId, w.Dated = &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: g.Key()}, g.value()[:1], false
+		w.Mutation, w.RequestId, w.Date = &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: g.Key()}, g.value()[:1], 0
 		if g.IntN(2) == 0 {
 			w.Sweep = &seampb.Sweep{Name: g.Uint64N(3), Era: anyEra(), Losses: losses}
 		}

@@ -157,9 +157,10 @@ func (w *workload) repeatLater(done *Call) {
 	})
 }
 
-// judgeRepeat holds a range to request.keep. A dated ID may go sooner.
+// judgeRepeat holds a range to request.keep.
 func (call *Call) judgeRepeat(e *seampb.Error) error {
-	if age := call.c.now - call.began; call.repeats && e.GoodBirth != 0 && !call.Request.Write.Dated && age < call.c.config.Settings.RequestKeep {
+	forgotten := e.GoodBirth != 0 || e.Code == seampb.Error_FORGOTTEN || e.Code == seampb.Error_SPILL
+	if age := call.c.now - call.began; call.repeats && forgotten && age < call.c.config.Settings.RequestKeep {
 		return fmt.Errorf("the request ID was forgotten after %v", age)
 	}
 	return nil

@@ -203,7 +203,9 @@ func (w *workload) send(write *seampb.Write, then func()) {
 	}
 	if w.c.chance(0.2) || w.c.history.Doubts(write.Key) >= maxDoubts {
 		write.RequestId = fmt.Append(nil, "request ", w.c.clients.nonces)
-		write.Dated = w.c.config.WrongClock && w.c.chance(0.3)
+		if w.c.config.WrongClock && w.c.chance(0.3) {
+			write.Date = w.c.Clock()
+		}
 	}
 	w.writing++
 	var call *Call

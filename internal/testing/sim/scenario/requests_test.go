@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
@@ -32,8 +33,36 @@ func unjudgedWrite(s *Script, w *seampb.Write) (response *seampb.Response) {
 
 // namedAdd is a new call, as from a program that was restarted.
 func namedAdd(s *Script, key, id string) *seampb.Response {
-	w := &seampb.Write{Key: []byte(key), RequestId: []byte(id), Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 70}}
-	return unjudgedWrite(s, w)
+	return namedWrite(s, &seampb.Write{Key: []byte(key), RequestId: []byte(id), Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 70}})
+}
+
+// namedWrite goes on with a transaction if the key spills, as the Go client does.
+func namedWrite(s *Script, w *seampb.Write) *seampb.Response {
+	if response := unjudgedWrite(s, w); response.GetError().GetCode() != seampb.Error_SPILL {
+		return response
+	}
+	caller := &spiller{Coordinator: s.NewCoordinator("spill"), write: w}
+	txn.New(caller.Coordinator).Run(txn.Spill(w), caller)
+	s.RunUntil(time.Minute, func() bool { return caller.response != nil })
+	return caller.response
+}
+
+// A spiller is a txn.Caller.
+type spiller struct {
+	*sim.Coordinator
+	write    *seampb.Write
+	response *seampb.Response
+}
+
+func (c *spiller) Expired() error { return nil }
+
+func (c *spiller) Done(result *seampb.TxnResult, err error) {
+	if err == nil {
+		c.response, err = txn.SpillResponse(c.write, result)
+	}
+	if err != nil {
+		c.response = &seampb.Response{Error: &seampb.Error{Message: err.Error()}}
+	}
 }
 
 func keepingRequests(keep time.Duration) *Script {
@@ -152,14 +181,10 @@ func TestBusyKeysRecordsAreBounded(t *testing.T) {
 	s := open(config)
 	defer finish(t, s)
 	kept := namedAdd(s, "z~", "rent")
-	dated := func(i int, date int64) *seampb.Response {
-		add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
-		return unjudgedWrite(s, &seampb.Write{Key: []byte("z~"), RequestId: fmt.Append(nil, i), Dated: true, Born: date, Mutation: add})
-	}
 	var dates []int64
 	for i := range 3000 {
 		dates = append(dates, s.Clock())
-		if got := dated(i, dates[i]); got.Total != int64(71+i) {
+		if got := datedAdd(s, "z~", i, dates[i]); got.Total != int64(71+i) {
 			t.Fatalf("add %d got %v", i, got)
 		}
 		s.RunFor(50 * time.Millisecond)
@@ -170,51 +195,57 @@ func TestBusyKeysRecordsAreBounded(t *testing.T) {
 			t.Errorf("a range stores %d bytes", info.StoredBytes)
 		}
 	}
-	if old, recent := dated(0, dates[0]), dated(2999, dates[2999]); old.Error.GetCode() != seampb.Error_BAD_BIRTH || recent.Total != 3070 {
-		t.Errorf("repeats got %v and %v", old, recent)
-	}
-
-	taken := 0
-	for ; namedAdd(s, "z~", fmt.Sprint(taken)).Error.GetCode() != seampb.Error_REFUSED; taken++ {
-		if taken > limit/20 {
-			t.Fatal("names without a date are never refused")
+	do(t, s, "crash A,B,C kill", "start A,B,C", "run 5s")
+	for i := 0; i < len(dates); i += 23 {
+		for _, date := range []int64{dates[i], s.Clock(), 0} {
+			if got := datedAdd(s, "z~", i, date); got.Total != int64(71+i) {
+				t.Fatalf("the repeat of add %d, dated %d in place of %d, got %v", i, date, dates[i], got)
+			}
 		}
 	}
-	if again := namedAdd(s, "z~", "rent"); again.Timestamp != kept.Timestamp || taken < limit/200 {
-		t.Errorf("after %d more names, the first got %v", taken, again)
+	if again := namedAdd(s, "z~", "rent"); again.Timestamp != kept.Timestamp {
+		t.Errorf("the repeat of the first got %v", again)
 	}
 }
 
 func datedAdd(s *Script, key string, name int, date int64) *seampb.Response {
 	add := &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}
-	return unjudgedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, name), Dated: true, Born: date, Mutation: add})
+	return namedWrite(s, &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, "dated ", name), Date: date, Mutation: add})
 }
 
-// A refused write stores nothing, so a key that shared the full one's range would never be split from it.
-func TestKeyThatIsFullOfNamesRefusesNoOtherKey(t *testing.T) {
+// spills makes an add with a new request ID, unless the key sends it away.
+func spills(s *Script, key string) bool {
+	w := &seampb.Write{Key: []byte(key), RequestId: fmt.Append(nil, s.TrueTime()), Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}}
+	e := unjudgedWrite(s, w).Error
+	if e != nil && e.Code != seampb.Error_SPILL {
+		s.Failf("an add to %q got %v", key, e)
+	}
+	return e != nil
+}
+
+func TestKeyThatIsFullOfNamesMakesNoOtherKeySpill(t *testing.T) {
 	t.Parallel()
 	for _, full := range []string{"z~m", "z~m" + strings.Repeat("\xff", keys.MaxKeySize-3)} {
 		config := Config()
 		config.Settings.RangeMaxBytes, config.Settings.RequestMaxBytes = 64<<10, 256<<10
 		s := open(config)
-		for i := 0; namedAdd(s, full, fmt.Sprint(i)).Error == nil; i++ {
+		for !spills(s, full) {
 			s.RunFor(10 * time.Millisecond)
 		}
 		do(t, s, "run 30s")
 		for _, key := range []string{"z~a", "z~m\x00", "z~n"} {
-			if got := namedAdd(s, key, "first"); got.Error != nil {
-				t.Errorf("beside a full key of %d bytes, %q got %v", len(full), key, got)
+			if spills(s, key) {
+				t.Errorf("beside a full key of %d bytes, %q spills", len(full), key)
 			}
 		}
-		if got := namedAdd(s, full, "another"); got.Error.GetCode() != seampb.Error_REFUSED {
-			t.Errorf("the full key got %v", got)
+		if got, again := namedAdd(s, full, "another"), namedAdd(s, full, "another"); got.Error != nil || again.Total != got.Total {
+			t.Errorf("the full key got %v, and then %v", got, again)
 		}
 		finish(t, s)
 	}
 }
 
-// A split copies the threshold, and a merge takes the later one. With the smaller limit, what the busy key keeps is small enough to merge.
-func TestKeyThatForgetsDatedNamesEarlyCostsNoOtherKeyItsOwn(t *testing.T) {
+func TestBusyKeyCostsNoOtherKeyItsNames(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []int64{16 << 10, 64 << 10} {
 		config := Config()
@@ -223,8 +254,7 @@ func TestKeyThatForgetsDatedNamesEarlyCostsNoOtherKeyItsOwn(t *testing.T) {
 		s := open(config)
 		date := s.Clock()
 		first := datedAdd(s, "z~z", 0, date)
-		for i := 0; datedAdd(s, "z~m", 0, date).Error == nil; i++ {
-			datedAdd(s, "z~m", i+1, s.Clock())
+		for !spills(s, "z~m") {
 			s.RunFor(200 * time.Millisecond)
 		}
 		datedAdd(s, "z~n", 0, s.Clock())
@@ -260,8 +290,8 @@ func TestKeyThatOutgrowsItsRoomDuringAMoveCostsNoOtherKeyItsNames(t *testing.T) 
 	if again := datedAdd(s, "z~z", 0, date); again.Error != nil || again.Timestamp != first.Timestamp {
 		t.Errorf("the quiet key's write got %v, and its repeat %v", first, again)
 	}
-	if got := namedAdd(s, "z~m", "another"); got.Error.GetCode() != seampb.Error_REFUSED {
-		t.Errorf("once it has a range to itself, the full key got %v", got)
+	if !spills(s, "z~m") {
+		t.Error("though it has a range to itself, the full key takes more names")
 	}
 }
 

@@ -1,0 +1,106 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+func TestOneRequestIDPaysOnceWhateverItsDates(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1}), t.Context()
+	c := clientOf(t, cluster.Endpoints()...)
+	alice, bob := []byte("alice"), []byte("bob")
+	check(t, c.Split(ctx, bob))
+	date := c.Now()
+	for _, id := range []client.WriteOption{client.DatedRequestID("pay", date), client.DatedRequestID("pay", date+1), client.RequestID("pay")} {
+		_, err := c.DeleteSpan(ctx, []byte("a"), []byte("c"), id)
+		check(t, err)
+		_, err = c.Add(ctx, bob, 5, id)
+		check(t, err)
+		var transfer client.Txn
+		transfer.Add(alice, -70)
+		transfer.Add(bob, 70)
+		_, err = c.Commit(ctx, &transfer, id)
+		check(t, err)
+		_, err = c.Add(ctx, bob, 1000)
+		check(t, err)
+	}
+	if got, err := c.Get(ctx, bob); err != nil || string(got.Value) != "3075" {
+		t.Errorf("bob has %s (%v)", got.Value, err)
+	}
+}
+
+// fillWithRequestIDs adds 1 to a key until it spills, under the IDs 1, 2 and so on. It returns how often.
+func fillWithRequestIDs(t *testing.T, c *client.Client, key []byte) (adds int64) {
+	for adds = 1; adds < 100_000; adds++ {
+		id := fmt.Sprint(adds)
+		_, err := c.Add(t.Context(), key, 1, client.DatedRequestID(id, c.Now()))
+		if check(t, err); adds%50 != 0 {
+			continue
+		}
+		other := &seampb.Txn{RequestId: txn.SpillID(key, []byte(id))}
+		if _, err = c.Transact(t.Context(), other); errors.Is(err, client.ErrRequestIDReused) {
+			return adds
+		}
+	}
+	t.Fatal("the key never spills")
+	return 0
+}
+
+func TestBusyKeyForgetsNoRequestID(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) {
+		s.RangeMaxBytes, s.RequestMaxBytes = 8<<10, 16<<10
+	}})
+	ctx, c, house, quiet := t.Context(), clientOf(t, cluster.Endpoints()...), []byte("house"), []byte("quiet")
+	check(t, c.Split(ctx, house))
+	closing := client.DatedRequestID("close", c.Now())
+	closed, err := c.DeleteSpan(ctx, []byte("c"), []byte("j"), closing)
+	check(t, err)
+	for i := range fillWithRequestIDs(t, c, house) + 20 {
+		for _, id := range []client.WriteOption{client.RequestID(fmt.Sprint(i + 1)), client.DatedRequestID(fmt.Sprint(i+1), c.Now())} {
+			if got, err := c.Add(ctx, house, 1, id); err != nil || got.Total != i+1 {
+				t.Fatalf("add %d is answered %d (%v)", i+1, got.Total, err)
+			}
+		}
+	}
+	if again, err := c.DeleteSpan(ctx, []byte("c"), []byte("j"), closing); err != nil || again != closed {
+		t.Errorf("the span delete was at %d, and its repeat says %d (%v)", closed, again, err)
+	}
+
+	// Every kind of write is answered as a key with room answers it, and so is its repeat.
+	_, err = c.Delete(ctx, house)
+	check(t, err)
+	never := []*seampb.Condition{{Target: seampb.Condition_VERSION, Number: -1}}
+	add := func(delta int64) *seampb.Mutation {
+		return &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: delta, Floor: new(int64(0))}
+	}
+	for round, previous := range []client.WriteOption{{}, client.WithPrevious()} {
+		for i, m := range []*seampb.Mutation{
+			{Kind: seampb.Mutation_TOUCH}, add(-1), add(5), add(-6), add(math.MaxInt64), {}, {Kind: seampb.Mutation_TOUCH},
+			{Conditions: never}, {Conditions: never, Otherwise: add(1)}, {Conditions: never, Otherwise: add(-9)},
+			{Conditions: never, Otherwise: &seampb.Mutation{Conditions: never}},
+			{Kind: seampb.Mutation_PUT, Value: []byte("text")}, add(1), {Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_DELETE},
+		} {
+			id := client.RequestID(fmt.Sprint("kind ", round, i))
+			answer := func(key []byte) string {
+				r, err := c.Do(ctx, client.OpMutate(key, m, id, previous))
+				if errors.Is(err, client.ErrInvalid) {
+					err = client.ErrInvalid
+				}
+				return fmt.Sprint(r.Found, r.Value, r.Version, r.Total, r.Skipped, err)
+			}
+			if want, got, again := answer(quiet), answer(house), answer(house); got != want || again != want {
+				t.Errorf("{%v} is answered %q and then %q, and should be %q", m, got, again, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
+)
+
+// errSpill ends a write's attempts at its own key, which keeps no more request IDs. No caller sees it.
+var errSpill = errors.New("the write must be made as a transaction")
+
+// spill owns a call that has met errSpill, and ends it by the transaction that stands for its write.
+func (k *call) spill() {
+	k.mu.Lock()
+	if k.finished {
+		k.mu.Unlock()
+		return
+	}
+	if w := k.req.Write; w.Asks {
+		w.Key, w.RequestId = txn.SpillID(w.Key, w.RequestId), nil
+		k.mu.Unlock()
+		k.attempt()
+		return
+	}
+	w := k.req.Write.CloneVT() // a caller that leaves takes its memory back
+	k.inFlight = true
+	k.mu.Unlock()
+
+	k.learnFromSuccess()
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+	k.c.GoTransact(ctx, txn.Spill(w), func(result *seampb.TxnResult, err error) {
+		if cancel(); err != nil {
+			k.finish(nil, err)
+		} else {
+			k.finish(txn.SpillResponse(w, result))
+		}
+	})
+}
