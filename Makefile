@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build demo test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
+.PHONY: build release demo check test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
 .PHONY: test-simulated test-rest test-race-simulated test-race-store test-race-rest
 
 build:
@@ -12,6 +12,18 @@ build:
 # The main job on a local cluster. "make demo KEEP=1" leaves it running.
 demo: build
 	@bin/seam demo $(if $(KEEP),--keep-running)
+
+# Archives and their checksums, in dist/, named after the tag or commit.
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+release:
+	scripts/release.sh $(PLATFORMS)
+
+# For use between commits: the linter, and the quick tests that need no clock or network. Go's cache skips what has not changed.
+QUICK := $(addprefix ./internal/,base/keys base/settings clientlogic/... cli net/frame ops/health ops/inquiry testing/architecture testing/checker/... \
+	$(addprefix kv/,controller directory eval holds legacy/... quorum raftgroup rangestate readindex replica/... wire))
+check: lint
+	go test -pgo=off -short $(QUICK)
+	go test -pgo=off -run '^(TestScripts|TestEveryMutantStillApplies)$$' ./internal/testing/sim/scenario ./internal/testing/mutants
 
 # Needs only Go.
 test: test-simulated test-rest

@@ -69,8 +69,14 @@ func newVersion() *cobra.Command {
 	return cmd
 }
 
-// version is the tag or commit that the go command stamped on the program.
+// release is set by "make release".
+var release string
+
+// version is the tag or commit that the program was built from, if its build could tell.
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
 		return info.Main.Version
 	}
