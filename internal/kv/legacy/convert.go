@@ -29,7 +29,11 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 	}
 	data.EndDated(b, state.Range.Span())
 
-	recovered := remains.Forfeited
+	// Even a range that lost nothing may lack a record: it dropped its hold on the request ID if the home lost the decision.
+	recovered := max(remains.Forfeited, c.GetRebuilt())
+	if c.GetRebuilt() == unknownTime {
+		recovered = max(recovered, data.Closed)
+	}
 	for _, gap := range old.Lost {
 		recovered = max(recovered, gap.Until)
 	}

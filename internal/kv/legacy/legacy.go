@@ -19,7 +19,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
@@ -38,32 +37,57 @@ const rangeStateRecord, progressRecord = 'l', mvcc.Restless
 
 // Adopt marks all of a store's replicas. The same batch must raise the store's format. Stores
 // work together only if their lineages are equal, so a range's replicas get equal marks.
-func Adopt(e *mvcc.Engine, b *mvcc.Batch, lineage []uint64) error {
+//
+// It returns what the store's leaders are to give as Convert.Rebuilt.
+func Adopt(e *mvcc.Engine, b *mvcc.Batch, lineage []uint64) (rebuilt int64, err error) {
 	progress := map[string][]byte{}
 	if err := e.ScanMeta([]byte{progressRecord}, func(key, value []byte) error {
 		progress[string(key[1:])] = slices.Clone(value)
 		return nil
 	}); err != nil {
-		return err
+		return 0, err
 	}
-	return e.ScanMeta([]byte{rangeStateRecord}, func(key, value []byte) error {
+	var gaps []*oldpb.Gap
+	err = e.ScanMeta([]byte{rangeStateRecord}, func(key, value []byte) error {
 		state, remains := new(wire.RangeState), new(oldpb.Remains)
 		if err := cmp.Or(decode(value, state), decode(progress[string(key[1:])], remains)); err != nil {
 			return err
 		}
 		remains.Format, remains.Forfeited = Format, lastForfeit(lineage)
-		state.Legacy = wire.Encode(remains)
+		state.Legacy, gaps = wire.Encode(remains), append(gaps, remains.Lost...)
 		b.SetMeta(key, wire.Encode(state))
 		return nil
 	})
+	return lastRebuild(lineage, gaps), err
 }
 
-// lastForfeit returns when "seam init --force" last gave up writes, or 0. The ID of such a recovery is a bit and its time.
+// A lineage has an ID for each recovery. That of a forfeit is this bit and its time, and that of a rebuild is random.
+const forfeitBit = 1 << 63
+
+// unknownTime stands for that of a rebuild which has left no gap on the store.
+const unknownTime = -1
+
+// lastForfeit returns when "seam init --force" last gave up writes, or 0.
 func lastForfeit(lineage []uint64) (at int64) {
-	const bit = 1 << 63
 	for _, id := range lineage {
-		if id&bit != 0 {
-			at = max(at, int64(id&^bit))
+		if id&forfeitBit != 0 {
+			at = max(at, int64(id&^forfeitBit))
+		}
+	}
+	return at
+}
+
+// lastRebuild returns when "seam range recover" last rebuilt a range, or 0.
+func lastRebuild(lineage []uint64, gaps []*oldpb.Gap) (at int64) {
+	var era uint64
+	for i, id := range lineage {
+		if id&forfeitBit == 0 {
+			era, at = oldpb.Era(i+1), unknownTime
+		}
+	}
+	for _, g := range gaps {
+		if era != 0 && g.Generation >= era {
+			at = max(at, g.Until)
 		}
 	}
 	return at
@@ -112,7 +136,7 @@ func oldState(data *eval.State, state rangestate.State) (_ *oldeval.State, _ *ol
 	old.Holds, _, err = oldholds.Decode(data.Holds.Encode(nil))
 	remains := new(oldpb.Remains)
 	err = cmp.Or(err, remains.UnmarshalVT(state.Legacy))
-	old.TakeRemains(remains, state.Range.Span())
+	old.TakeRemains(remains)
 	return old, remains, undecodable(err)
 }
 
@@ -148,11 +172,21 @@ func Reach(encoded []byte) (latest int64, writes int) {
 	return latest, len(entry.Writes)
 }
 
-// ClipHolds returns what one half keeps of a marked range's holds. The present code would drop their old fields.
-func ClipHolds(all *holds.Table, half keys.Span) *holds.Table {
-	old, _, _ := oldholds.Decode(all.Encode(nil)) // both have been decoded before
-	part, _, _ := holds.Decode(old.Clip(half).Encode(nil))
-	return part
+// Divide finishes one half of a marked range, given the holds that the whole had. The present code drops their old fields.
+func Divide(half rangestate.State, data *eval.State, all *holds.Table) (rangestate.State, error) {
+	if half.Legacy == nil {
+		return half, nil
+	}
+	data.Holds = all
+	s, remains, err := oldState(data, half)
+	if err != nil {
+		return half, err
+	}
+	span := half.Range.Span()
+	s.Lost, s.Proofs, s.Traces = s.Lost.Within(span), s.Proofs.Clip(span), s.Traces.Clip(span)
+	s.GiveRemains(remains)
+	data.Holds, _, err = holds.Decode(s.Holds.Clip(span).Encode(nil))
+	return marked(half, wire.Encode(remains)), undecodable(err)
 }
 
 // Join gives a merged range the marks of its halves, of which both or neither have one. Their data must be as it was before.

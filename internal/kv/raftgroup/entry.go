@@ -64,10 +64,11 @@ func (g *Group) conversion() *wire.Convert {
 	if g.state.Legacy == nil {
 		return nil
 	}
+	c := &wire.Convert{Rebuilt: g.env.Rebuilt}
 	if now, sure := g.env.Peers.Time(); sure {
-		return &wire.Convert{Forgotten: now - int64(g.env.Settings().RequestKeep)}
+		c.Forgotten = now - int64(g.env.Settings().RequestKeep)
 	}
-	return &wire.Convert{}
+	return c
 }
 
 func (g *Group) propose(data []byte) (index uint64, ok bool) {

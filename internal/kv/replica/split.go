@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
@@ -17,8 +19,9 @@ func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int
 	r.data.SizeStale = r.gc.sizeStale()
 	held := r.data.Holds
 	data := r.data.Divide(r.desc().Span(), desc.Span(), leftBytes)
-	if left.Legacy != nil {
-		r.data.Holds, data.Holds = legacy.ClipHolds(held, r.desc().Span()), legacy.ClipHolds(held, desc.Span())
+	state, err := legacy.Divide(state, &data, held)
+	if err := errors.Join(err, r.takeLegacy(legacy.Divide(left, &r.data, held))); err != nil {
+		return err
 	}
 
 	right, err := owners.RightHalf(desc)

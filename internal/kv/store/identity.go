@@ -70,7 +70,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")
 	}
 	s.env.Store, s.env.Incarnation, s.syncsAtOpen = identity.Store, identity.Incarnation, held
-	s.past, s.rewoundAt, s.founded = identity.Past, identity.RewoundAt, identity.Founded
+	s.past, s.rewoundAt, s.founded, s.env.Rebuilt = identity.Past, identity.RewoundAt, identity.Founded, identity.Rebuilt
 
 	if err := s.saveIdentity(identity); err != nil {
 		return err
@@ -93,8 +93,9 @@ func (s *Store) raiseFormat(identity *wire.Identity, lineage []uint64) error {
 	}
 	s.env.Logger.Info("upgrading the store's format", "from", identity.Format, "to", format)
 	b := s.env.Engine.NewBatch()
-	identity.Format = format
-	if err := errors.Join(legacy.Adopt(s.env.Engine, b, lineage), putIdentity(b, identity)); err != nil {
+	rebuilt, err := legacy.Adopt(s.env.Engine, b, lineage)
+	identity.Format, identity.Rebuilt = format, rebuilt
+	if err := errors.Join(err, putIdentity(b, identity)); err != nil {
 		return err
 	}
 	return b.Commit()

@@ -29,6 +29,8 @@ type Env struct {
 	// Disks, if set, is what the node has heard of the stores' disks.
 	Disks    quorum.Disks
 	Versions Versions
+	// Rebuilt is that of its wire.Identity.
+	Rebuilt int64
 
 	Log       *raftlog.Log
 	Peers     *peers.Table

@@ -70,7 +70,7 @@ func (x Change_Dispute) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Dispute.Descriptor instead.
 func (Change_Dispute) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type MemberChange_Kind int32
@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Identity is a store's first record.
@@ -146,7 +146,9 @@ type Identity struct {
 	// The syncs that the disk held when a sync counter last showed it to be an old copy, or 0.
 	RewoundAt uint64 `protobuf:"varint,18,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
 	// Set together with the first range, by the store that made it.
-	Founded       bool `protobuf:"varint,19,opt,name=founded,proto3" json:"founded,omitempty"`
+	Founded bool `protobuf:"varint,19,opt,name=founded,proto3" json:"founded,omitempty"`
+	// What legacy.Adopt returned, if the store had format 13.
+	Rebuilt       int64 `protobuf:"fixed64,110,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *Identity) GetFounded() bool {
 		return x.Founded
 	}
 	return false
+}
+
+func (x *Identity) GetRebuilt() int64 {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return 0
 }
 
 // Reach is how many syncs of its log a store had made, by some time in one incarnation.
@@ -380,8 +389,6 @@ type RangeState struct {
 	// The replicas' data differs, and nothing shows which is right.
 	Disputed bool     `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	Parties  []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
-	// A check during the dispute has shown that the members differ only in their keys and those keys' records.
-	OnlyKeysDiffer bool `protobuf:"varint,62,opt,name=only_keys_differ,json=onlyKeysDiffer,proto3" json:"only_keys_differ,omitempty"`
 	// Two voters that have been seen to differ, until there is a verdict.
 	Differing []*Party `protobuf:"bytes,63,rep,name=differing,proto3" json:"differing,omitempty"`
 	// A learner that may have been filled from the wrong replica, until it is removed.
@@ -499,13 +506,6 @@ func (x *RangeState) GetParties() []*Party {
 	return nil
 }
 
-func (x *RangeState) GetOnlyKeysDiffer() bool {
-	if x != nil {
-		return x.OnlyKeysDiffer
-	}
-	return false
-}
-
 func (x *RangeState) GetDiffering() []*Party {
 	if x != nil {
 		return x.Differing
@@ -534,9 +534,8 @@ type Party struct {
 	Store   uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// Equal for parties whose data is alike, and never 0.
 	Opinion uint64 `protobuf:"varint,3,opt,name=opinion,proto3" json:"opinion,omitempty"`
-	// It has written its data to a file.
-	Kept bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
-	// Its store has been leaving since before the dispute, so that is nobody's word on whom to doubt.
+	// Unread, but entries of format 13 may have them.
+	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	WasLeaving    bool `protobuf:"varint,5,opt,name=was_leaving,json=wasLeaving,proto3" json:"was_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -720,9 +719,6 @@ type Progress struct {
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	Doubt            int64                  `protobuf:"fixed64,100,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	RareUntil        int64                  `protobuf:"fixed64,101,opt,name=rare_until,json=rareUntil,proto3" json:"rare_until,omitempty"`
-	Lost             []*Gap                 `protobuf:"bytes,63,rep,name=lost,proto3" json:"lost,omitempty"`
-	Proofs           []*Proof               `protobuf:"bytes,68,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	Traces           []*Trace               `protobuf:"bytes,69,rep,name=traces,proto3" json:"traces,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince     int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
@@ -841,27 +837,6 @@ func (x *Progress) GetRareUntil() int64 {
 	return 0
 }
 
-func (x *Progress) GetLost() []*Gap {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *Progress) GetProofs() []*Proof {
-	if x != nil {
-		return x.Proofs
-	}
-	return nil
-}
-
-func (x *Progress) GetTraces() []*Trace {
-	if x != nil {
-		return x.Traces
-	}
-	return nil
-}
-
 func (x *Progress) GetLiveBytes() int64 {
 	if x != nil {
 		return x.LiveBytes
@@ -960,245 +935,6 @@ func (x *Progress) GetVacantAt() int64 {
 	return 0
 }
 
-// Gap is what a span remembers of a recovery.
-type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	After         int64                  `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
-	Until         int64                  `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
-	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gap) Reset() {
-	*x = Gap{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gap) ProtoMessage() {}
-
-func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
-func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Gap) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Gap) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *Gap) GetAfter() int64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *Gap) GetUntil() int64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
-func (x *Gap) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-// Proof shows that a transaction's hold on a span outlasted a recovery, and was applied.
-type Proof struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Timestamp     int64                  `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Leg           uint32                 `protobuf:"varint,5,opt,name=leg,proto3" json:"leg,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Proof) Reset() {
-	*x = Proof{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Proof) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Proof) ProtoMessage() {}
-
-func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
-func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Proof) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Proof) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *Proof) GetTimestamp() int64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *Proof) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *Proof) GetLeg() uint32 {
-	if x != nil {
-		return x.Leg
-	}
-	return 0
-}
-
-// Trace says that a request with an undated ID wrote to a span.
-type Trace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Name          uint64                 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
-	OfKeys        bool                   `protobuf:"varint,4,opt,name=of_keys,json=ofKeys,proto3" json:"of_keys,omitempty"`
-	Era           uint64                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
-	Timestamp     int64                  `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Trace) Reset() {
-	*x = Trace{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Trace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Trace) ProtoMessage() {}
-
-func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
-func (*Trace) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Trace) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Trace) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *Trace) GetName() uint64 {
-	if x != nil {
-		return x.Name
-	}
-	return 0
-}
-
-func (x *Trace) GetOfKeys() bool {
-	if x != nil {
-		return x.OfKeys
-	}
-	return false
-}
-
-func (x *Trace) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *Trace) GetTimestamp() int64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 // Lineage lists the stores that a replica's data has been copied from, since a
 // consistency check last found all the replicas alike.
 type Lineage struct {
@@ -1210,7 +946,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +958,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +971,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lineage) GetSources() []uint64 {
@@ -1258,7 +994,7 @@ type ReplicaTombstone struct {
 
 func (x *ReplicaTombstone) Reset() {
 	*x = ReplicaTombstone{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1006,7 @@ func (x *ReplicaTombstone) String() string {
 func (*ReplicaTombstone) ProtoMessage() {}
 
 func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1019,7 @@ func (x *ReplicaTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTombstone.ProtoReflect.Descriptor instead.
 func (*ReplicaTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaTombstone) GetReplica() uint64 {
@@ -1313,7 +1049,7 @@ type OpenSplit struct {
 
 func (x *OpenSplit) Reset() {
 	*x = OpenSplit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1061,7 @@ func (x *OpenSplit) String() string {
 func (*OpenSplit) ProtoMessage() {}
 
 func (x *OpenSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1074,7 @@ func (x *OpenSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSplit.ProtoReflect.Descriptor instead.
 func (*OpenSplit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenSplit) GetRight() *seampb.Descriptor {
@@ -1377,7 +1113,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1125,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1138,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Attempt) GetLeft() uint64 {
@@ -1443,7 +1179,7 @@ type OpenMerge struct {
 
 func (x *OpenMerge) Reset() {
 	*x = OpenMerge{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1191,7 @@ func (x *OpenMerge) String() string {
 func (*OpenMerge) ProtoMessage() {}
 
 func (x *OpenMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1204,7 @@ func (x *OpenMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMerge.ProtoReflect.Descriptor instead.
 func (*OpenMerge) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenMerge) GetAttempt() *Attempt {
@@ -1496,7 +1232,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1244,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1257,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Freeze) GetAttempt() *Attempt {
@@ -1549,12 +1285,6 @@ type Writes struct {
 	NamesFull bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
 	// Its one key has had its share of them, and sends new ones away.
 	Spills bool `protobuf:"varint,100,opt,name=spills,proto3" json:"spills,omitempty"`
-	// It has no room for the traces that such IDs leave with single keys.
-	TracesFull bool `protobuf:"varint,53,opt,name=traces_full,json=tracesFull,proto3" json:"traces_full,omitempty"`
-	// How many recoveries the leader's store had been through, if there is a step of a transaction or a request ID.
-	Recoveries uint32 `protobuf:"varint,52,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
-	// The gap of the lineage's latest forfeit, until the leader has applied an entry with it. It takes effect before the writes.
-	Forfeit *Gap `protobuf:"bytes,54,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
 	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1563,7 +1293,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1305,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1318,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Writes) GetProposed() int64 {
@@ -1626,27 +1356,6 @@ func (x *Writes) GetSpills() bool {
 	return false
 }
 
-func (x *Writes) GetTracesFull() bool {
-	if x != nil {
-		return x.TracesFull
-	}
-	return false
-}
-
-func (x *Writes) GetRecoveries() uint32 {
-	if x != nil {
-		return x.Recoveries
-	}
-	return 0
-}
-
-func (x *Writes) GetForfeit() *Gap {
-	if x != nil {
-		return x.Forfeit
-	}
-	return nil
-}
-
 func (x *Writes) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
@@ -1680,7 +1389,7 @@ type Change struct {
 	Parties []*Party `protobuf:"bytes,61,rep,name=parties,proto3" json:"parties,omitempty"`
 	// Each replica takes a digest of its state as of this entry.
 	Check bool `protobuf:"varint,62,opt,name=check,proto3" json:"check,omitempty"`
-	// With OPEN, it replaces the RangeState's.
+	// Unread, but entries of format 13 may have it.
 	OnlyKeysDiffer bool `protobuf:"varint,63,opt,name=only_keys_differ,json=onlyKeysDiffer,proto3" json:"only_keys_differ,omitempty"`
 	// Becomes the RangeState's.
 	Differing []*Party `protobuf:"bytes,64,rep,name=differing,proto3" json:"differing,omitempty"`
@@ -1694,7 +1403,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1415,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1428,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetGeneration() uint64 {
@@ -1880,14 +1589,16 @@ func (x *Change) GetConvert() *Convert {
 type Convert struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Request IDs from before this time are older than request.keep, so an earlier recovery leaves no doubt.
-	Forgotten     int64 `protobuf:"fixed64,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten int64 `protobuf:"fixed64,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// That of the leader's Identity.
+	Rebuilt       int64 `protobuf:"fixed64,2,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Convert) Reset() {
 	*x = Convert{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1610,7 @@ func (x *Convert) String() string {
 func (*Convert) ProtoMessage() {}
 
 func (x *Convert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,12 +1623,19 @@ func (x *Convert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convert.ProtoReflect.Descriptor instead.
 func (*Convert) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Convert) GetForgotten() int64 {
 	if x != nil {
 		return x.Forgotten
+	}
+	return 0
+}
+
+func (x *Convert) GetRebuilt() int64 {
+	if x != nil {
+		return x.Rebuilt
 	}
 	return 0
 }
@@ -1934,7 +1652,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +1664,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +1677,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1995,7 +1713,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +1725,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +1738,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -2059,7 +1777,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +1789,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +1802,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -2141,7 +1859,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +1871,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +1884,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -2228,7 +1946,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +1958,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[24]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +1971,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -2280,7 +1998,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[25]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2010,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[25]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2044,7 @@ var File_internal_kv_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\x8a\x02\n" +
+	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\xa4\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12 \n" +
@@ -2337,14 +2055,15 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x04past\x18\x11 \x03(\v2\x13.seam.wire.v1.ReachR\x04past\x12\x1d\n" +
 	"\n" +
 	"rewound_at\x18\x12 \x01(\x04R\trewoundAt\x12\x18\n" +
-	"\afounded\x18\x13 \x01(\bR\afounded\"U\n" +
+	"\afounded\x18\x13 \x01(\bR\afounded\x12\x18\n" +
+	"\arebuilt\x18n \x01(\x10R\arebuilt\"U\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf3\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcf\x04\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -2357,11 +2076,10 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\bdiverged\x18\a \x03(\x04R\bdiverged\x12>\n" +
 	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
-	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x12(\n" +
-	"\x10only_keys_differ\x18> \x01(\bR\x0eonlyKeysDiffer\x121\n" +
+	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x121\n" +
 	"\tdiffering\x18? \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x18\n" +
 	"\atainted\x18@ \x01(\x04R\atainted\x12\x16\n" +
-	"\x06legacy\x18n \x01(\fR\x06legacy\"\x86\x01\n" +
+	"\x06legacy\x18n \x01(\fR\x06legacyJ\x04\b>\x10?\"\x86\x01\n" +
 	"\x05Party\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x18\n" +
@@ -2376,7 +2094,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\x9e\a\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xaf\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2388,10 +2106,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12\x14\n" +
 	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x1d\n" +
 	"\n" +
-	"rare_until\x18e \x01(\x10R\trareUntil\x12%\n" +
-	"\x04lost\x18? \x03(\v2\x11.seam.wire.v1.GapR\x04lost\x12+\n" +
-	"\x06proofs\x18D \x03(\v2\x13.seam.wire.v1.ProofR\x06proofs\x12+\n" +
-	"\x06traces\x18E \x03(\v2\x13.seam.wire.v1.TraceR\x06traces\x12\x1d\n" +
+	"rare_until\x18e \x01(\x10R\trareUntil\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +
@@ -2412,28 +2127,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\adivided\x18) \x01(\bR\adivided\x12#\n" +
 	"\rdeleted_bytes\x18* \x01(\x03R\fdeletedBytes\x12#\n" +
 	"\rdeleted_since\x18+ \x01(\x10R\fdeletedSince\x12\x1b\n" +
-	"\tvacant_at\x18, \x01(\x10R\bvacantAt\"y\n" +
-	"\x03Gap\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x10R\x05after\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x10R\x05until\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"u\n" +
-	"\x05Proof\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x10\n" +
-	"\x03leg\x18\x05 \x01(\rR\x03leg\"\x8c\x01\n" +
-	"\x05Trace\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x17\n" +
-	"\aof_keys\x18\x04 \x01(\bR\x06ofKeys\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\x04R\x03era\x12\x1c\n" +
-	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\"#\n" +
+	"\tvacant_at\x18, \x01(\x10R\bvacantAtJ\x04\b?\x10@J\x04\bD\x10EJ\x04\bE\x10F\"#\n" +
 	"\aLineage\x12\x18\n" +
 	"\asources\x18\x01 \x03(\x04R\asources\"W\n" +
 	"\x10ReplicaTombstone\x12\x18\n" +
@@ -2455,21 +2149,15 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xa5\x02\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xbd\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
-	"\x06spills\x18d \x01(\bR\x06spills\x12\x1f\n" +
-	"\vtraces_full\x185 \x01(\bR\n" +
-	"tracesFull\x12\x1e\n" +
-	"\n" +
-	"recoveries\x184 \x01(\rR\n" +
-	"recoveries\x12+\n" +
-	"\aforfeit\x186 \x01(\v2\x11.seam.wire.v1.GapR\aforfeit\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xf7\a\n" +
+	"\x06spills\x18d \x01(\bR\x06spills\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\xf7\a\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2503,9 +2191,10 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aDispute\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
-	"\x05CLOSE\x10\x02\"'\n" +
+	"\x05CLOSE\x10\x02\"A\n" +
 	"\aConvert\x12\x1c\n" +
-	"\tforgotten\x18\x01 \x01(\x10R\tforgotten\"N\n" +
+	"\tforgotten\x18\x01 \x01(\x10R\tforgotten\x12\x18\n" +
+	"\arebuilt\x18\x02 \x01(\x10R\arebuilt\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +
@@ -2553,7 +2242,7 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
@@ -2565,73 +2254,66 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*Incarnations)(nil),        // 7: seam.wire.v1.Incarnations
 	(*AgeMark)(nil),             // 8: seam.wire.v1.AgeMark
 	(*Progress)(nil),            // 9: seam.wire.v1.Progress
-	(*Gap)(nil),                 // 10: seam.wire.v1.Gap
-	(*Proof)(nil),               // 11: seam.wire.v1.Proof
-	(*Trace)(nil),               // 12: seam.wire.v1.Trace
-	(*Lineage)(nil),             // 13: seam.wire.v1.Lineage
-	(*ReplicaTombstone)(nil),    // 14: seam.wire.v1.ReplicaTombstone
-	(*OpenSplit)(nil),           // 15: seam.wire.v1.OpenSplit
-	(*Attempt)(nil),             // 16: seam.wire.v1.Attempt
-	(*OpenMerge)(nil),           // 17: seam.wire.v1.OpenMerge
-	(*Freeze)(nil),              // 18: seam.wire.v1.Freeze
-	(*Writes)(nil),              // 19: seam.wire.v1.Writes
-	(*Change)(nil),              // 20: seam.wire.v1.Change
-	(*Convert)(nil),             // 21: seam.wire.v1.Convert
-	(*Split)(nil),               // 22: seam.wire.v1.Split
-	(*Commit)(nil),              // 23: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 24: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 25: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 26: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 27: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 28: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 29: seam.v1.Write
+	(*Lineage)(nil),             // 10: seam.wire.v1.Lineage
+	(*ReplicaTombstone)(nil),    // 11: seam.wire.v1.ReplicaTombstone
+	(*OpenSplit)(nil),           // 12: seam.wire.v1.OpenSplit
+	(*Attempt)(nil),             // 13: seam.wire.v1.Attempt
+	(*OpenMerge)(nil),           // 14: seam.wire.v1.OpenMerge
+	(*Freeze)(nil),              // 15: seam.wire.v1.Freeze
+	(*Writes)(nil),              // 16: seam.wire.v1.Writes
+	(*Change)(nil),              // 17: seam.wire.v1.Change
+	(*Convert)(nil),             // 18: seam.wire.v1.Convert
+	(*Split)(nil),               // 19: seam.wire.v1.Split
+	(*Commit)(nil),              // 20: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 21: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 22: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 23: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 24: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 25: seam.v1.Descriptor
+	(*seampb.Write)(nil),        // 26: seam.v1.Write
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
 	8,  // 1: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	28, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
-	15, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
-	17, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
-	18, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
+	25, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	12, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
+	14, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
+	15, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
 	7,  // 6: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
 	6,  // 7: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
 	6,  // 8: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
-	27, // 9: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	10, // 10: seam.wire.v1.Progress.lost:type_name -> seam.wire.v1.Gap
-	11, // 11: seam.wire.v1.Progress.proofs:type_name -> seam.wire.v1.Proof
-	12, // 12: seam.wire.v1.Progress.traces:type_name -> seam.wire.v1.Trace
-	28, // 13: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	28, // 14: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	4,  // 15: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	16, // 16: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	16, // 17: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	4,  // 18: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	29, // 19: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	10, // 20: seam.wire.v1.Writes.forfeit:type_name -> seam.wire.v1.Gap
-	22, // 21: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	28, // 22: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	16, // 23: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	23, // 24: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	16, // 25: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	16, // 26: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	16, // 27: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	24, // 28: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	25, // 29: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	26, // 30: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	7,  // 31: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 32: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 33: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	6,  // 34: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	21, // 35: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
-	18, // 36: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	28, // 37: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 38: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 39: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 9: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	25, // 10: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	25, // 11: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 12: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	13, // 13: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	13, // 14: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 15: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	26, // 16: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	19, // 17: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	25, // 18: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	13, // 19: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	20, // 20: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	13, // 21: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	13, // 22: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	13, // 23: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	21, // 24: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	22, // 25: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	23, // 26: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	7,  // 27: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 28: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 29: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 30: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 31: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
+	15, // 32: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	25, // 33: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 34: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 35: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -2645,7 +2327,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,8 +3,11 @@ package baselines
 
 import (
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
+	"net/http"
 	"os"
 	"path"
 	"path/filepath"
@@ -13,7 +16,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
@@ -44,16 +51,16 @@ func TestNoArchiveIsMissingOrChanged(t *testing.T) {
 const forever = 50 * 365 * 24 * time.Hour
 
 // start runs three nodes on the folders in dir, at new addresses and as after a reboot.
-func start(t *testing.T, fs vfs.FS, dir string) *testcluster.Cluster {
+func start(t *testing.T, fs vfs.FS, dir string, requestKeep time.Duration) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Config{NoInit: true, Prepare: func(i int, cfg *node.Config) {
-		cfg.FS, cfg.Dir = fs, path.Join(dir, []string{"node0", "node1", "node2", "left-out"}[i])
-		cfg.Settings.HistoryKeep, cfg.Settings.RequestKeep, cfg.Settings.RangeMergeAfter = forever, forever, forever
+		cfg.FS, cfg.Dir = fs, path.Join(dir, fmt.Sprint("node", i))
+		cfg.Settings.HistoryKeep, cfg.Settings.RequestKeep, cfg.Settings.RangeMergeAfter = forever, requestKeep, forever
 		cfg.Settings.RangeCheckEvery = time.Second
 	}})
 }
 
 func TestOldFoldersOpenWhole(t *testing.T) {
-	for _, a := range archives[:1] {
+	for _, a := range archives {
 		t.Run(a.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -63,11 +70,72 @@ func TestOldFoldersOpenWhole(t *testing.T) {
 					t.Errorf("the folders have no %s", what)
 				}
 			}
-			c := start(t, nil, dir)
+			c := start(t, nil, dir, forever)
 			c.WaitHealthy()
 			want.verify(t, c.Endpoints())
+			requireEqualReplicas(t, c, want.Found["replicas"])
 		})
 	}
+}
+
+// requireEqualReplicas waits for some of the ranges' own checks, which also compare records and holds.
+// One node was far behind, so it has applied by the frozen code what the others had by the original.
+func requireEqualReplicas(t *testing.T, c *testcluster.Cluster, checks int) {
+	sum := func(name string) (n int) {
+		for i := range 3 {
+			m, err := local.Metrics(t.Context(), &http.Transport{DisableKeepAlives: true}, "http://"+c.Node(i).HTTPAddr())
+			if _, found := m[name]; err != nil || !found {
+				t.Fatalf("no %s (error %v)", name, err)
+			}
+			n += int(m[name])
+		}
+		return n
+	}
+	c.WaitStatus("consistency checks", func(*seampb.StatusResponse) bool { return sum("seam_comparisons_total") >= checks })
+	if n := sum("seam_disagreements_total"); n > 0 {
+		t.Errorf("replicas were found to differ %d times", n)
+	}
+}
+
+func TestRecoveryOlderThanRequestKeepLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	want := unpack(t, "9dd52c34/forced", vfs.Default, dir)
+	c := start(t, nil, dir, time.Minute)
+	c.WaitHealthy()
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
+	must(t, err)
+	defer db.Close()
+	for _, q := range want.Requests {
+		if !q.Lost {
+			continue
+		} else if q.Date == 0 {
+			q.ID, q.Lost, q.Timestamp = q.ID+" anew", false, 0
+		}
+		if timestamp, err := q.send(t.Context(), db); !q.answered(timestamp, err) {
+			t.Errorf("%+v got error %v", q, err)
+		}
+	}
+}
+
+func TestFolderThatARecoveryLeftOutStaysOut(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	want := unpack(t, "9dd52c34/recovered", vfs.Default, dir)
+	c := start(t, nil, dir, forever)
+	c.WaitHealthy()
+	n, err := node.Start(node.Config{Dir: dir + "/left-out", Listen: "127.0.0.1:0", Join: c.Endpoints(), Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		defer n.Close()
+		select {
+		case err = <-n.Failed():
+		case <-time.After(time.Minute):
+		}
+	}
+	if !errors.Is(err, membership.ErrLeftBehind) {
+		t.Errorf("the node that was left out: %v", err)
+	}
+	want.verify(t, c.Endpoints())
 }
 
 var crashEvery = flag.Int("crash-every", 131, "cut the power at every so many steps of an upgrade")
@@ -81,7 +149,7 @@ func TestPowerCutDuringAnUpgradeIsHarmless(t *testing.T) {
 			d := disk.New()
 			want := unpack(t, archives[0].name, d, "/data")
 			d.Set(&disk.Trap{After: step, Loss: disk.Loss{Power: true, Luck: float64(step%2) / 2, Seed: uint64(step)}})
-			c := start(t, d, "/data")
+			c := start(t, d, "/data", forever)
 			if d.Wreck() == nil {
 				c.WaitHealthy()
 			}
@@ -91,7 +159,7 @@ func TestPowerCutDuringAnUpgradeIsHarmless(t *testing.T) {
 			if wreck := d.Wreck(); wreck != nil {
 				d = wreck
 			}
-			c = start(t, d, "/data")
+			c = start(t, d, "/data", forever)
 			c.WaitHealthy()
 			want.verify(t, c.Endpoints())
 		})

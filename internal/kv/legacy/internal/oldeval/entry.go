@@ -40,9 +40,9 @@ func gapOf(g *oldpb.Gap) Gap {
 	return Gap{Span: keys.Span{Start: g.Start, End: g.End}, Generation: g.Generation, After: g.After, Until: g.Until}
 }
 
-// TakeRemains sets the state's gaps, proofs and traces. It drops what splits and
+// TakeRemains sets the state's gaps, proofs and traces. It drops what
 // thresholds would have, since the present code applies those, and passes the remains on unread.
-func (s *State) TakeRemains(r *oldpb.Remains, span keys.Span) {
+func (s *State) TakeRemains(r *oldpb.Remains) {
 	for _, g := range r.Lost {
 		s.Lost = append(s.Lost, gapOf(g))
 	}
@@ -52,7 +52,7 @@ func (s *State) TakeRemains(r *oldpb.Remains, span keys.Span) {
 	for _, t := range r.Traces {
 		s.Traces = append(s.Traces, Trace{keys.Span{Start: t.Start, End: t.End}, t.Name, t.OfKeys, t.Era, t.Timestamp})
 	}
-	s.Lost, s.Proofs, s.Traces = s.Lost.Within(span), s.Proofs.Clip(span), s.Traces.Clip(span).After(s.RequestThreshold)
+	s.Traces = s.Traces.After(s.RequestThreshold)
 }
 
 // GiveRemains is the reverse of TakeRemains.
