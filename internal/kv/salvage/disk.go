@@ -156,7 +156,8 @@ func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Resp
 
 func (d Disk) export(p *Part, w *backup.Writer) error {
 	b, span := d.Engine.NewBatch(), p.Source.Span()
-	data, err := d.Replay(b, p.Source, func(uint64, *wire.Writes, *eval.State) {})
+	pieces := unprovenPieces{source: p.Source, after: map[string]int64{}}
+	data, err := d.Replay(b, p.Source, pieces.visit)
 	if err == nil {
 		err = p.endHolds(b, data)
 	}
@@ -180,7 +181,33 @@ func (d Disk) export(p *Part, w *backup.Writer) error {
 	if err = errors.Join(err, unwritten); err != nil {
 		return err
 	}
-	return eval.RequestRecords(view, data.RequestThreshold, w.PutRecord)
+	return eval.RequestRecords(view, data.RequestThreshold, func(r mvcc.Record) error { return w.PutRecord(pieces.mask(r)) })
+}
+
+// unprovenPieces finds the pieces of span deletes in a doubtful tail. The next piece's request ID is derived from a
+// piece's timestamp, which a deposed leader's log has wrong. A repeat that went by it would delete the rest again.
+type unprovenPieces struct {
+	source *Source
+	closed int64
+	// after has the time after which each of their first keys may have such a record.
+	after map[string]int64
+}
+
+func (u *unprovenPieces) visit(index uint64, entry *wire.Writes, data *eval.State) {
+	for _, w := range entry.GetWrites() {
+		if _, seen := u.after[string(w.Key)]; !seen && eval.NamesPiece(w) && u.source.Doubtful() && index > u.source.Committed {
+			u.after[string(w.Key)] = u.closed
+		}
+	}
+	u.closed = data.Closed
+}
+
+// mask returns a record whose outcome is unknown, in place of any that may be such a piece's.
+func (u *unprovenPieces) mask(r mvcc.Record) mvcc.Record {
+	if after, ok := u.after[string(r.Key)]; ok && r.Timestamp > after {
+		r.Data = eval.UnknownRecord(r.Key, r.Timestamp).Data
+	}
+	return r
 }
 
 // endHolds resolves every attempt that holds any of the part's keys, as its leader would.
