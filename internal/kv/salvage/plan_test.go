@@ -81,6 +81,10 @@ func TestPlanOfOneRange(t *testing.T) {
 	expectPlan(t, "one has rebooted", "- UNRECORDED s2 r1 @12", store(1, short()), store(2, long()).with(rebooted))
 	expectPlan(t, "a node is outdated", "- UNRECORDED s2 r1 @12", store(1, short()).with(func(s *Survivor) { s.Outdated = true }), store(2, long()))
 
+	halted := long()
+	halted.Usable = 10
+	expectPlan(t, "the later log cannot be applied", "- MINORITY s1 r1 @10", store(1, short()), store(2, halted))
+
 	heardMore := func(s *Survivor) { s.Heard = []*wire.Reach{{Store: 2, Incarnation: 2, Syncs: 51}} }
 	expectPlan(t, "a disk is known to be old", "- MINORITY s2 r1 @12", store(1, short()).with(heardMore), store(2, long()).with(rebooted))
 
