@@ -127,6 +127,9 @@ func (k *call) admit() bool {
 }
 
 func (k *call) start() {
+	if actor := k.c.config.Actor; actor != nil && k.req.Write.DeletesSpan() {
+		k.req.Actor = actor(k.ctx)
+	}
 	if k.admit() {
 		k.attempt()
 	}

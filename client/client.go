@@ -95,6 +95,8 @@ type Config struct {
 	Share func(context.Context) uint16
 	// Limited is too. It says whether that caller may not write every key, so that other nodes ration its scans.
 	Limited func(context.Context) bool
+	// Actor is too. It names that caller, for the audit trail.
+	Actor func(context.Context) *seampb.Actor
 }
 
 // Local is a shortcut to the node that a client runs in.

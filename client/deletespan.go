@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,7 @@ type Piece struct {
 func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...WriteOption) (timestamp int64, err error) {
 	span, err := spanOf(start, end)
 	d := &spanDelete{c: c, asked: c.mono(), options: mergeWriteOptions(options)}
+	d.whole = &seampb.SpanDelete{Id: rand.Uint64(), Start: span.Start, End: span.End}
 	switch {
 	case err != nil:
 		return 0, err
@@ -72,6 +74,7 @@ type spanDelete struct {
 	c         *Client
 	asked     time.Duration
 	options   WriteOption
+	whole     *seampb.SpanDelete
 	timestamp int64
 	// sweep goes with the next piece, if they go one by one and have no date.
 	sweep     *seampb.Sweep
@@ -117,7 +120,7 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 		return nil, context.Canceled
 	}
 	k := d.c.newCall(ctx)
-	k.asked = d.asked
+	k.asked, k.req.PartOf = d.asked, d.whole
 	k.mutation.Kind, k.mutation.End = seampb.Mutation_DELETE_SPAN, span.End
 	k.setWrite(span.Start, &k.mutation, d.options)
 	k.write.Sweep = d.sweep

@@ -435,7 +435,8 @@ type StatusResponse struct {
 	// Ranges that serve reads and deletes, but refuse to add data.
 	Full uint32 `protobuf:"varint,31,opt,name=full,proto3" json:"full,omitempty"`
 	// The reasons behind those counts, the gravest first.
-	Findings []*Finding `protobuf:"bytes,32,rep,name=findings,proto3" json:"findings,omitempty"`
+	Findings []*Finding    `protobuf:"bytes,32,rep,name=findings,proto3" json:"findings,omitempty"`
+	System   *SystemStatus `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
 	// The nodes that were left out.
 	Departed []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
 	// The cluster's version, which says what formats its nodes may use.
@@ -533,6 +534,13 @@ func (x *StatusResponse) GetFull() uint32 {
 func (x *StatusResponse) GetFindings() []*Finding {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetSystem() *SystemStatus {
+	if x != nil {
+		return x.System
 	}
 	return nil
 }
@@ -736,7 +744,11 @@ type NodeStatus struct {
 	// How a --join list has lately led from its cluster to another, or from another to it.
 	OtherCluster string `protobuf:"bytes,100,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
 	// A forced removal of it was left unfinished, and some node may have recorded it as gone.
-	WrittenOff    bool `protobuf:"varint,101,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	WrittenOff bool `protobuf:"varint,101,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// Its --set, each as NAME=VALUE.
+	OwnSettings []string `protobuf:"bytes,140,rep,name=own_settings,json=ownSettings,proto3" json:"own_settings,omitempty"`
+	// About how much of what its replicas store is history.
+	HistoryBytes  int64 `protobuf:"varint,141,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +970,20 @@ func (x *NodeStatus) GetWrittenOff() bool {
 		return x.WrittenOff
 	}
 	return false
+}
+
+func (x *NodeStatus) GetOwnSettings() []string {
+	if x != nil {
+		return x.OwnSettings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHistoryBytes() int64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
 }
 
 // Slowness is why a node is avoided.
@@ -2067,7 +2093,7 @@ var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\")\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\x1a\x1fapi/seampb/system_records.proto\")\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05forceJ\x04\b\x02\x10\x03\"|\n" +
 	"\fInitResponse\x12\x18\n" +
@@ -2076,7 +2102,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissingJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\x0f\n" +
-	"\rStatusRequest\"\x86\x03\n" +
+	"\rStatusRequest\"\xb6\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
@@ -2086,7 +2112,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vunavailable\x18\x06 \x01(\rR\vunavailable\x12!\n" +
 	"\fbadly_spread\x18\x1e \x01(\rR\vbadlySpread\x12\x12\n" +
 	"\x04full\x18\x1f \x01(\rR\x04full\x12,\n" +
-	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12/\n" +
+	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12.\n" +
+	"\x06system\x18\x8c\x01 \x01(\v2\x15.seam.v1.SystemStatusR\x06system\x12/\n" +
 	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\x12\x18\n" +
 	"\aversion\x18\" \x01(\rR\aversionJ\x04\b#\x10$\"\xcd\x01\n" +
 	"\aFinding\x12/\n" +
@@ -2120,7 +2147,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bDISPUTED\x10\b\x12\f\n" +
 	"\bREFUSING\x10\t\x12\v\n" +
 	"\aNO_COPY\x10\n" +
-	"\"\xb9\x06\n" +
+	"\"\x83\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2155,7 +2182,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"overloaded\x12#\n" +
 	"\rother_cluster\x18d \x01(\tR\fotherCluster\x12\x1f\n" +
 	"\vwritten_off\x18e \x01(\bR\n" +
-	"writtenOff\"1\n" +
+	"writtenOff\x12\"\n" +
+	"\fown_settings\x18\x8c\x01 \x03(\tR\vownSettings\x12$\n" +
+	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +
@@ -2300,43 +2329,45 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*DrainResponse)(nil),   // 24: seam.v1.DrainResponse
 	(*RemoveRequest)(nil),   // 25: seam.v1.RemoveRequest
 	(*RemoveResponse)(nil),  // 26: seam.v1.RemoveResponse
-	(*ReplicaInfo)(nil),     // 27: seam.v1.ReplicaInfo
+	(*SystemStatus)(nil),    // 27: seam.v1.SystemStatus
+	(*ReplicaInfo)(nil),     // 28: seam.v1.ReplicaInfo
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	10, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
 	8,  // 1: seam.v1.StatusResponse.findings:type_name -> seam.v1.Finding
-	10, // 2: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
-	0,  // 3: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
-	1,  // 4: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
-	2,  // 5: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
-	11, // 6: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
-	3,  // 7: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	27, // 8: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	19, // 9: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	14, // 10: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
-	17, // 11: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
-	18, // 12: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
-	20, // 13: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	20, // 14: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	4,  // 15: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	6,  // 16: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	12, // 17: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	15, // 18: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	23, // 19: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	25, // 20: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	21, // 21: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
-	5,  // 22: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	7,  // 23: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	13, // 24: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	16, // 25: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	24, // 26: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	26, // 27: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	22, // 28: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	27, // 2: seam.v1.StatusResponse.system:type_name -> seam.v1.SystemStatus
+	10, // 3: seam.v1.StatusResponse.departed:type_name -> seam.v1.NodeStatus
+	0,  // 4: seam.v1.Finding.effect:type_name -> seam.v1.Finding.Effect
+	1,  // 5: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
+	2,  // 6: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
+	11, // 7: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
+	3,  // 8: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
+	28, // 9: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	19, // 10: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	14, // 11: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	17, // 12: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	18, // 13: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	20, // 14: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	20, // 15: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	4,  // 16: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	6,  // 17: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	12, // 18: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	15, // 19: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	23, // 20: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	25, // 21: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	21, // 22: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
+	5,  // 23: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	7,  // 24: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	13, // 25: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	16, // 26: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	24, // 27: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	26, // 28: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	22, // 29: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -2346,6 +2377,7 @@ func file_api_seampb_admin_proto_init() {
 	}
 	file_api_seampb_kv_proto_init()
 	file_api_seampb_legs_proto_init()
+	file_api_seampb_system_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -262,6 +262,8 @@ type RangeOp_Kind int32
 
 const (
 	RangeOp_DESCRIBE RangeOp_Kind = 0
+	// Reads and updates the system keyspace. Only nodes may ask, and the key is empty.
+	RangeOp_SYSTEM RangeOp_Kind = 140
 	// Makes key the first key of a range.
 	RangeOp_SPLIT RangeOp_Kind = 1
 	// Absorbs the right neighbor if the range ends at boundary, and does nothing
@@ -278,15 +280,17 @@ const (
 // Enum value maps for RangeOp_Kind.
 var (
 	RangeOp_Kind_name = map[int32]string{
-		0: "DESCRIBE",
-		1: "SPLIT",
-		2: "MERGE",
-		3: "TRANSFER",
-		4: "HOLDS",
-		5: "KEEP",
+		0:   "DESCRIBE",
+		140: "SYSTEM",
+		1:   "SPLIT",
+		2:   "MERGE",
+		3:   "TRANSFER",
+		4:   "HOLDS",
+		5:   "KEEP",
 	}
 	RangeOp_Kind_value = map[string]int32{
 		"DESCRIBE": 0,
+		"SYSTEM":   140,
 		"SPLIT":    1,
 		"MERGE":    2,
 		"TRANSFER": 3,
@@ -830,6 +834,10 @@ type Request struct {
 	Write   *Write   `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	Read    *Read    `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
 	RangeOp *RangeOp `protobuf:"bytes,4,opt,name=range_op,json=rangeOp,proto3" json:"range_op,omitempty"`
+	// May come with a piece of a span delete.
+	PartOf *SpanDelete `protobuf:"bytes,140,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
+	// For whom a node asks, if the request deletes a span.
+	Actor *Actor `protobuf:"bytes,141,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Comes with a step of a transaction that passes on what ranges have said: votes, or a decision. It is the receiving
 	// store's incarnation as the coordinator had heard of it before it asked them, or 0 if it had not. A store in another
 	// may have been restored since, together with those ranges. It takes a COMMIT only as a question, and refuses the rest.
@@ -892,6 +900,20 @@ func (x *Request) GetRead() *Read {
 func (x *Request) GetRangeOp() *RangeOp {
 	if x != nil {
 		return x.RangeOp
+	}
+	return nil
+}
+
+func (x *Request) GetPartOf() *SpanDelete {
+	if x != nil {
+		return x.PartOf
+	}
+	return nil
+}
+
+func (x *Request) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
 	}
 	return nil
 }
@@ -1491,9 +1513,10 @@ type RangeOp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RangeOp_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.RangeOp_Kind" json:"kind,omitempty"`
 	// May be empty, except in a SPLIT.
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Boundary      []byte `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
-	Store         uint64 `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
+	Key           []byte    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	System        *SystemOp `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
+	Boundary      []byte    `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	Store         uint64    `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1565,13 @@ func (x *RangeOp) GetKey() []byte {
 	return nil
 }
 
+func (x *RangeOp) GetSystem() *SystemOp {
+	if x != nil {
+		return x.System
+	}
+	return nil
+}
+
 func (x *RangeOp) GetBoundary() []byte {
 	if x != nil {
 		return x.Boundary
@@ -1581,6 +1611,8 @@ type Response struct {
 	More bool `protobuf:"varint,12,opt,name=more,proto3" json:"more,omitempty"`
 	// The range after a RangeOp, or as a read that asks to describe it found it.
 	Replica *ReplicaInfo `protobuf:"bytes,13,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The answer to a SystemOp.
+	System []*SystemRecord `protobuf:"bytes,140,rep,name=system,proto3" json:"system,omitempty"`
 	// The read was answered by a replica that did not lead its range.
 	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
 	// The range holds all of the span that was asked for, even if a limit came first.
@@ -1725,6 +1757,13 @@ func (x *Response) GetMore() bool {
 func (x *Response) GetReplica() *ReplicaInfo {
 	if x != nil {
 		return x.Replica
+	}
+	return nil
+}
+
+func (x *Response) GetSystem() []*SystemRecord {
+	if x != nil {
+		return x.System
 	}
 	return nil
 }
@@ -2965,7 +3004,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x1fapi/seampb/system_records.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -2990,12 +3029,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\xc8\x01\n" +
+	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\x9e\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
-	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12%\n" +
+	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12-\n" +
+	"\apart_of\x18\x8c\x01 \x01(\v2\x13.seam.v1.SpanDeleteR\x06partOf\x12%\n" +
+	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
 	"\f_incarnation\"\xc9\x02\n" +
 	"\x05Write\x12\x10\n" +
@@ -3076,19 +3117,21 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +
-	"\x04SEAL\x10\x02\"\xc7\x01\n" +
+	"\x04SEAL\x10\x02\"\x80\x02\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
+	"\x06system\x18\x8c\x01 \x01(\v2\x11.seam.v1.SystemOpR\x06system\x12\x1a\n" +
 	"\bboundary\x18\x03 \x01(\fR\bboundary\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x04R\x05store\"M\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\"Z\n" +
 	"\x04Kind\x12\f\n" +
-	"\bDESCRIBE\x10\x00\x12\t\n" +
+	"\bDESCRIBE\x10\x00\x12\v\n" +
+	"\x06SYSTEM\x10\x8c\x01\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
 	"\x05HOLDS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\xec\x05\n" +
+	"\x04KEEP\x10\x05\"\x9c\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3104,7 +3147,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	" \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06resume\x18\v \x01(\fR\x06resume\x12\x12\n" +
 	"\x04more\x18\f \x01(\bR\x04more\x12.\n" +
-	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12\x1f\n" +
+	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12.\n" +
+	"\x06system\x18\x8c\x01 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x1f\n" +
 	"\vby_follower\x18\x0e \x01(\bR\n" +
 	"byFollower\x12\x14\n" +
 	"\x05whole\x18\x14 \x01(\bR\x05whole\x12$\n" +
@@ -3295,12 +3339,16 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*VoterSets)(nil),        // 30: seam.v1.VoterSets
 	(*VoterSet)(nil),         // 31: seam.v1.VoterSet
 	(*Address)(nil),          // 32: seam.v1.Address
-	(*TxnCommand)(nil),       // 33: seam.v1.TxnCommand
-	(*Moment)(nil),           // 34: seam.v1.Moment
-	(*Condition)(nil),        // 35: seam.v1.Condition
-	(*Item)(nil),             // 36: seam.v1.Item
-	(*TxnReply)(nil),         // 37: seam.v1.TxnReply
-	(*Hold)(nil),             // 38: seam.v1.Hold
+	(*SpanDelete)(nil),       // 33: seam.v1.SpanDelete
+	(*Actor)(nil),            // 34: seam.v1.Actor
+	(*TxnCommand)(nil),       // 35: seam.v1.TxnCommand
+	(*Moment)(nil),           // 36: seam.v1.Moment
+	(*Condition)(nil),        // 37: seam.v1.Condition
+	(*SystemOp)(nil),         // 38: seam.v1.SystemOp
+	(*Item)(nil),             // 39: seam.v1.Item
+	(*SystemRecord)(nil),     // 40: seam.v1.SystemRecord
+	(*TxnReply)(nil),         // 41: seam.v1.TxnReply
+	(*Hold)(nil),             // 42: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3311,50 +3359,54 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	13, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
 	16, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
 	18, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	15, // 8: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	33, // 9: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	14, // 10: seam.v1.Write.sweep:type_name -> seam.v1.Sweep
-	34, // 11: seam.v1.Sweep.losses:type_name -> seam.v1.Moment
-	0,  // 12: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	35, // 13: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	15, // 14: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 15: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 16: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	17, // 17: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 18: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 19: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	21, // 20: seam.v1.Response.error:type_name -> seam.v1.Error
-	36, // 21: seam.v1.Response.item:type_name -> seam.v1.Item
-	36, // 22: seam.v1.Response.items:type_name -> seam.v1.Item
-	25, // 23: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	11, // 24: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	37, // 25: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	38, // 26: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	14, // 27: seam.v1.Response.sweep:type_name -> seam.v1.Sweep
-	20, // 28: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	5,  // 29: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 30: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	24, // 31: seam.v1.Error.route:type_name -> seam.v1.Route
-	23, // 32: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 33: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 34: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 35: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	24, // 36: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 37: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 38: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 39: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 40: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 41: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 42: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 43: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 44: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 45: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 46: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	45, // [45:47] is the sub-list for method output_type
-	43, // [43:45] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
+	34, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
+	15, // 10: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	35, // 11: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	14, // 12: seam.v1.Write.sweep:type_name -> seam.v1.Sweep
+	36, // 13: seam.v1.Sweep.losses:type_name -> seam.v1.Moment
+	0,  // 14: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	37, // 15: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	15, // 16: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 17: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 18: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	17, // 19: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 20: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 21: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	38, // 22: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	21, // 23: seam.v1.Response.error:type_name -> seam.v1.Error
+	39, // 24: seam.v1.Response.item:type_name -> seam.v1.Item
+	39, // 25: seam.v1.Response.items:type_name -> seam.v1.Item
+	25, // 26: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	40, // 27: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	11, // 28: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	41, // 29: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	42, // 30: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	14, // 31: seam.v1.Response.sweep:type_name -> seam.v1.Sweep
+	20, // 32: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	5,  // 33: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 34: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	24, // 35: seam.v1.Error.route:type_name -> seam.v1.Route
+	23, // 36: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 37: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 38: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 39: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	24, // 40: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 41: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 42: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 43: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 44: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 45: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 46: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 47: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 48: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 49: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 50: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3364,6 +3416,7 @@ func file_api_seampb_kv_proto_init() {
 	}
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
+	file_api_seampb_system_records_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}

@@ -30,6 +30,7 @@ type statusJSON struct {
 	Findings        []findingJSON `json:"findings"`
 	// Missing are the stores that hold no replica and are not listed, but have not been declared gone.
 	Missing []string `json:"missing,omitempty"`
+	systemJSON
 }
 
 type findingJSON struct {
@@ -96,7 +97,7 @@ func describeNode(n *seampb.NodeStatus) nodeJSON {
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
-	status := statusJSON{r.Cluster, r.Version, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil}
+	status := statusJSON{r.Cluster, r.Version, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil, describeSystem(r)}
 	for _, n := range r.Departed {
 		if n.State != seampb.NodeStatus_GONE {
 			status.Missing = append(status.Missing, fmt.Sprint(n.Store))
@@ -158,6 +159,7 @@ func (c statusJSON) write(w io.Writer) error {
 		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
 	}
 	c.writeUpgrade(t)
+	c.writeSystem(t)
 	if i := slices.IndexFunc(c.Nodes, func(n nodeJSON) bool { return n.OtherCluster != "" }); i >= 0 {
 		fmt.Fprintf(t, "TWO CLUSTERS: %s. If \"seam init\" was run on wiped nodes, each may have writes that the other lacks.\n"+
 			"Empty no data folder before you have read \"Two clusters meet\" in docs/operations.md.\n", c.Nodes[i].OtherCluster)

@@ -35,7 +35,7 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
-		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn,
+		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn,
 		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
 	})
 	return err
@@ -64,6 +64,7 @@ func (n *Node) serveClients() error {
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
+	n.serveSystem()
 	n.wg.Go(func() {
 		defer close(n.allTaken)
 		n.server.Serve(n.port)

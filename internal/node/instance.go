@@ -85,7 +85,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		return nil, err
 	}
 	in.store, err = store.Start(store.Config{
-		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, Workers: cfg.Workers, Seed: rand.Uint64(),
+		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Halted: n.halted, LostSector: n.lostSector, Recoverer: n.client,
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
@@ -110,7 +110,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(), PastFounding: in.store.PastFounding(),
 			Seeds: cfg.Join, Company: n.company(), Cluster: cfg.Cluster, Versions: cfg.versions(),
 		},
-		DeadAfter: cfg.Settings.NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
+		DeadAfter: in.store.Settings().NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -209,7 +209,7 @@ func (in *instance) facts() *membership.Facts {
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 		Slowness: in.store.Slowness(), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
 		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(), Syncs: in.store.Syncs(),
-		Overloaded: in.n.server.Overloaded(),
+		Overloaded: in.n.server.Overloaded(), OwnSettings: in.n.cfg.Settings.Given(), HistoryBytes: stats.HistoryBytes,
 	}
 	usage.Kept, usage.KeptBytes = in.n.kept().paths, in.n.kept().bytes
 	disk := in.n.diskUsage()

@@ -75,6 +75,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.gauge("clock_offset_seconds", "How far the machine's clock is ahead of the cluster's.", c.n.server.ClockOffset().Seconds())
 	s.store(stats)
+	s.system(c.n, stats, c.n.systemStatus())
 	s.engine(c.engine.get())
 	s.server(c.n.server)
 	s.strangers(c.n)

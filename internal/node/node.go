@@ -29,6 +29,7 @@ import (
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -52,7 +53,8 @@ type Node struct {
 	disk      reading[vfs.DiskUsage]
 	server    *server.Server
 	client    *client.Client // behind the etcd API, relayed reads and the recovery of transactions
-	surveyor  *admin.Client  // behind the console
+	system    *systemapi.Service
+	surveyor  *admin.Client // behind the console
 	web       *preauth.Listener
 	http      *http.Server
 
@@ -128,7 +130,7 @@ func (n *Node) listen() (err error) {
 	plan := memory.PlanFor(n.cfg.Settings.NodeMemory)
 	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
-		Addr: n.addr, Directory: n.directory, Memory: plan,
+		Addr: n.addr, Directory: n.directory, Memory: plan, Audit: n.audit, System: n.systemStatus,
 		Certs: n.certs, Logger: n.cfg.Logger, History: n.history, Relay: n.relay,
 		Disk: func() (total, free int64) {
 			usage := n.disk.get()
@@ -196,6 +198,7 @@ func (n *Node) Failed() <-chan error { return n.failed }
 // Stop transfers its leaderships, finishes the requests in flight, and closes the node.
 // It takes a few seconds at most, and less if ctx ends.
 func (n *Node) Stop(ctx context.Context) error {
+	n.flushAudit(ctx)
 	n.cfg.Logger.Info("handing off leaders before stopping")
 	if left := n.server.ShedLeaders(ctx); left > 0 {
 		n.cfg.Logger.Warn("stopping with leaders that found no successor", "leaders", left)

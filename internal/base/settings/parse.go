@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -47,59 +48,91 @@ func (s *Settings) Definitions() []Definition {
 // one for a name wins.
 func Parse(assignments []string) (Settings, error) {
 	s := Default()
-	given := map[string]bool{}
+	named := map[string]bool{}
 	for _, a := range assignments {
-		name, text, ok := strings.Cut(a, "=")
+		name, text, ok := cut(a)
 		if !ok {
 			return s, fmt.Errorf("setting %q has no value: write NAME=VALUE", a)
 		}
 		if err := s.Set(name, text); err != nil {
 			return s, err
 		}
-		given[name] = true
+		named[name] = true
 	}
-	err := s.reconcile(given)
-	return s, err
+	for _, d := range s.Definitions() {
+		if named[d.Name] {
+			s.given += d.Name + "=" + d.Value() + " "
+		}
+	}
+	for _, p := range s.pairs() {
+		if err := p.reconcile(s.Given()); err != nil {
+			return s, err
+		}
+	}
+	return s, nil
+}
+
+func cut(assignment string) (name, text string, ok bool) {
+	name, text, ok = strings.Cut(assignment, "=")
+	return strings.TrimSpace(name), strings.TrimSpace(text), ok
+}
+
+// Definition finds a setting by its name.
+func (s *Settings) Definition(name string) (Definition, error) {
+	definitions := s.Definitions()
+	i := slices.IndexFunc(definitions, func(d Definition) bool { return d.Name == name })
+	if i < 0 {
+		return Definition{}, unknown(name, definitions)
+	}
+	return definitions[i], nil
 }
 
 // Set changes one setting, without regard to the others.
 func (s *Settings) Set(name, text string) error {
-	definitions := s.Definitions()
-	i := slices.IndexFunc(definitions, func(d Definition) bool { return d.Name == name })
-	if i < 0 {
-		return unknown(name, definitions)
+	d, err := s.Definition(name)
+	if err != nil {
+		return err
 	}
-	if err := definitions[i].value.set(text); err != nil {
+	if err := d.value.set(text); err != nil {
 		return fmt.Errorf("setting %s: %w", name, err)
 	}
 	return nil
 }
 
-// reconcile moves a default out of the way of a setting that was given, so
+// A pair is two settings of which the first must not be above the second.
+type pair struct {
+	lowName, highName string
+	low, high         *int64
+}
+
+func (s *Settings) pairs() []pair {
+	return []pair{
+		{"range.min-bytes", "range.max-bytes", &s.RangeMinBytes, &s.RangeMaxBytes},
+		{"range.cold-load", "range.split-load", &s.RangeColdLoad, &s.RangeSplitLoad},
+	}
+}
+
+// reconcile moves a setting that was not given out of the way of one that was, so
 // that any one setting works alone.
-func (s *Settings) reconcile(given map[string]bool) error {
-	if !given["range.min-bytes"] {
-		s.RangeMinBytes = min(s.RangeMinBytes, s.RangeMaxBytes/4)
+func (p pair) reconcile(given []string) error {
+	low, hasLow := Lookup(given, p.lowName)
+	high, hasHigh := Lookup(given, p.highName)
+	if !hasLow {
+		*p.low = min(*p.low, max(1, *p.high/4))
 	}
-	if !given["range.max-bytes"] {
-		s.RangeMaxBytes = max(s.RangeMaxBytes, s.RangeMinBytes*4)
+	if !hasHigh {
+		*p.high = max(*p.high, *p.low*4)
 	}
-	if !given["range.cold-load"] {
-		s.RangeColdLoad = min(s.RangeColdLoad, max(1, s.RangeSplitLoad/4))
-	}
-	if !given["range.split-load"] {
-		s.RangeSplitLoad = max(s.RangeSplitLoad, s.RangeColdLoad*4)
-	}
-	switch {
-	case s.RangeMinBytes > s.RangeMaxBytes:
-		return fmt.Errorf("range.min-bytes (%s) is above range.max-bytes (%s)", size{to: &s.RangeMinBytes}, size{to: &s.RangeMaxBytes})
-	case s.RangeColdLoad > s.RangeSplitLoad:
-		return fmt.Errorf("range.cold-load (%d) is above range.split-load (%d)", s.RangeColdLoad, s.RangeSplitLoad)
+	if *p.low > *p.high {
+		return fmt.Errorf("%s (%s) is above %s (%s)", p.lowName, low, p.highName, high)
 	}
 	return nil
 }
 
 func unknown(name string, definitions []Definition) error {
+	if name == "replicas" {
+		return errors.New("replicas cannot be set yet: every range has three")
+	}
 	var all, kin []string
 	family, _, _ := strings.Cut(name, ".")
 	for _, d := range definitions {

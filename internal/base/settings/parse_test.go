@@ -25,7 +25,8 @@ func TestParse(t *testing.T) {
 	} {
 		want := Default()
 		tc.want(&want)
-		if got, err := Parse(strings.Fields(tc.set)); err != nil || got != want {
+		got, err := Parse(strings.Fields(tc.set))
+		if want.given = got.given; err != nil || got != want {
 			t.Errorf("%q: got %+v, %v; want %+v", tc.set, got, err, want)
 		}
 	}
@@ -67,7 +68,8 @@ func FuzzParse(f *testing.F) {
 		for _, d := range s.Definitions() {
 			written = append(written, d.Name+"="+d.Value())
 		}
-		if again, err := Parse(written); err != nil || again != s {
+		again, err := Parse(written)
+		if again.given = s.given; err != nil || again != s {
 			t.Fatalf("%q was read back as %+v, %v", written, again, err)
 		}
 	})

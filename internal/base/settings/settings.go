@@ -1,9 +1,9 @@
-// Package settings holds what an operator may change with --set.
+// Package settings holds what an operator may change: for one node with --set, or for all with "seam config set".
 package settings
 
 import "time"
 
-// Settings are fixed for the life of a process. Nodes may differ: nothing that
+// Settings are those in force on one node. Nodes may differ: nothing that
 // replicas must agree on is read from here while applying the log.
 type Settings struct {
 	RangeMaxBytes   int64         // range.max-bytes
@@ -26,6 +26,9 @@ type Settings struct {
 	NodeMemory     int64 // node.memory
 	SnapshotBudget int64 // snapshot.max-staged-bytes
 	SnapshotRate   int64 // snapshot.rate, bytes a second sent by one store
+
+	// given is what Given returns, joined so that Settings can be compared.
+	given string
 }
 
 // Default returns the settings of a node started without --set.

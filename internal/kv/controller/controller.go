@@ -108,11 +108,19 @@ type Pacing struct {
 // NewPacing returns a store's Pacing. Each of its replicas adds reconcileShare to the time
 // between two reconciliations of an idle range.
 func NewPacing(s *settings.Settings, reconcileShare time.Duration) *Pacing {
-	allowance := placement.DeletedMoves(s)
 	return &Pacing{
 		reconcileShare: reconcileShare, merges: rate.NewLimiter(mergesPerSecond, mergesPerSecond/10),
-		deletedMoves: rate.NewLimiter(rate.Limit(float64(allowance)/max(s.HistoryKeep, time.Second).Seconds()), int(allowance)),
+		deletedMoves: rate.NewLimiter(deletedMoveRate(s), int(placement.DeletedMoves(s))),
 	}
+}
+
+// Adjust follows a change of the settings.
+func (p *Pacing) Adjust(s *settings.Settings, now time.Duration) {
+	p.deletedMoves.SetLimitAt(time.Unix(0, int64(now)), deletedMoveRate(s))
+}
+
+func deletedMoveRate(s *settings.Settings) rate.Limit {
+	return rate.Limit(float64(placement.DeletedMoves(s)) / max(s.HistoryKeep, time.Second).Seconds())
 }
 
 // Config is what a Controller works with.

@@ -21,16 +21,26 @@ const (
 	reclaimEvery = 30 * time.Second
 )
 
-// raiseThresholds reports whether it proposed to.
-func (ctl *Controller) raiseThresholds() bool {
-	d, h := ctl.data(), ctl.requestThresholds()
-	keep := int64(max(ctl.env.Settings().HistoryKeep, minHistory))
-	history := ctl.env.Peers.Expired(time.Duration(keep))
+// HistoryKept is how old history is before it is collected, unless it is pinned.
+func HistoryKept(s *settings.Settings) time.Duration { return max(s.HistoryKeep, minHistory) }
+
+// worthRaising reports whether the range has reason to raise its GC threshold to a time.
+func (ctl *Controller) worthRaising(history int64) bool {
+	d, keep := ctl.data(), int64(HistoryKept(ctl.env.Settings()))
 	deleted := d.WorthReclaiming(history) && history >= d.GCThreshold+min(keep/2, int64(reclaimEvery))
 	soonVacant := history < d.VacantAt && d.VacantAt < history+min(keep/2, int64(reclaimEvery)) // and then far cheaper to clear
-	if !soonVacant && (deleted || d.WorthCollecting(history, keep) && history >= d.GCThreshold+keep/2) {
+	return !soonVacant && (deleted || d.WorthCollecting(history, keep) && history >= d.GCThreshold+keep/2)
+}
+
+// raiseThresholds reports whether it proposed to.
+func (ctl *Controller) raiseThresholds() bool {
+	h, aged := ctl.requestThresholds(), ctl.env.Peers.Expired(HistoryKept(ctl.env.Settings()))
+	switch history := min(aged, ctl.env.HistoryFloor()); {
+	case ctl.worthRaising(history):
 		h = cmp.Or(h, &wire.Thresholds{})
 		h.History = history
+	case ctl.worthRaising(aged):
+		ctl.env.System.HorizonWanted.Store(true)
 	}
 	if h != nil {
 		ctl.propose(&wire.Change{Thresholds: h})
@@ -76,6 +86,9 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	d, keep := ctl.data(), ctl.env.Settings().RequestKeep
 	marks, elapsed := ctl.state().RequestMarks, ctl.env.Peers.Witnessed()-ctl.meter.markedAt
 	if d.RequestsSince == 0 && !d.InDoubt() || len(marks) > 0 && elapsed < min(keep/marksPerKeep, longestUnlogged) {
+		return nil
+	}
+	if ctl.env.SystemStale() { // request.keep may have been raised
 		return nil
 	}
 	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)

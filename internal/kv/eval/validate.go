@@ -149,6 +149,10 @@ func validateRead(r *seampb.Read) *seampb.Error {
 func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 	switch op.Kind {
 	case seampb.RangeOp_DESCRIBE:
+	case seampb.RangeOp_SYSTEM:
+		if len(op.Key) > 0 || op.System == nil {
+			return invalid("an operation on the system keyspace needs its SystemOp, and an empty key")
+		}
 	case seampb.RangeOp_SPLIT:
 		return validateKey(op.Key)
 	case seampb.RangeOp_MERGE:

@@ -9,6 +9,7 @@ package rangestate
 
 import (
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -82,12 +83,24 @@ func (s State) Apply(c *wire.Change, at Position) State {
 		next := s.edit()
 		next.RequestMarks = c.Thresholds.RequestMarks
 		return next
+	case c.System != nil && s.Range.Id == FirstRange:
+		return s.updateSystem(c.System)
 	case c.GrantIds != nil && s.Range.Id == FirstRange:
 		next := s.edit()
 		next.NextRangeId += IDBlock
 		return next
 	}
 	return s
+}
+
+func (s State) updateSystem(u *seampb.SystemUpdate) State {
+	records, changed := system.Records(s.System).Apply(u)
+	if !changed {
+		return s
+	}
+	next := s.edit()
+	next.System = records
+	return next
 }
 
 // edit returns a copy that the caller may change.

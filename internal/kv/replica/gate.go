@@ -37,7 +37,7 @@ type View struct {
 	Closed     int64
 	LiveBytes  int64
 	// StoredBytes is the most that a snapshot would carry, and DataBytes the part that is not history.
-	StoredBytes, DataBytes int64
+	StoredBytes, DataBytes, HistoryBytes int64
 	// Leader is a store, or 0.
 	Leader, Term uint64
 	// Members is the configuration by which the replica counts words.
@@ -139,7 +139,7 @@ func (r *Replica) newView() *View {
 		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, gcThreshold: r.data.GCThreshold, tombstones: r.data.Tombstones,
 		frozenDurably: r.state == Frozen && r.raft.Durable() >= r.rangeState.Frozen.At.Index,
 		snapshots:     r.snapshots, span: r.span,
-		StoredBytes: r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(),
+		StoredBytes: r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(), HistoryBytes: r.data.GarbageBytes,
 		Holds: r.data.Holds.View(), Decisions: r.data.Holds.Decisions(),
 	}
 	r.env.Peers.MayClose(v.Closed)

@@ -20,6 +20,8 @@ func (q *requests) handleRangeOp(c Call) {
 			r.leading.ReconcileIn(0)
 		}
 		q.park(c, "the split is not done yet")
+	case seampb.RangeOp_SYSTEM:
+		q.handleSystemOp(c, op.System)
 	case seampb.RangeOp_HOLDS:
 		q.listHolds(c, op)
 	case seampb.RangeOp_MERGE:

@@ -89,7 +89,7 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
-	case at < v.gcThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep):
+	case at < v.gcThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
 	case at > max(v.Closed, now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"

@@ -2,9 +2,7 @@ package replica
 
 import (
 	"math"
-	"slices"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -55,12 +53,6 @@ func spanDeleteKey(rangeID uint64, name []byte) []byte {
 func (t *spanDeleteRecords) replace(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
 	t.update(w, rangeID, mvcc.Tombstones{})
 	t.update(w, rangeID, now)
-}
-
-// deletesSpan reports whether a write may leave a tombstone, now or when it is resolved.
-func deletesSpan(w *seampb.Write) bool {
-	return w.Mutation.Kind == seampb.Mutation_DELETE_SPAN ||
-		slices.ContainsFunc(w.Txn.GetLegs(), func(l *seampb.Leg) bool { return l.IsSpan() && len(l.Writes) > 0 })
 }
 
 // tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.

@@ -52,7 +52,7 @@ func (q *requests) handleWrite(c Call) {
 	case !q.admitWork(&c), w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case deletesSpan(w) && tooManyTombstones(r.data.Tombstones, r.env.Settings().NodeMemory):
+	case w.DeletesSpan() && tooManyTombstones(r.data.Tombstones, r.env.Settings().NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
 	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")

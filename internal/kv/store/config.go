@@ -44,6 +44,8 @@ type Config struct {
 	Halted []*ReplicaError
 	// LostSector, if set, is a place in a table that has proved to be unreadable for good.
 	LostSector *ReadError
+	// SystemPolled promises calls of AdoptSystem, and makes collection wait for them. Only tests that have no pins leave it unset.
+	SystemPolled bool
 	// Seed must be fresh randomness at each start.
 	Seed      uint64
 	Runtime   Runtime

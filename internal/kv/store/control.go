@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/snapshot/transfer"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -48,13 +49,17 @@ type control struct {
 
 func newControl(s *Store, firstTransfer uint64) *control {
 	c := &control{store: s}
-	budget, largestChunk := s.env.Settings().SnapshotBudget, min(s.env.Settings().SnapshotRate, 512<<10)
-	c.sender = transfer.NewSender(c, transfer.SenderOptions{
-		FirstID: firstTransfer, ChunkBytes: int(min(budget/16, largestChunk)), NeededChunkBytes: int(min(budget, largestChunk)),
-		BytesPerSecond: s.env.Settings().SnapshotRate, Fail: s.readFailed, Logger: s.env.Logger,
-	})
+	c.sender = transfer.NewSender(c, s.senderOptions(firstTransfer))
 	c.receiver = transfer.NewReceiver(c, s.staging, installer{s})
 	return c
+}
+
+func (s *Store) senderOptions(firstTransfer uint64) transfer.SenderOptions {
+	budget, largestChunk := s.env.Settings().SnapshotBudget, min(s.env.Settings().SnapshotRate, 512<<10)
+	return transfer.SenderOptions{
+		FirstID: firstTransfer, ChunkBytes: int(min(budget/16, largestChunk)), NeededChunkBytes: int(min(budget, largestChunk)),
+		BytesPerSecond: s.env.Settings().SnapshotRate, Fail: s.readFailed, Logger: s.env.Logger,
+	}
 }
 
 func (c *control) Post(fn func()) {
@@ -212,7 +217,8 @@ func (c *control) Now() time.Duration { return c.now }
 func (c *control) Go(work, then func()) { c.paced(TaskSnapshot, snapshotPace, work, then) }
 
 func (c *control) Send(store uint64, t *wire.Transfer) {
-	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: len(t.Chunk)+len(t.Header.GetAttachment()) > 16<<10})
+	size := len(t.Chunk) + len(t.Header.GetAttachment()) + system.Records(t.Header.GetRangeState().GetSystem()).Bytes()
+	c.store.send(&wire.Batch{To: store, Transfer: t, Bulk: size > 16<<10})
 }
 
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {

@@ -124,8 +124,8 @@ type Stats struct {
 	Halted int
 	// Relayed counts the peers that answer only through a third store.
 	Relayed int
-	// DataBytes is what the replicas store, less the history that will expire.
-	DataBytes int64
+	// DataBytes is what the replicas store, less the history that will expire, which is HistoryBytes.
+	DataBytes, HistoryBytes int64
 	// Wrong replicas are diverged and not yet replaced, and Disputed ones may be wrong.
 	Wrong, Disputed int
 	// Load is the requests a second at the ranges that the store leads.
@@ -157,6 +157,7 @@ func (s *Store) Stats() Stats {
 		}
 		stats.Replicas++
 		stats.DataBytes += v.DataBytes
+		stats.HistoryBytes += v.HistoryBytes
 		stats.Holds, stats.Decisions = stats.Holds+v.Holds.Len(), stats.Decisions+v.Decisions
 		for h := range v.Holds.All() {
 			stats.OldestHold = max(stats.OldestHold, s.runtime.Mono()-h.At)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -33,6 +34,7 @@ import (
 // Store is safe for concurrent use.
 type Store struct {
 	env         replica.Env
+	ownSettings settings.Settings
 	runtime     Runtime
 	network     Network
 	syncCounter SyncCounter
@@ -82,7 +84,7 @@ type Store struct {
 // Open opens the store in a folder. An empty folder becomes a new store with a
 // new ID, so that nobody counts on what an earlier one held.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{runtime: cfg.Runtime, network: cfg.Network}
+	s := &Store{ownSettings: cfg.Settings, runtime: cfg.Runtime, network: cfg.Network}
 	s.env.SetSettings(&cfg.Settings)
 	s.env.Directory, s.env.Cluster, s.env.Logger = cfg.Directory, cfg.Cluster, cfg.Logger
 	s.env.Doubtful, s.env.Disks, s.env.Versions = cfg.Doubtful, cfg.Disks, cfg.Versions
@@ -107,6 +109,9 @@ func Open(cfg Config) (*Store, error) {
 	s.keeper = keeper{cfg.FS, cfg.FS.PathJoin(cfg.Dir, DivergedFolder)}
 	s.env.Keep, s.env.Recoverer = s.keeper.keep, cfg.Recoverer
 	err := s.openFiles(cfg, random)
+	if err == nil && cfg.SystemPolled {
+		err = s.loadSystem()
+	}
 	if err == nil {
 		err = s.openReplicas(cfg, random)
 	}

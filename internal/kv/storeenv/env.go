@@ -39,6 +39,7 @@ type Env struct {
 	Logger    *slog.Logger
 	Counters  Counters
 	Ages      Ages
+	System    System
 
 	settings atomic.Pointer[settings.Settings]
 	space    atomic.Int32

@@ -383,6 +383,8 @@ type RangeState struct {
 	Frozen *Freeze `protobuf:"bytes,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Only in the first range, which no merge can remove.
 	NextRangeId uint64 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
+	// The system keyspace, which is also only there.
+	System []*seampb.SystemRecord `protobuf:"bytes,140,rep,name=system,proto3" json:"system,omitempty"`
 	// The replicas whose data is wrong, each until it is removed.
 	Diverged     []uint64      `protobuf:"varint,7,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	Incarnations *Incarnations `protobuf:"bytes,8,opt,name=incarnations,proto3" json:"incarnations,omitempty"`
@@ -476,6 +478,13 @@ func (x *RangeState) GetNextRangeId() uint64 {
 		return x.NextRangeId
 	}
 	return 0
+}
+
+func (x *RangeState) GetSystem() []*seampb.SystemRecord {
+	if x != nil {
+		return x.System
+	}
+	return nil
 }
 
 func (x *RangeState) GetDiverged() []uint64 {
@@ -1370,17 +1379,18 @@ type Change struct {
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Split      *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
 	// The right half of an open split.
-	SettleSplit uint64             `protobuf:"varint,3,opt,name=settle_split,json=settleSplit,proto3" json:"settle_split,omitempty"`
-	CloseSplit  uint64             `protobuf:"varint,4,opt,name=close_split,json=closeSplit,proto3" json:"close_split,omitempty"`
-	Begin       *seampb.Descriptor `protobuf:"bytes,5,opt,name=begin,proto3" json:"begin,omitempty"`
-	Freeze      *Attempt           `protobuf:"bytes,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Commit      *Commit            `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Abort       *Attempt           `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
-	Thaw        *Attempt           `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
-	CloseMerge  *Attempt           `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
-	Members     *MemberChange      `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
-	Thresholds  *Thresholds        `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
-	GrantIds    *IDRequest         `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
+	SettleSplit uint64               `protobuf:"varint,3,opt,name=settle_split,json=settleSplit,proto3" json:"settle_split,omitempty"`
+	CloseSplit  uint64               `protobuf:"varint,4,opt,name=close_split,json=closeSplit,proto3" json:"close_split,omitempty"`
+	Begin       *seampb.Descriptor   `protobuf:"bytes,5,opt,name=begin,proto3" json:"begin,omitempty"`
+	Freeze      *Attempt             `protobuf:"bytes,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Commit      *Commit              `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Abort       *Attempt             `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
+	Thaw        *Attempt             `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
+	CloseMerge  *Attempt             `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
+	Members     *MemberChange        `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
+	Thresholds  *Thresholds          `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
+	GrantIds    *IDRequest           `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
+	System      *seampb.SystemUpdate `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
 	// The replicas whose data is wrong.
 	Diverged []uint64       `protobuf:"varint,14,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	Record   *Incarnations  `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
@@ -1518,6 +1528,13 @@ func (x *Change) GetThresholds() *Thresholds {
 func (x *Change) GetGrantIds() *IDRequest {
 	if x != nil {
 		return x.GrantIds
+	}
+	return nil
+}
+
+func (x *Change) GetSystem() *seampb.SystemUpdate {
+	if x != nil {
+		return x.System
 	}
 	return nil
 }
@@ -2044,7 +2061,7 @@ var File_internal_kv_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\"\xa4\x02\n" +
+	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1fapi/seampb/system_records.proto\"\xa4\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12 \n" +
@@ -2063,7 +2080,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcf\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xff\x04\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -2072,7 +2089,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06splits\x18\x03 \x03(\v2\x17.seam.wire.v1.OpenSplitR\x06splits\x12-\n" +
 	"\x05merge\x18\x04 \x01(\v2\x17.seam.wire.v1.OpenMergeR\x05merge\x12,\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
-	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12\x1a\n" +
+	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12.\n" +
+	"\x06system\x18\x8c\x01 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x1a\n" +
 	"\bdiverged\x18\a \x03(\x04R\bdiverged\x12>\n" +
 	"\fincarnations\x18\b \x01(\v2\x1a.seam.wire.v1.IncarnationsR\fincarnations\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
@@ -2157,7 +2175,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
 	"\x06spills\x18d \x01(\bR\x06spills\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\xf7\a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\xa7\b\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2178,7 +2196,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"thresholds\x18\f \x01(\v2\x18.seam.wire.v1.ThresholdsR\n" +
 	"thresholds\x124\n" +
-	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12\x1a\n" +
+	"\tgrant_ids\x18\r \x01(\v2\x17.seam.wire.v1.IDRequestR\bgrantIds\x12.\n" +
+	"\x06system\x18\x8c\x01 \x01(\v2\x15.seam.v1.SystemUpdateR\x06system\x12\x1a\n" +
 	"\bdiverged\x18\x0e \x03(\x04R\bdiverged\x122\n" +
 	"\x06record\x18\x0f \x01(\v2\x1a.seam.wire.v1.IncarnationsR\x06record\x126\n" +
 	"\adispute\x18< \x01(\x0e2\x1c.seam.wire.v1.Change.DisputeR\adispute\x12-\n" +
@@ -2270,7 +2289,9 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*IDRequest)(nil),           // 23: seam.wire.v1.IDRequest
 	(*Incarnations_Member)(nil), // 24: seam.wire.v1.Incarnations.Member
 	(*seampb.Descriptor)(nil),   // 25: seam.v1.Descriptor
-	(*seampb.Write)(nil),        // 26: seam.v1.Write
+	(*seampb.SystemRecord)(nil), // 26: seam.v1.SystemRecord
+	(*seampb.Write)(nil),        // 27: seam.v1.Write
+	(*seampb.SystemUpdate)(nil), // 28: seam.v1.SystemUpdate
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
@@ -2279,41 +2300,43 @@ var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	12, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
 	14, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
 	15, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
-	7,  // 6: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
-	6,  // 7: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
-	6,  // 8: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
-	24, // 9: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	25, // 10: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	25, // 11: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	4,  // 12: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	13, // 13: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	13, // 14: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	4,  // 15: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	26, // 16: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	19, // 17: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	25, // 18: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	13, // 19: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	20, // 20: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	13, // 21: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	13, // 22: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	13, // 23: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	21, // 24: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	22, // 25: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	23, // 26: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	7,  // 27: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 28: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 29: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	6,  // 30: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	18, // 31: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
-	15, // 32: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	25, // 33: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 34: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 35: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 6: seam.wire.v1.RangeState.system:type_name -> seam.v1.SystemRecord
+	7,  // 7: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
+	6,  // 8: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
+	6,  // 9: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
+	24, // 10: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	25, // 11: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	25, // 12: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 13: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	13, // 14: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	13, // 15: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 16: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	27, // 17: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	19, // 18: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	25, // 19: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	13, // 20: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	20, // 21: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	13, // 22: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	13, // 23: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	13, // 24: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	21, // 25: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	22, // 26: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	23, // 27: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	28, // 28: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
+	7,  // 29: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 30: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 31: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 32: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 33: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
+	15, // 34: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	25, // 35: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 36: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 37: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }

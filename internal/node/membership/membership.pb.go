@@ -405,6 +405,10 @@ type Usage struct {
 	DataBytes int64 `protobuf:"varint,40,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	DiskBytes int64 `protobuf:"varint,41,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	FreeBytes int64 `protobuf:"varint,42,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The bytes that are history.
+	HistoryBytes int64 `protobuf:"varint,141,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// Its node's --set, each as NAME=VALUE.
+	OwnSettings []string `protobuf:"bytes,140,rep,name=own_settings,json=ownSettings,proto3" json:"own_settings,omitempty"`
 	// The store's clock, if committed timestamps hold that ahead of the wall clocks.
 	ClockFloor int64 `protobuf:"fixed64,50,opt,name=clock_floor,json=clockFloor,proto3" json:"clock_floor,omitempty"`
 	// Each replica is named a few times at most, so all stores' lists together are
@@ -534,6 +538,20 @@ func (x *Usage) GetFreeBytes() int64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *Usage) GetHistoryBytes() int64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetOwnSettings() []string {
+	if x != nil {
+		return x.OwnSettings
+	}
+	return nil
 }
 
 func (x *Usage) GetClockFloor() int64 {
@@ -1826,7 +1844,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0efolder_version\x18n \x01(\rR\rfolderVersion\x12\x14\n" +
-	"\x05build\x18o \x01(\tR\x05build\"\xfd\x04\n" +
+	"\x05build\x18o \x01(\tR\x05build\"\xc7\x05\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
@@ -1842,7 +1860,9 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18) \x01(\x03R\tdiskBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18* \x01(\x03R\tfreeBytes\x12\x1f\n" +
+	"free_bytes\x18* \x01(\x03R\tfreeBytes\x12$\n" +
+	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\x12\"\n" +
+	"\fown_settings\x18\x8c\x01 \x03(\tR\vownSettings\x12\x1f\n" +
 	"\vclock_floor\x182 \x01(\x10R\n" +
 	"clockFloor\x12,\n" +
 	"\btroubles\x18\x1e \x03(\v2\x10.seam.v1.TroubleR\btroubles\x12\x18\n" +

@@ -95,6 +95,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.DataBytes = m.DataBytes
 	r.DiskBytes = m.DiskBytes
 	r.FreeBytes = m.FreeBytes
+	r.HistoryBytes = m.HistoryBytes
 	r.ClockFloor = m.ClockFloor
 	r.Stalled = m.Stalled
 	r.KeptBytes = m.KeptBytes
@@ -118,6 +119,11 @@ func (m *Usage) CloneVT() *Usage {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Missed = tmpContainer
+	}
+	if rhs := m.OwnSettings; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OwnSettings = tmpContainer
 	}
 	if rhs := m.Troubles; rhs != nil {
 		tmpContainer := make([]*seampb.Trouble, len(rhs))
@@ -741,6 +747,18 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.OtherCluster != that.OtherCluster {
+		return false
+	}
+	if len(this.OwnSettings) != len(that.OwnSettings) {
+		return false
+	}
+	for i, vx := range this.OwnSettings {
+		vy := that.OwnSettings[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HistoryBytes != that.HistoryBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1604,6 +1622,24 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.OwnSettings) > 0 {
+		for iNdEx := len(m.OwnSettings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwnSettings[iNdEx])
+			copy(dAtA[i:], m.OwnSettings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnSettings[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.OtherCluster) > 0 {
 		i -= len(m.OtherCluster)
@@ -3150,6 +3186,15 @@ func (m *Usage) SizeVT() (n int) {
 	l = len(m.OtherCluster)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OwnSettings) > 0 {
+		for _, s := range m.OwnSettings {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4881,6 +4926,57 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherCluster = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnSettings", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnSettings = append(m.OwnSettings, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8855,6 +8951,61 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OtherCluster = stringValue
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnSettings", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OwnSettings = append(m.OwnSettings, stringValue)
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

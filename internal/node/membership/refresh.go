@@ -75,6 +75,15 @@ func (m *Membership) Refresh() {
 	m.logChanges(old, view)
 }
 
+// SetDeadAfter replaces Config.DeadAfter.
+func (m *Membership) SetDeadAfter(d time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.roster.deadAfter != d {
+		m.roster.deadAfter, m.pending = d, urgent
+	}
+}
+
 // publish gives this store's facts a new version, if they have changed enough or
 // if a rumor has a higher one.
 func (m *Membership) publish(now time.Time) {
@@ -118,7 +127,7 @@ func startles(now, was *Usage) bool {
 }
 
 // differs ignores a change of load within a twentieth, of a slow store's wait within a half,
-// of data within a fiftieth, and of room within a hundredth of the disk.
+// of data within a fiftieth, of history within a tenth, and of room within a hundredth of the disk.
 func differs(now, was *Usage) bool {
 	now = now.CloneVT()
 	now.Syncs = was.Syncs
@@ -130,6 +139,9 @@ func differs(now, was *Usage) bool {
 	}
 	if high := max(now.DataBytes, was.DataBytes); high-min(now.DataBytes, was.DataBytes) <= high/50 {
 		now.DataBytes = was.DataBytes
+	}
+	if high := max(now.HistoryBytes, was.HistoryBytes); high-min(now.HistoryBytes, was.HistoryBytes) <= max(high/10, now.DataBytes/50) {
+		now.HistoryBytes = was.HistoryBytes
 	}
 	if max(now.FreeBytes-was.FreeBytes, was.FreeBytes-now.FreeBytes) <= now.DiskBytes/100 {
 		now.FreeBytes = was.FreeBytes

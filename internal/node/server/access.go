@@ -152,6 +152,9 @@ func (s *Server) logAction(ctx context.Context, action string, req proto.Message
 		attrs = append(attrs, "err", status.Convert(err).Message())
 	}
 	s.cfg.Logger.Info(message, attrs...)
+	if err == nil {
+		s.auditAction(ctx, action, req)
+	}
 }
 
 func summary(req proto.Message) string {

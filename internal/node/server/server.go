@@ -24,6 +24,7 @@ import (
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/node/systemapi"
 )
 
 // Store is what the services need of a store.
@@ -67,6 +68,10 @@ type Config struct {
 	Logger *slog.Logger
 	// History is the node's.
 	History *history.History
+	// Audit, if set, prepares an entry of the audit trail, as systemapi.Service does.
+	Audit func(trail systemapi.Trail, id uint64, by *seampb.Actor, action, detail string) (record func())
+	// System, if set, describes the node's copy of the settings and pins.
+	System func() *seampb.SystemStatus
 	// Disk returns the size and the free space of the data folder's disk.
 	Disk func() (total, free int64)
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.

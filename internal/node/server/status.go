@@ -47,6 +47,7 @@ func describe(m membership.Member) *health.Node {
 	}}
 	if m.Status == placement.Live {
 		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
+		node.OwnSettings, node.HistoryBytes = u.GetOwnSettings(), u.GetHistoryBytes()
 		node.Overloaded, node.OtherCluster = u.GetOverloaded(), u.GetOtherCluster()
 		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
 		node.OldDisks = u.GetOldDisks()
@@ -105,6 +106,9 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 	}
 	resp := s.judge(members.View())
 	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
+	if s.cfg.System != nil {
+		resp.System = s.cfg.System()
+	}
 	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
 		return nil, errNoStore // its view of the cluster has stopped too
 	}

@@ -175,11 +175,11 @@ func (st *stream) awaitTurn(batch *seampb.RequestBatch) error {
 // are forbidden, or to be relayed.
 func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Request) {
 	for i, req := range reqs {
-		err := permit(st.grant, req)
+		err := st.permit(req)
 		if err == nil && req.Write.GetTxn() != nil {
 			err = st.admitStep(req.Write)
 		}
-		if changesRange(req.RangeOp) {
+		if changesRange(req.RangeOp) && !req.IsSystemOp() {
 			st.s.logAction(st.ctx, "RangeOp", req.RangeOp, err)
 		}
 		switch {

@@ -60,10 +60,12 @@ func (b *budget) give(c *caller, cost int64) {
 
 // ticket follows some requests of one kind through the store.
 type ticket struct {
-	s       *Server
-	caller  *caller
-	to      Responder
-	writes  bool
+	s      *Server
+	caller *caller
+	to     Responder
+	writes bool
+	// A node's poll of the system keyspace is left out of the figures about clients.
+	poll    bool
 	arrived time.Duration
 	// A response does not tell which request it ends. So each gives back the least, and the last the rest.
 	price    price
@@ -84,6 +86,10 @@ func (t *ticket) Respond(resp *seampb.Response) {
 		refund += t.price.all - t.price.n*t.price.least
 	}
 	t.s.budget.give(t.caller, refund)
+	if t.poll {
+		t.to.Respond(resp)
+		return
+	}
 	if now := time.Since(t.s.epoch); t.writes {
 		t.s.metrics.Writes.observe(now - t.arrived)
 	} else {
@@ -117,7 +123,9 @@ func (t *ticket) Caller() any {
 
 // submit keeps for this goroutine the last group of reads, and any that no other is free for.
 func (t *ticket) submit(reqs []*seampb.Request) {
-	t.s.hot.note(reqs, t.arrived)
+	if t.poll = len(reqs) == 1 && reqs[0].IsSystemOp(); !t.poll {
+		t.s.hot.note(reqs, t.arrived)
+	}
 	for ; !t.writes && len(reqs) > readGroup; reqs = reqs[readGroup:] {
 		group := slices.Clone(reqs[:readGroup])
 		select {
@@ -147,7 +155,7 @@ func (s *Server) submit(reqs []*seampb.Request, to Responder) (why string) {
 	if members := s.members.Load(); members != nil && !s.ended.Load() { // an ended store says so itself
 		why = members.View().Refusal()
 	}
-	if why == "" && !s.withStore(func(st Store) { st.Submit(reqs, to) }) {
+	if why == "" && !s.withStore(func(st Store) { s.submitAudited(st, reqs, to) }) {
 		why = "the node's store is not running"
 	}
 	return why

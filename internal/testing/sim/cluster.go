@@ -46,6 +46,10 @@ type Config struct {
 	//
 	// See journal/transactions.md.
 	Transactions bool
+	// Pins has the nodes poll the system keyspace, and the storms create pins and read at them.
+	//
+	// See journal/pins.md.
+	Pins bool
 	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
 	//
 	// It slows a run, so one seed in three has it. It catches the bug of journal/f01-votes-for-an-unsynced-log.md.

@@ -59,6 +59,9 @@ func (w *workload) start() {
 	if w.c.config.Transactions {
 		w.startTransfers()
 	}
+	if w.c.config.Pins {
+		w.startPins()
+	}
 	if w.c.config.WrongClock {
 		w.repeat(time.Second, w.pushTime)
 	}

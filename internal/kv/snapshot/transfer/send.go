@@ -90,6 +90,9 @@ func NewSender(host Host, options SenderOptions) *Sender {
 	return &Sender{host: host, options: options, nextID: options.FirstID}
 }
 
+// SetOptions changes all but FirstID.
+func (s *Sender) SetOptions(options SenderOptions) { s.options = options }
+
 // Offer queues a snapshot.
 func (s *Sender) Offer(o Offer) {
 	s.Backlog.Add(1)

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/scan"
+)
+
+// System reads and updates the system keyspace. Only a node's own client may.
+func (c *Client) System(ctx context.Context, op *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
+	k := c.newCall(ctx)
+	k.req.RangeOp, k.target = &seampb.RangeOp{Kind: seampb.RangeOp_SYSTEM, System: op}, target{leader: true}
+	resp, err := k.wait()
+	return resp.GetSystem(), err
+}
+
+// CoveringTimestamp returns one that is no earlier than any acknowledged write.
+func (c *Client) CoveringTimestamp(ctx context.Context) (int64, error) {
+	s := scanner{c: c, ctx: ctx, target: target{leader: true}, covering: true, passesHolds: true}
+	resp, err := s.newRead(ctx, &seampb.Read{Shape: seampb.Read_BOUNDS, End: keys.Next(nil), Fresh: true}).wait()
+	if _, uncovered := err.(scan.Uncovered); uncovered {
+		return 0, fmt.Errorf("%w: %s", ErrUnavailable, errNoMarks.Message)
+	}
+	return resp.GetTimestamp(), err
+}
+
+// ReadBounds has every range answer at a timestamp. None then commits a write at or before it.
+func (c *Client) ReadBounds(ctx context.Context, at int64) error {
+	return scanner{c: c, ctx: ctx, target: target{leader: true}, passesHolds: true}.Walk(scan.Walk{
+		Width: maxWidth,
+		Read: func(piece keys.Span) *seampb.Read {
+			return &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Mode: seampb.Read_AT, Timestamp: at, Confirmed: true}
+		},
+		Take: func(keys.Span, *seampb.Response) bool { return true },
+	})
+}

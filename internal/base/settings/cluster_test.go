@@ -1,0 +1,38 @@
+package settings
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestChange(t *testing.T) {
+	for _, c := range []struct{ cluster, set, unset, want string }{
+		{"history.keep=1h", "range.max-bytes=8192 history.keep=90s", "", "[range.max-bytes=8KiB history.keep=1m30s] <nil>"},
+		{"history.keep=1h log.max-entries=8", "", "history.keep request.keep", "[log.max-entries=8] <nil>"},
+		{"range.max-bytes=8KiB", "range.min-bytes=9KiB", "", "range.min-bytes (9KiB) is above range.max-bytes (8KiB)"},
+		{"", "history.keep=1h node.memory=1GiB", "", "node.memory is not for the whole cluster"},
+		{"", "history.keep=soon", "", "is not a time"},
+		{"", "", "history.kept", "unknown setting"},
+	} {
+		if got := fmt.Sprintln(Change(strings.Fields(c.cluster), strings.Fields(c.set), strings.Fields(c.unset))); !strings.Contains(got, c.want) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestOwnSettingsOverrideTheClusters(t *testing.T) {
+	for _, c := range []struct{ own, cluster, want string }{
+		{"history.keep=2m", "history.keep=1h request.keep=1h", "request.keep=1h"},
+		{"", "range.max-bytes=8KiB from.a-later-version=1 node.memory=1GiB", "range.max-bytes=8KiB range.min-bytes=2KiB"},
+		{"range.max-bytes=8KiB", "range.min-bytes=4KiB", "range.max-bytes=8KiB range.min-bytes=4KiB"},
+		{"range.max-bytes=8KiB", "range.min-bytes=1MiB", "range.max-bytes=8KiB range.min-bytes=2KiB"},
+		{"range.min-bytes=1MiB", "range.max-bytes=8KiB", "range.max-bytes=4MiB range.min-bytes=1MiB"},
+	} {
+		own, _ := Parse(strings.Fields(c.own))
+		want, _ := Parse(strings.Fields(c.want))
+		if want.given = own.given; own.Over(strings.Fields(c.cluster)) != want {
+			t.Errorf("%+v: got %+v", c, own.Over(strings.Fields(c.cluster)))
+		}
+	}
+}

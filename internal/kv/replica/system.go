@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// handleSystemOp answers once the update would change nothing, and until then sees that it is in the log.
+// The answer is committed state. A leader that has just been deposed may not have the latest.
+func (q *requests) handleSystemOp(c Call, op *seampb.SystemOp) {
+	r := q.replica
+	records := system.Records(r.rangeState.System)
+	if _, changes := records.Apply(op.Update); !changes {
+		c.Respond(&seampb.Response{System: records.Under(op.Prefixes...)})
+		return
+	}
+	logged := false
+	for change := range r.raft.LoggedChanges() {
+		logged = logged || change.System.EqualVT(op.Update)
+	}
+	if !logged {
+		r.raft.ProposeChange(&wire.Change{System: op.Update})
+	}
+	q.park(c, "the system keyspace has not been updated yet")
+}

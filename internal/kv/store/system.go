@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/system"
+)
+
+// The store saves the cluster's settings, to start with them. It need not save the
+// pins: until its first poll it collects nothing, and serves all the history that it has.
+var settingsKey = []byte("settings")
+
+// longestHorizonStep bounds how far the horizon lags. Each step is an entry in the first range's log.
+const longestHorizonStep = 5 * time.Second
+
+// loadSystem puts the saved settings in force.
+func (s *Store) loadSystem() error {
+	s.env.System.Copy.Store(&system.Copy{})
+	return s.env.Engine.ScanMeta(settingsKey, func(_, value []byte) error {
+		saved, err := system.Decode(system.Records{{Key: system.SettingsKey, Value: bytes.Clone(value)}})
+		if err != nil {
+			return fmt.Errorf("%w: its copy of the settings is unreadable", ErrCorrupt)
+		}
+		s.env.System.Copy.Store(saved)
+		s.env.SetSettings(new(s.ownSettings.Over(saved.Settings)))
+		return nil
+	})
+}
+
+// SystemPoll returns what to ask the first range's leader next. The answer is for AdoptSystem.
+// The horizon rises only when a leader needs that, so an idle cluster logs nothing.
+func (s *Store) SystemPoll() *seampb.SystemOp {
+	c, keep := s.System(), controller.HistoryKept(s.Settings())
+	horizon := s.env.Peers.Expired(keep)
+	if c.Floor() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Swap(false) {
+		horizon = 0
+	}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PinsKey}}
+}
+
+// AdoptSystem takes the answer to a poll that began at a time of the cluster's clock.
+// It may wait for the disk. Calls must not overlap.
+func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
+	c, err := system.Decode(records)
+	if err != nil {
+		return err
+	}
+	c.AskedAt, c.FreshUntil = askedAt, askedAt+int64(system.FreshFor(s.Nodes()))
+	defer s.env.System.Copy.Store(c) // last, since a fresh copy vouches for the settings
+	if slices.Equal(c.Settings, s.System().Settings) {
+		return nil
+	}
+	inForce := s.ownSettings.Over(c.Settings)
+	s.env.SetSettings(&inForce)
+	s.env.Peers.AvoidWhenSlower(inForce.NodeSlowFactor)
+	s.env.Pacing.Adjust(&inForce, s.runtime.Mono())
+	s.control.Post(func() { s.control.sender.SetOptions(s.senderOptions(0)) })
+	s.env.Logger.Info("the cluster's settings have changed", "settings", c.Settings)
+
+	b := s.env.Engine.NewBatch()
+	if record := records.Get(system.SettingsKey); record != nil {
+		b.SetMeta(settingsKey, record)
+	} else {
+		b.DeleteMeta(settingsKey)
+	}
+	if err = b.Commit(); err == nil {
+		err = s.env.Engine.Sync()
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	return err
+}
+
+// System returns the store's copy of the system keyspace.
+func (s *Store) System() *system.Copy { return s.env.System.Copy.Load() }
+
+// SystemStale reports whether polls have lately failed.
+func (s *Store) SystemStale() bool { return s.env.SystemStale() }
+
+// Settings returns those in force.
+func (s *Store) Settings() *settings.Settings { return s.env.Settings() }
+
+// Nodes is the size of the cluster, as far as the store knows.
+func (s *Store) Nodes() int { return len(s.env.Cluster().IDs()) }

@@ -1,0 +1,37 @@
+package storeenv
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/kv/system"
+)
+
+// System is a store's part in the system keyspace.
+type System struct {
+	// Copy is nil in a store for which nobody polls, and whose cluster therefore has no pins.
+	Copy atomic.Pointer[system.Copy]
+	// HorizonWanted is set by a leader that would collect history, but for the horizon.
+	HorizonWanted atomic.Bool
+}
+
+// HistoryFloor is the latest that a GC threshold may be (R38).
+func (e *Env) HistoryFloor() int64 {
+	c := e.System.Copy.Load()
+	if c == nil {
+		return math.MaxInt64
+	}
+	return max(c.Floor(), e.Peers.Expired(system.Unpinnable))
+}
+
+// SystemStale reports whether the settings or the pins may have changed some time ago, unknown to the store.
+func (e *Env) SystemStale() bool {
+	c := e.System.Copy.Load()
+	return c != nil && !c.Fresh(e.Peers.Time())
+}
+
+// MayBePinned reports whether a read that is older than history.keep must be served all the same.
+func (e *Env) MayBePinned(at int64) bool {
+	c := e.System.Copy.Load()
+	return c != nil && c.Spares(at, c.Fresh(e.Peers.Time()))
+}

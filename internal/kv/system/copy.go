@@ -1,0 +1,51 @@
+package system
+
+import (
+	"errors"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// The records that every node polls for.
+const (
+	SettingsKey = "settings"
+	PinsKey     = "pins"
+)
+
+// pollsPerSecond bounds what all the nodes together ask of the first range's leader.
+const pollsPerSecond = 200
+
+// PollEvery is how often each of so many nodes renews its copy. A short history needs a recent one (Copy.Spares).
+func PollEvery(nodes int, historyKeep time.Duration) time.Duration {
+	return max(min(historyKeep/4, time.Second), time.Duration(nodes)*time.Second/pollsPerSecond)
+}
+
+// FreshFor is how long a copy counts as fresh. It allows for one poll that is lost.
+func FreshFor(nodes int) time.Duration { return 2*PollEvery(nodes, time.Hour) + time.Second }
+
+// A Copy is the settings and the pins as they were at one moment. It is never modified.
+// The zero Copy knows nothing, and so lets nothing be collected.
+type Copy struct {
+	Records  Records
+	Settings []string
+	Pins     []*seampb.Pin
+	Horizon  int64
+	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
+	AskedAt, FreshUntil int64
+}
+
+// Decode returns a copy that is not fresh.
+func Decode(r Records) (*Copy, error) {
+	var (
+		settings seampb.ClusterSettings
+		pins     seampb.Pins
+	)
+	if err := errors.Join(settings.UnmarshalVT(r.Get(SettingsKey)), pins.UnmarshalVT(r.Get(PinsKey))); err != nil {
+		return nil, err
+	}
+	return &Copy{Records: r, Settings: settings.Assignments, Pins: pins.Pins, Horizon: pins.Horizon}, nil
+}
+
+// Fresh takes the cluster's clock, and whether the store is sure of it.
+func (c *Copy) Fresh(now int64, sure bool) bool { return sure && now < c.FreshUntil }

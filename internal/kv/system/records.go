@@ -1,0 +1,99 @@
+// Package system is the system keyspace: the cluster's settings, its pins on history, and its audit trail.
+//
+// The records are no keys. They are part of the first range's replicated state, so no read or write of
+// keys can reach them. A store goes by a Copy, which its node polls for, and no request waits for that.
+//
+// It is pure. Only this file runs when an entry is applied, and it knows nothing of what records mean.
+package system
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// MaxBytes bounds all the records together, since every change saves them all.
+const MaxBytes = 256 << 10
+
+// Records are in the order in which they were created. They are never modified.
+type Records []*seampb.SystemRecord
+
+func (r Records) index(key string) int {
+	return slices.IndexFunc(r, func(record *seampb.SystemRecord) bool { return record.Key == key })
+}
+
+// Get returns nil if there is no such record.
+func (r Records) Get(key string) []byte {
+	if i := r.index(key); i >= 0 {
+		return r[i].Value
+	}
+	return nil
+}
+
+// Under returns the records whose keys begin with one of the prefixes.
+func (r Records) Under(prefixes ...string) (found Records) {
+	for _, record := range r {
+		if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(record.Key, p) }) {
+			found = append(found, record)
+		}
+	}
+	return found
+}
+
+// Bytes is the size of the keys and values.
+func (r Records) Bytes() (n int) {
+	for _, record := range r {
+		n += len(record.Key) + len(record.Value)
+	}
+	return n
+}
+
+// Apply returns the records after an update, and whether it changed any.
+func (r Records) Apply(u *seampb.SystemUpdate) (_ Records, changed bool) {
+	unmet := func(p *seampb.SystemUpdate_Put) bool {
+		return p.Expected != nil && !bytes.Equal(r.Get(p.Key), p.Expected)
+	}
+	if u == nil || slices.ContainsFunc(u.Puts, unmet) {
+		return r, false
+	}
+	next, named := slices.Clone(r), map[string]bool{}
+	for _, p := range u.Puts {
+		next, named[p.Key] = next.put(p), true
+	}
+	for _, t := range u.Trims {
+		excess := next.Under(t.Prefix).Bytes() - int(t.MaxBytes)
+		next = slices.DeleteFunc(next, func(record *seampb.SystemRecord) bool {
+			if excess <= 0 || named[record.Key] || !strings.HasPrefix(record.Key, t.Prefix) {
+				return false
+			}
+			excess -= Records{record}.Bytes()
+			return true
+		})
+	}
+	if next.Bytes() > MaxBytes || slices.EqualFunc(r, next, (*seampb.SystemRecord).EqualVT) {
+		return r, false
+	}
+	return next, true
+}
+
+// put changes r in place. It copies the key and the value, which may be part of a large buffer.
+func (r Records) put(p *seampb.SystemUpdate_Put) Records {
+	record := &seampb.SystemRecord{Key: strings.Clone(p.Key), Value: bytes.Clone(p.Value)}
+	switch i := r.index(p.Key); {
+	case i < 0 && len(p.Value) > 0:
+		return append(r, record)
+	case i < 0, p.IfAbsent:
+	case len(p.Value) == 0:
+		return slices.Delete(r, i, i+1)
+	default:
+		r[i] = record
+	}
+	return r
+}
+
+// Replace returns the put that gives a record a value, provided that it is still as r has it.
+func (r Records) Replace(key string, value []byte) *seampb.SystemUpdate_Put {
+	return &seampb.SystemUpdate_Put{Key: key, Value: value, Expected: append([]byte{}, r.Get(key)...)}
+}

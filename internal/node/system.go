@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/node/systemapi"
+)
+
+// serveSystem joins the node to the system keyspace.
+func (n *Node) serveSystem() {
+	n.system = systemapi.New(systemapi.Config{Addr: n.addr, Cluster: n.client, Store: n.systemStore, Actor: server.ActorIn, Logger: n.cfg.Logger})
+	n.server.RegisterSystem(n.system)
+	n.wg.Go(func() { n.system.Run(n.ctx) })
+}
+
+func (n *Node) audit(trail systemapi.Trail, id uint64, by *seampb.Actor, action, detail string) func() {
+	return n.system.Audit(trail, id, by, action, detail)
+}
+
+// flushAudit gives the entries that the node holds a moment to be written.
+func (n *Node) flushAudit(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	if err := n.system.Flush(ctx); err != nil {
+		n.cfg.Logger.Warn("some entries of the audit trail are only in this log", "err", err)
+	}
+}
+
+func (n *Node) systemStore() (systemapi.Store, error) {
+	switch in := n.instance.Load(); {
+	case in == nil || in.ctx.Err() != nil:
+		return nil, errStoreStopped
+	case in.members().ClusterID() == "":
+		return nil, status.Error(codes.FailedPrecondition, `the node is in no cluster yet: run "seam init", or check --join`)
+	default:
+		return polled{in.store, in}, nil
+	}
+}
+
+var errStoreStopped = status.Error(codes.Unavailable, "the node's store is not running")
+
+// polled is a store as package systemapi sees it.
+type polled struct {
+	*store.Running
+	in *instance
+}
+
+func (p polled) AdoptSystem(records system.Records, askedAt int64) error {
+	err := errStoreStopped
+	p.in.whileRunning(func() {
+		err = p.Running.AdoptSystem(records, askedAt)
+		p.in.members().SetDeadAfter(p.Settings().NodeDeadAfter)
+	})
+	return err
+}
+
+func (n *Node) systemStatus() *seampb.SystemStatus {
+	in := n.instance.Load()
+	if in == nil {
+		return nil
+	}
+	c := in.store.System()
+	return &seampb.SystemStatus{Settings: c.Settings, Pins: c.Pins, Stale: n.system.PollFailed() && in.store.SystemStale()}
+}
+
+func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
+	var oldest time.Duration
+	if len(st.GetPins()) > 0 {
+		oldest = time.Duration(n.server.Now() - st.Pins[0].Timestamp)
+	}
+	s.gauge("pins", "Pins on history.", float64(len(st.GetPins())))
+	s.gauge("oldest_pin_age_seconds", "How far back the oldest pin keeps history.", oldest.Seconds())
+	s.gauge("history_bytes", "About how much of what the replicas store is old versions, which pins keep from being collected.", float64(stats.HistoryBytes))
+	s.flag("system_stale", "Whether the node cannot read the cluster's settings and pins, and so collects no newer history.", st.GetStale())
+	s.counter("audit_entries_dropped_total", "Entries of the audit trail that came faster than they could be written.", n.system.Dropped())
+}

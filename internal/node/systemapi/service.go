@@ -1,0 +1,163 @@
+// Package systemapi is a node's part in the system keyspace. It keeps the store's copy fresh, answers
+// "seam config", "seam pin" and "seam audit", and adds to the audit trail. Package system has the rules.
+package systemapi
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+const (
+	pollWithin = 2 * time.Second
+	// callWithin outlasts a change of leader, and ends before a command stops listening.
+	callWithin = 8 * time.Second
+)
+
+// Cluster is the node's own client.
+type Cluster interface {
+	System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error)
+	// CoveringTimestamp is no earlier than any acknowledged write.
+	CoveringTimestamp(context.Context) (int64, error)
+	// ReadBounds has every range answer at a timestamp, after which none commits a write at or before it.
+	ReadBounds(ctx context.Context, at int64) error
+}
+
+// Store is the node's store, as package store describes it.
+type Store interface {
+	Time() (now int64, sure bool)
+	Nodes() int
+	Settings() *settings.Settings
+	SystemPoll() *seampb.SystemOp
+	AdoptSystem(records system.Records, askedAt int64) error
+}
+
+// Config is what a Service works with.
+type Config struct {
+	Addr    string
+	Cluster Cluster
+	// Store fails unless the store is running, and in a cluster.
+	Store func() (Store, error)
+	// Actor says who has made a call.
+	Actor  func(context.Context) *seampb.Actor
+	Logger *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	seampb.UnimplementedSystemServer
+
+	cfg               Config
+	polling, flushing *semaphore.Weighted
+	unwritten         unwritten
+	pollFailed        atomic.Bool
+}
+
+// New returns a service, whose Run must be called.
+func New(cfg Config) *Service {
+	return &Service{cfg: cfg, polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1), unwritten: unwritten{byTrail: map[Trail]system.Records{}, added: make(chan struct{}, 1)}}
+}
+
+// Run polls, and writes the audit trail, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.writeTrail(ctx)
+	}()
+	for pause := time.Duration(0); sleep.For(ctx, pause); {
+		pause = 100 * time.Millisecond
+		if st, err := s.cfg.Store(); err == nil {
+			s.poll(ctx, st)
+			pause = system.PollEvery(st.Nodes(), st.Settings().HistoryKeep)
+			pause -= rand.N(pause / 8) // or nodes that started together would ask together
+		}
+	}
+	<-done
+}
+
+// poll renews the store's copy if it can.
+func (s *Service) poll(ctx context.Context, st Store) {
+	ctx, cancel := context.WithTimeout(ctx, pollWithin)
+	defer cancel()
+	if s.polling.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer s.polling.Release(1)
+	askedAt, _ := st.Time()
+	records, err := s.cfg.Cluster.System(ctx, st.SystemPoll())
+	if s.pollFailed.Store(err != nil); err != nil {
+		s.cfg.Logger.Debug("cannot read the system keyspace", "err", err)
+	} else if err := st.AdoptSystem(records, askedAt); err != nil {
+		s.cfg.Logger.Warn("cannot take the cluster's settings and pins", "err", err)
+	}
+}
+
+// PollFailed reports whether the last poll got no answer.
+func (s *Service) PollFailed() bool { return s.pollFailed.Load() }
+
+func (s *Service) ask(ctx context.Context, update *seampb.SystemUpdate, prefixes ...string) (*system.Copy, error) {
+	if _, err := s.cfg.Store(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	records, err := s.cfg.Cluster.System(ctx, &seampb.SystemOp{Update: update, Prefixes: prefixes})
+	switch {
+	case err != nil && update != nil:
+		return nil, status.Errorf(codes.Unavailable, "the change may or may not have been made, as the first range stopped answering: %v", err)
+	case err != nil:
+		return nil, status.Errorf(codes.Unavailable, "the first range, which holds the settings, pins and audit trail, does not answer: %v", err)
+	}
+	return system.Decode(records)
+}
+
+// A change is what an administrator has asked for.
+type change struct {
+	nonce          uint64
+	action, detail string
+	// puts is called again whenever another change has come first.
+	puts func(*system.Copy) ([]*seampb.SystemUpdate_Put, error)
+}
+
+// commit makes a change together with its entry in the audit trail, which is also how a repeat is recognized.
+// It returns the state after it, which is then in force on this node.
+func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
+	st, err := s.cfg.Store()
+	if err != nil {
+		return nil, err
+	} else if ch.nonce == 0 {
+		return nil, status.Error(codes.InvalidArgument, "a change needs a random nonce")
+	}
+	entry := s.entry(s.cfg.Actor(ctx), ch.action, ch.detail)
+	key := fmt.Sprintf("%s%016x", Admin, ch.nonce)
+	for update := (*seampb.SystemUpdate)(nil); ; {
+		c, err := s.ask(ctx, update, system.SettingsKey, system.PinsKey, key)
+		if err != nil {
+			return nil, err
+		}
+		if c.Records.Get(key) != nil {
+			s.log("admin action", entry)
+			s.poll(ctx, st)
+			return c, nil
+		}
+		puts, err := ch.puts(c)
+		if err != nil {
+			return nil, err
+		}
+		update = &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: trims}
+	}
+}

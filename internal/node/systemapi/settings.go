@@ -1,0 +1,70 @@
+package systemapi
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// GetSettings returns those that have been set for the cluster.
+func (s *Service) GetSettings(ctx context.Context, _ *seampb.GetSettingsRequest) (*seampb.ClusterSettings, error) {
+	return settingsIn(s.ask(ctx, nil, system.SettingsKey))
+}
+
+// ChangeSettings makes all the changes or none.
+func (s *Service) ChangeSettings(ctx context.Context, req *seampb.ChangeSettingsRequest) (*seampb.ClusterSettings, error) {
+	action := "config set"
+	if len(req.Set) == 0 {
+		action = "config reset"
+	}
+	return settingsIn(s.commit(ctx, change{req.Nonce, action, strings.Join(slices.Concat(req.Set, req.Unset), " "),
+		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+			return putSettings(c, c.Settings, req.Set, req.Unset)
+		}}))
+}
+
+// Import takes over another cluster's settings and audit trail.
+func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seampb.ClusterSettings, error) {
+	other, err := system.Decode(req.Records)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "the system records are unreadable: %v", err)
+	}
+	var entries []*seampb.SystemUpdate_Put
+	for _, t := range trims {
+		trail := other.Records.Under(t.Prefix)
+		if _, err := entriesIn(trail); err != nil || trail.Bytes() > int(t.MaxBytes) {
+			return nil, status.Errorf(codes.InvalidArgument, "the records under %s are unreadable or too large", t.Prefix)
+		}
+		for _, r := range trail {
+			entries = append(entries, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})
+		}
+	}
+	return settingsIn(s.commit(ctx, change{req.Nonce, "import", strings.Join(other.Settings, " "),
+		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+			puts, err := putSettings(c, other.Settings, c.Settings, nil)
+			return append(puts, entries...), err
+		}}))
+}
+
+func putSettings(c *system.Copy, from, set, unset []string) ([]*seampb.SystemUpdate_Put, error) {
+	next, err := settings.Change(from, set, unset)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return []*seampb.SystemUpdate_Put{c.Records.Replace(system.SettingsKey, wire.Encode(&seampb.ClusterSettings{Assignments: next}))}, nil
+}
+
+func settingsIn(c *system.Copy, err error) (*seampb.ClusterSettings, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &seampb.ClusterSettings{Assignments: c.Settings}, nil
+}
