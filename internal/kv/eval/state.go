@@ -72,21 +72,6 @@ type State struct {
 func (s *State) Digest() uint64 {
 	h := hasher{s.Holds.Digest()}
 	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Doubt, s.RareUntil)
-	for _, g := range s.Lost {
-		h.bytes(g.Start)
-		h.bytes(g.End)
-		h.numbers(int64(g.Generation), g.After, g.Until)
-	}
-	for _, p := range s.Proofs {
-		h.bytes(p.Start)
-		h.bytes(p.End)
-		h.numbers(p.Timestamp, int64(p.Nonce), int64(p.Leg))
-	}
-	for _, t := range s.Traces {
-		h.bytes(t.Start)
-		h.bytes(t.End)
-		h.numbers(int64(t.Name), int64(t.kind()), t.Timestamp)
-	}
 	return h.sum
 }
 
