@@ -76,8 +76,6 @@ type spanDelete struct {
 	options   WriteOption
 	whole     *seampb.SpanDelete
 	timestamp int64
-	// sweep goes with the next piece, if they go one by one and have no date.
-	sweep     *seampb.Sweep
 	effective atomic.Int64 // pieces started and not known to have changed nothing
 	// A piece may outlast a walk that has failed. reporting is held shared while one is given to the caller.
 	reporting sync.RWMutex
@@ -85,15 +83,12 @@ type spanDelete struct {
 }
 
 func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
-	name := seampb.SweepName([]byte(d.options.requestID), rest.Start, rest.End)
 	for more := true; more; {
 		resp, err := d.deletePiece(ctx, rest)
 		if err != nil {
 			return err
 		}
-		if d.take(rest, resp); d.options.date == 0 {
-			d.sweep = &seampb.Sweep{Name: name, Era: resp.Sweep.GetEra(), Losses: resp.Sweep.GetLosses()}
-		}
+		d.take(rest, resp)
 		d.options.requestID = nextPieceID(d.options.requestID, rest.Start, resp.Timestamp)
 		if rest, more, err = scan.Remainder(rest, resp); err != nil {
 			return err
@@ -123,7 +118,6 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 	k.asked, k.req.PartOf = d.asked, d.whole
 	k.mutation.Kind, k.mutation.End = seampb.Mutation_DELETE_SPAN, span.End
 	k.setWrite(span.Start, &k.mutation, d.options)
-	k.write.Sweep = d.sweep
 	resp, err := k.wait()
 	if err != nil && !errors.Is(err, ErrUnknownOutcome) {
 		d.effective.Add(-1)

@@ -387,27 +387,3 @@ func TestScanSaysWhenItIsForALimitedCaller(t *testing.T) {
 		t.Errorf("not all of its %d steps say so", len(steps))
 	}
 }
-
-// A later piece's range may have lost nothing, and learns only from the client that an earlier one's has.
-func TestPiecesOfASpanDeletePassOnWhatARecoveryLost(t *testing.T) {
-	f, start, end := filled(t, 3), []byte("\x00"), []byte("\xff")
-	told := &seampb.Sweep{Era: seampb.Era(1), Losses: []*seampb.Moment{{Era: seampb.Era(1), Timestamp: 5}}}
-	var second *seampb.Sweep
-	f.locked(func() {
-		f.script = func(_ *fakeNode, req *seampb.Request) *seampb.Response {
-			if slices.Equal(req.Write.GetKey(), start) {
-				return &seampb.Response{Timestamp: f.clock, Resume: []byte("\xfe"), Sweep: told}
-			} else if req.Write != nil {
-				second = req.Write.Sweep.CloneVT()
-			}
-			return nil
-		}
-	})
-	_, err := f.client(Config{}).DeleteSpan(testContext(t), start, end, RequestID("archive"))
-	f.locked(func() {
-		want := &seampb.Sweep{Name: seampb.SweepName([]byte("archive"), start, end), Era: told.Era, Losses: told.Losses}
-		if err != nil || !second.EqualVT(want) {
-			t.Errorf("the second piece has {%v}, and not {%v}: %v", second, want, err)
-		}
-	})
-}

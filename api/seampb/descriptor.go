@@ -12,33 +12,6 @@ import (
 // Span returns the keys that the range holds.
 func (d *Descriptor) Span() keys.Span { return keys.Span{Start: d.Start, End: d.End} }
 
-// Era returns the generation that a cluster's last recovery begins, given how many it has had. It is above
-// that of every range before, and the ranges that are then rebuilt have higher ones.
-func Era(recoveries int) uint64 { return uint64(recoveries) << 44 }
-
-// EraOf returns the first generation of the era that another is in.
-func EraOf(generation uint64) uint64 { return generation - generation%Era(1) }
-
-// A forfeit is the recovery that comes before an operator gives up what old disks have lost. It rebuilds
-// nothing, and any range may have lost writes by it. Its ID in a lineage is this bit, and the time when it began.
-const forfeitBit = 1 << 63
-
-// RecoveryID makes the ID of a recovery that rebuilds spans, from a random number.
-func RecoveryID(random uint64) uint64 { return random &^ forfeitBit }
-
-// ForfeitID makes that of a forfeit. No write that it gives up may have a later timestamp.
-func ForfeitID(until int64) uint64 { return uint64(until) | forfeitBit }
-
-// LastForfeit returns the era that a lineage's last forfeit began, and the latest time of any, or zeros.
-func LastForfeit(lineage []uint64) (era uint64, until int64) {
-	for i, id := range lineage {
-		if id&forfeitBit != 0 {
-			era, until = Era(i+1), max(until, int64(id&^forfeitBit))
-		}
-	}
-	return era, until
-}
-
 // OnStore returns the member on a store, or nil.
 func (d *Descriptor) OnStore(store uint64) *Member {
 	for _, m := range d.GetMembers() {
@@ -126,9 +99,6 @@ func (r *Request) Key() []byte {
 // that this version does not know.
 func (w *Write) HasUnknownFields() bool {
 	unknown := len(w.unknownFields)
-	if w.Sweep != nil {
-		unknown += len(w.Sweep.unknownFields) + unknownIn(w.Sweep.Losses)
-	}
 	for m := w.Mutation; m != nil; m = m.Otherwise {
 		unknown += len(m.unknownFields)
 		for _, c := range m.Conditions {

@@ -9,7 +9,7 @@ func (r *Request) Footprint() int {
 	if r.Write == nil {
 		return size
 	}
-	parts := r.Write.Txn.parts() + len(r.Write.Sweep.GetLosses())
+	parts := r.Write.Txn.parts()
 	for m := r.Write.Mutation; m != nil; m = m.Otherwise {
 		if parts += len(m.Conditions); m.Otherwise != nil {
 			parts++
@@ -29,7 +29,7 @@ func (c *TxnCommand) parts() int {
 		}
 	}
 	if o := c.Outcome; o != nil {
-		parts += len(o.Failed) + len(o.Obstacles) + 2*len(o.Sightings) + len(o.Losses) + len(o.Traces)
+		parts += len(o.Failed) + len(o.Obstacles) + 2*len(o.Sightings)
 	}
 	return parts
 }

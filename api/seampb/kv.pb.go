@@ -85,7 +85,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Read_Mode int32
@@ -137,7 +137,7 @@ func (x Read_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Mode.Descriptor instead.
 func (Read_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Read_Shape int32
@@ -201,7 +201,7 @@ func (x Read_Shape) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Shape.Descriptor instead.
 func (Read_Shape) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 1}
 }
 
 type Fix_Step int32
@@ -255,7 +255,7 @@ func (x Fix_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fix_Step.Descriptor instead.
 func (Fix_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type RangeOp_Kind int32
@@ -323,7 +323,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type RequestStatus_State int32
@@ -378,7 +378,7 @@ func (x RequestStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RequestStatus_State.Descriptor instead.
 func (RequestStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Error_Code int32
@@ -463,7 +463,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type RequestBatch struct {
@@ -949,8 +949,6 @@ type Write struct {
 	RequestId []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty.
 	Txn *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
-	// Comes with each piece but the first of a span delete whose request ID has no date.
-	Sweep *Sweep `protobuf:"bytes,71,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// The cluster's clock from before the first use of request_id, or 0. It is no part of the name. If the
 	// name has no record, and one from that time may have been forgotten, the answer is FORGOTTEN.
 	Date int64 `protobuf:"fixed64,100,opt,name=date,proto3" json:"date,omitempty"`
@@ -1047,13 +1045,6 @@ func (x *Write) GetTxn() *TxnCommand {
 	return nil
 }
 
-func (x *Write) GetSweep() *Sweep {
-	if x != nil {
-		return x.Sweep
-	}
-	return nil
-}
-
 func (x *Write) GetDate() int64 {
 	if x != nil {
 		return x.Date
@@ -1066,71 +1057,6 @@ func (x *Write) GetAsks() bool {
 		return x.Asks
 	}
 	return false
-}
-
-// Sweep ties together the pieces of a span delete, so that none is deleted twice if a recovery
-// loses the record of an earlier one. Each piece repeats what the response to the last has said.
-type Sweep struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only in a write: a hash of the first piece's request ID and span.
-	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The first generation of the era in which the first piece applied.
-	Era uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
-	// The recoveries that may have lost the record of a piece so far, as in an Outcome.
-	Losses        []*Moment `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sweep) Reset() {
-	*x = Sweep{}
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sweep) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sweep) ProtoMessage() {}
-
-func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
-func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Sweep) GetName() uint64 {
-	if x != nil {
-		return x.Name
-	}
-	return 0
-}
-
-func (x *Sweep) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *Sweep) GetLosses() []*Moment {
-	if x != nil {
-		return x.Losses
-	}
-	return nil
 }
 
 type Mutation struct {
@@ -1151,7 +1077,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1089,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1102,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -1274,7 +1200,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1212,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1225,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1437,7 +1363,7 @@ type Fix struct {
 
 func (x *Fix) Reset() {
 	*x = Fix{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1375,7 @@ func (x *Fix) String() string {
 func (*Fix) ProtoMessage() {}
 
 func (x *Fix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1388,7 @@ func (x *Fix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fix.ProtoReflect.Descriptor instead.
 func (*Fix) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fix) GetStep() Fix_Step {
@@ -1523,7 +1449,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1461,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1474,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1630,8 +1556,6 @@ type Response struct {
 	// The answer to a step of a transaction. With it, resume is the range's end.
 	Txn   *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	Holds []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
-	// For the next piece of a span delete. It is unset in a cluster that was never recovered.
-	Sweep *Sweep `protobuf:"bytes,72,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// That of the store which answered, if the request named another.
 	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to a write that asks.
@@ -1642,7 +1566,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1578,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1591,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1824,13 +1748,6 @@ func (x *Response) GetHolds() []*Hold {
 	return nil
 }
 
-func (x *Response) GetSweep() *Sweep {
-	if x != nil {
-		return x.Sweep
-	}
-	return nil
-}
-
 func (x *Response) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -1857,7 +1774,7 @@ type RequestStatus struct {
 
 func (x *RequestStatus) Reset() {
 	*x = RequestStatus{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1786,7 @@ func (x *RequestStatus) String() string {
 func (*RequestStatus) ProtoMessage() {}
 
 func (x *RequestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1799,7 @@ func (x *RequestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatus.ProtoReflect.Descriptor instead.
 func (*RequestStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestStatus) GetState() RequestStatus_State {
@@ -1916,7 +1833,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1845,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +1858,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1998,7 +1915,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +1927,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +1940,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -2121,7 +2038,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2050,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2063,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -2198,7 +2115,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2127,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2140,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -2302,7 +2219,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2231,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2244,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2524,7 +2441,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2453,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2466,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2605,7 +2522,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2534,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2547,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Process) GetStore() uint64 {
@@ -2669,7 +2586,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2598,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2611,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2771,7 +2688,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2700,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2713,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HighWater) GetStore() uint64 {
@@ -2838,7 +2755,7 @@ type VoterSets struct {
 
 func (x *VoterSets) Reset() {
 	*x = VoterSets{}
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2767,7 @@ func (x *VoterSets) String() string {
 func (*VoterSets) ProtoMessage() {}
 
 func (x *VoterSets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2780,7 @@ func (x *VoterSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSets.ProtoReflect.Descriptor instead.
 func (*VoterSets) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VoterSets) GetSets() []*VoterSet {
@@ -2889,7 +2806,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2818,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2831,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VoterSet) GetStores() []uint64 {
@@ -2937,7 +2854,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[25]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +2866,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[25]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +2879,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -3038,7 +2955,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\apart_of\x18\x8c\x01 \x01(\v2\x13.seam.v1.SpanDeleteR\x06partOf\x12%\n" +
 	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\xc9\x02\n" +
+	"\f_incarnation\"\xa9\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -3048,14 +2965,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06replay\x18\x06 \x01(\bR\x06replay\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\fR\trequestId\x12%\n" +
-	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\x12$\n" +
-	"\x05sweep\x18G \x01(\v2\x0e.seam.v1.SweepR\x05sweep\x12\x12\n" +
+	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\x12\x12\n" +
 	"\x04date\x18d \x01(\x10R\x04date\x12\x12\n" +
-	"\x04asks\x18e \x01(\bR\x04asksJ\x04\b2\x103\"V\n" +
-	"\x05Sweep\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\x04R\x03era\x12'\n" +
-	"\x06losses\x18\x03 \x03(\v2\x0f.seam.v1.MomentR\x06losses\"\xca\x02\n" +
+	"\x04asks\x18e \x01(\bR\x04asksJ\x04\b2\x103J\x04\bG\x10H\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3131,7 +3043,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
 	"\x05HOLDS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\x9c\x06\n" +
+	"\x04KEEP\x10\x05\"\xfc\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3157,10 +3069,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
 	"\achanged\x18\x17 \x01(\bR\achanged\x12#\n" +
 	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
-	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12$\n" +
-	"\x05sweep\x18H \x01(\v2\x0e.seam.v1.SweepR\x05sweep\x12 \n" +
+	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
-	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\"\x9e\x01\n" +
+	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequestJ\x04\bH\x10I\"\x9e\x01\n" +
 	"\rRequestStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\";\n" +
@@ -3304,7 +3215,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),       // 0: seam.v1.Mutation.Kind
 	(Read_Mode)(0),           // 1: seam.v1.Read.Mode
@@ -3320,93 +3231,88 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Claim)(nil),            // 11: seam.v1.Claim
 	(*Request)(nil),          // 12: seam.v1.Request
 	(*Write)(nil),            // 13: seam.v1.Write
-	(*Sweep)(nil),            // 14: seam.v1.Sweep
-	(*Mutation)(nil),         // 15: seam.v1.Mutation
-	(*Read)(nil),             // 16: seam.v1.Read
-	(*Fix)(nil),              // 17: seam.v1.Fix
-	(*RangeOp)(nil),          // 18: seam.v1.RangeOp
-	(*Response)(nil),         // 19: seam.v1.Response
-	(*RequestStatus)(nil),    // 20: seam.v1.RequestStatus
-	(*Error)(nil),            // 21: seam.v1.Error
-	(*Descriptor)(nil),       // 22: seam.v1.Descriptor
-	(*Member)(nil),           // 23: seam.v1.Member
-	(*Route)(nil),            // 24: seam.v1.Route
-	(*ReplicaInfo)(nil),      // 25: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),    // 26: seam.v1.RoutesRequest
-	(*Process)(nil),          // 27: seam.v1.Process
-	(*RoutesResponse)(nil),   // 28: seam.v1.RoutesResponse
-	(*HighWater)(nil),        // 29: seam.v1.HighWater
-	(*VoterSets)(nil),        // 30: seam.v1.VoterSets
-	(*VoterSet)(nil),         // 31: seam.v1.VoterSet
-	(*Address)(nil),          // 32: seam.v1.Address
-	(*SpanDelete)(nil),       // 33: seam.v1.SpanDelete
-	(*Actor)(nil),            // 34: seam.v1.Actor
-	(*TxnCommand)(nil),       // 35: seam.v1.TxnCommand
-	(*Moment)(nil),           // 36: seam.v1.Moment
-	(*Condition)(nil),        // 37: seam.v1.Condition
-	(*SystemOp)(nil),         // 38: seam.v1.SystemOp
-	(*Item)(nil),             // 39: seam.v1.Item
-	(*SystemRecord)(nil),     // 40: seam.v1.SystemRecord
-	(*TxnReply)(nil),         // 41: seam.v1.TxnReply
-	(*Hold)(nil),             // 42: seam.v1.Hold
+	(*Mutation)(nil),         // 14: seam.v1.Mutation
+	(*Read)(nil),             // 15: seam.v1.Read
+	(*Fix)(nil),              // 16: seam.v1.Fix
+	(*RangeOp)(nil),          // 17: seam.v1.RangeOp
+	(*Response)(nil),         // 18: seam.v1.Response
+	(*RequestStatus)(nil),    // 19: seam.v1.RequestStatus
+	(*Error)(nil),            // 20: seam.v1.Error
+	(*Descriptor)(nil),       // 21: seam.v1.Descriptor
+	(*Member)(nil),           // 22: seam.v1.Member
+	(*Route)(nil),            // 23: seam.v1.Route
+	(*ReplicaInfo)(nil),      // 24: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),    // 25: seam.v1.RoutesRequest
+	(*Process)(nil),          // 26: seam.v1.Process
+	(*RoutesResponse)(nil),   // 27: seam.v1.RoutesResponse
+	(*HighWater)(nil),        // 28: seam.v1.HighWater
+	(*VoterSets)(nil),        // 29: seam.v1.VoterSets
+	(*VoterSet)(nil),         // 30: seam.v1.VoterSet
+	(*Address)(nil),          // 31: seam.v1.Address
+	(*SpanDelete)(nil),       // 32: seam.v1.SpanDelete
+	(*Actor)(nil),            // 33: seam.v1.Actor
+	(*TxnCommand)(nil),       // 34: seam.v1.TxnCommand
+	(*Condition)(nil),        // 35: seam.v1.Condition
+	(*SystemOp)(nil),         // 36: seam.v1.SystemOp
+	(*Item)(nil),             // 37: seam.v1.Item
+	(*SystemRecord)(nil),     // 38: seam.v1.SystemRecord
+	(*TxnReply)(nil),         // 39: seam.v1.TxnReply
+	(*Hold)(nil),             // 40: seam.v1.Hold
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
 	9,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
-	19, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	27, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
+	18, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	26, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
 	10, // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
 	13, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
-	16, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
-	18, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	33, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
-	34, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
-	15, // 10: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	35, // 11: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	14, // 12: seam.v1.Write.sweep:type_name -> seam.v1.Sweep
-	36, // 13: seam.v1.Sweep.losses:type_name -> seam.v1.Moment
-	0,  // 14: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	37, // 15: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	15, // 16: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 17: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 18: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	17, // 19: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 20: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 21: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	38, // 22: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	21, // 23: seam.v1.Response.error:type_name -> seam.v1.Error
-	39, // 24: seam.v1.Response.item:type_name -> seam.v1.Item
-	39, // 25: seam.v1.Response.items:type_name -> seam.v1.Item
-	25, // 26: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	40, // 27: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	11, // 28: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	41, // 29: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	42, // 30: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	14, // 31: seam.v1.Response.sweep:type_name -> seam.v1.Sweep
-	20, // 32: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	5,  // 33: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 34: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	24, // 35: seam.v1.Error.route:type_name -> seam.v1.Route
-	23, // 36: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 37: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 38: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 39: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	24, // 40: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 41: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 42: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 43: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 44: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 45: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 46: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 47: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 48: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 49: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 50: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	49, // [49:51] is the sub-list for method output_type
-	47, // [47:49] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	15, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
+	17, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	32, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
+	33, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
+	14, // 10: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	34, // 11: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	0,  // 12: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	35, // 13: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	14, // 14: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 15: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 16: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	16, // 17: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 18: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 19: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	36, // 20: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	20, // 21: seam.v1.Response.error:type_name -> seam.v1.Error
+	37, // 22: seam.v1.Response.item:type_name -> seam.v1.Item
+	37, // 23: seam.v1.Response.items:type_name -> seam.v1.Item
+	24, // 24: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	38, // 25: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	11, // 26: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	39, // 27: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	40, // 28: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	19, // 29: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	5,  // 30: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 31: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	23, // 32: seam.v1.Error.route:type_name -> seam.v1.Route
+	22, // 33: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	21, // 34: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	23, // 35: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	26, // 36: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	23, // 37: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	31, // 38: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	28, // 39: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	26, // 40: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	29, // 41: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	26, // 42: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	30, // 43: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 44: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	25, // 45: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 46: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	27, // 47: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	46, // [46:48] is the sub-list for method output_type
+	44, // [44:46] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3418,16 +3324,16 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_legs_proto_init()
 	file_api_seampb_system_records_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

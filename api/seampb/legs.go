@@ -49,7 +49,7 @@ func (l *Leg) Clip(s keys.Span) *Leg {
 		return nil
 	}
 	s = s.Intersect(keys.Span{Start: l.Key, End: l.End})
-	return &Leg{Key: s.Start, End: append([]byte{}, s.End...), Index: l.Index, Checks: l.Checks, Writes: l.Writes, Report: l.Report, Trace: l.Trace}
+	return &Leg{Key: s.Start, End: append([]byte{}, s.End...), Index: l.Index, Checks: l.Checks, Writes: l.Writes, Report: l.Report}
 }
 
 // Fingerprint returns that of a transaction with this scope and a request ID. No other scope can be
@@ -74,9 +74,7 @@ func (o *Outcome) Merge(other *Outcome) {
 	if other == nil {
 		return
 	}
-	o.Timestamp, o.Rebuilt = max(o.Timestamp, other.Timestamp), max(o.Rebuilt, other.Rebuilt)
-	o.Call = max(o.Call, other.Call)
-	o.Losses, o.Traces = Earliest(o.Losses, other.Losses...), Latest(o.Traces, other.Traces...)
+	o.Timestamp, o.Call = max(o.Timestamp, other.Timestamp), max(o.Call, other.Call)
 	for _, id := range other.Failed {
 		o.Fail(id)
 	}
@@ -218,7 +216,7 @@ func (l *Leg) hasUnknownFields() bool {
 }
 
 func (o *Outcome) hasUnknownFields() bool {
-	unknown := len(o.unknownFields) + unknownIn(o.Losses) + unknownIn(o.Traces)
+	unknown := len(o.unknownFields)
 	for _, id := range o.Failed {
 		unknown += len(id.unknownFields)
 	}

@@ -35,11 +35,11 @@ const (
 	// Drops all the attempt's holds in the range. With an outcome it applies them first.
 	TxnCommand_RESOLVE TxnCommand_Kind = 2
 	// Asks the home key for the decision. If there is none, the attempt is barred. A leader also logs it in place of
-	// a COMMIT whose votes may be lost, with that one's replay and generation.
+	// a COMMIT whose votes may be lost, with that one's replay.
 	TxnCommand_INQUIRE TxnCommand_Kind = 3
 	// Lets a range forget decisions whose holds have all been resolved.
 	TxnCommand_CLOSE TxnCommand_Kind = 4
-	// Waits until the outcome's holds on the legs are resolved, and says if a recovery may have undone any. It changes nothing.
+	// Waits until the outcome's holds on the legs are resolved. It changes nothing.
 	TxnCommand_AWAIT TxnCommand_Kind = 5
 )
 
@@ -168,17 +168,10 @@ const (
 	TxnReply_NAMES_FULL TxnReply_Status = 7
 	// An add cannot be reserved, so its key had better be the home.
 	TxnReply_TIGHT TxnReply_Status = 8
-	// The attempt began without knowing of a recovery, and so may have votes that are lost.
-	TxnReply_REBUILT TxnReply_Status = 11
 	// The callers ahead of it have been leaving before they finished, so the next attempt is to let newcomers go first.
 	TxnReply_STAND_ASIDE TxnReply_Status = 12
 	// The store is not in the incarnation that the request named. To a RESOLVE or an AWAIT it means only that nothing was done.
 	TxnReply_REBOOTED TxnReply_Status = 13
-	// The last two are of an attempt that has committed, and mean DONE too.
-	// To an AWAIT: a recovery may have undone some of the legs.
-	TxnReply_LOST TxnReply_Status = 9
-	// To a RESOLVE: some holds may have been gone already. An AWAIT can tell what became of them.
-	TxnReply_UNSURE TxnReply_Status = 10
 )
 
 // Enum value maps for TxnReply_Status.
@@ -194,11 +187,8 @@ var (
 		100: "LATE",
 		7:   "NAMES_FULL",
 		8:   "TIGHT",
-		11:  "REBUILT",
 		12:  "STAND_ASIDE",
 		13:  "REBOOTED",
-		9:   "LOST",
-		10:  "UNSURE",
 	}
 	TxnReply_Status_value = map[string]int32{
 		"DONE":        0,
@@ -211,11 +201,8 @@ var (
 		"LATE":        100,
 		"NAMES_FULL":  7,
 		"TIGHT":       8,
-		"REBUILT":     11,
 		"STAND_ASIDE": 12,
 		"REBOOTED":    13,
-		"LOST":        9,
-		"UNSURE":      10,
 	}
 )
 
@@ -243,7 +230,7 @@ func (x TxnReply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnReply_Status.Descriptor instead.
 func (TxnReply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Hold_Mode int32
@@ -299,7 +286,7 @@ func (x Hold_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Mode.Descriptor instead.
 func (Hold_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // TxnCommand is one step of an attempt at a transaction. Each is safe to repeat.
@@ -326,15 +313,11 @@ type TxnCommand struct {
 	Closed []*Attempt `protobuf:"bytes,8,rep,name=closed,proto3" json:"closed,omitempty"`
 	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
 	Unrepeated bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
-	// Comes with a leg that has a name, or a trace once the cluster has been recovered.
+	// Comes with a leg that has a name.
 	// It is for the node that checks access, and goes no further.
 	Scope *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
-	// Comes with a name or a trace: when the caller asked for the transaction. Unset, it is the attempt's birth.
+	// Comes with a name: when the caller asked for the transaction. Unset, it is the attempt's birth.
 	Asked int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
-	// PREPARE and COMMIT: the highest generation of any range that the coordinator knew before the attempt began.
-	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
-	// COMMIT: that of the transaction's request ID, if it has one.
-	Date int64 `protobuf:"fixed64,23,opt,name=date,proto3" json:"date,omitempty"`
 	// PREPARE and COMMIT: that of the transaction's name, if it has one. A leader knows a repeat by it, whichever
 	// client sends that, and lets it keep its age. No answer depends on it.
 	Fingerprint uint64 `protobuf:"fixed64,24,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -467,20 +450,6 @@ func (x *TxnCommand) GetAsked() int64 {
 	return 0
 }
 
-func (x *TxnCommand) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *TxnCommand) GetDate() int64 {
-	if x != nil {
-		return x.Date
-	}
-	return 0
-}
-
 func (x *TxnCommand) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -509,9 +478,7 @@ type Scope struct {
 	// A hash of the whole transaction.
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// All its legs, with only their keys and ends.
-	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	// Its request ID, if it comes with a trace.
-	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Legs          []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,13 +523,6 @@ func (x *Scope) GetDigest() uint64 {
 func (x *Scope) GetLegs() []*Leg {
 	if x != nil {
 		return x.Legs
-	}
-	return nil
-}
-
-func (x *Scope) GetRequestId() []byte {
-	if x != nil {
-		return x.RequestId
 	}
 	return nil
 }
@@ -631,10 +591,7 @@ type Leg struct {
 	// What the vote says of the items that it finds.
 	Report Leg_Report `protobuf:"varint,6,opt,name=report,proto3,enum=seam.v1.Leg_Report" json:"report,omitempty"`
 	// Set if the key is spelled like the transaction's request ID.
-	Name *Name `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
-	// Otherwise, the fingerprint of the transaction's name, if that has no date and the leg may write.
-	// The write then leaves a trace, which outlasts a recovery that loses the name's record.
-	Trace         uint64 `protobuf:"fixed64,8,opt,name=trace,proto3" json:"trace,omitempty"`
+	Name          *Name `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,13 +673,6 @@ func (x *Leg) GetName() *Name {
 		return x.Name
 	}
 	return nil
-}
-
-func (x *Leg) GetTrace() uint64 {
-	if x != nil {
-		return x.Trace
-	}
-	return 0
 }
 
 type Name struct {
@@ -991,15 +941,8 @@ type Outcome struct {
 	Occupied []uint32 `protobuf:"varint,5,rep,packed,name=occupied,proto3" json:"occupied,omitempty"`
 	// The sightings came to more than MaxSeen, and were dropped. That declines the transaction.
 	SawTooMuch bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
-	// In a vote: when a recovery last rebuilt any key of its legs.
-	Rebuilt int64 `protobuf:"fixed64,21,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	// In a vote: the recoveries of its legs, each with the time after which it may have lost writes.
-	Losses []*Moment `protobuf:"bytes,24,rep,name=losses,proto3" json:"losses,omitempty"`
-	// In a vote: the earlier eras in which the same request may have written its legs, each with the latest such time.
-	Traces []*Moment `protobuf:"bytes,25,rep,name=traces,proto3" json:"traces,omitempty"`
-	// In a decision: its COMMIT's generation and, if any leg was held, its attempt's nonce.
-	Generation uint64 `protobuf:"varint,22,opt,name=generation,proto3" json:"generation,omitempty"`
-	Nonce      uint64 `protobuf:"fixed64,23,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In a decision: its attempt's nonce, if any leg was held.
+	Nonce uint64 `protobuf:"fixed64,23,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// In a decision: that of the Txn.
 	Call          uint64 `protobuf:"fixed64,100,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1078,34 +1021,6 @@ func (x *Outcome) GetSawTooMuch() bool {
 	return false
 }
 
-func (x *Outcome) GetRebuilt() int64 {
-	if x != nil {
-		return x.Rebuilt
-	}
-	return 0
-}
-
-func (x *Outcome) GetLosses() []*Moment {
-	if x != nil {
-		return x.Losses
-	}
-	return nil
-}
-
-func (x *Outcome) GetTraces() []*Moment {
-	if x != nil {
-		return x.Traces
-	}
-	return nil
-}
-
-func (x *Outcome) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 func (x *Outcome) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
@@ -1116,59 +1031,6 @@ func (x *Outcome) GetNonce() uint64 {
 func (x *Outcome) GetCall() uint64 {
 	if x != nil {
 		return x.Call
-	}
-	return 0
-}
-
-// Moment is a timestamp, and the first generation of an era. A list has at most one for each era.
-type Moment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Timestamp     int64                  `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Moment) Reset() {
-	*x = Moment{}
-	mi := &file_api_seampb_legs_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Moment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Moment) ProtoMessage() {}
-
-func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
-func (*Moment) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Moment) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *Moment) GetTimestamp() int64 {
-	if x != nil {
-		return x.Timestamp
 	}
 	return 0
 }
@@ -1186,7 +1048,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_api_seampb_legs_proto_msgTypes[10]
+	mi := &file_api_seampb_legs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1060,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[10]
+	mi := &file_api_seampb_legs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1073,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Obstacle) GetGuard() []int32 {
@@ -1254,7 +1116,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_api_seampb_legs_proto_msgTypes[11]
+	mi := &file_api_seampb_legs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1128,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[11]
+	mi := &file_api_seampb_legs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1141,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sighting) GetLeg() uint32 {
@@ -1309,8 +1171,6 @@ type TxnReply struct {
 	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// With TIGHT: the index of the add's leg.
 	Leg uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
-	// With REBUILT: the generation that the next attempt must know. With FORGOTTEN: that of a recovery, if one is to blame.
-	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// With STAND_ASIDE: by how many nanoseconds the transaction is to count as younger.
 	Delay         int64 `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1319,7 +1179,7 @@ type TxnReply struct {
 
 func (x *TxnReply) Reset() {
 	*x = TxnReply{}
-	mi := &file_api_seampb_legs_proto_msgTypes[12]
+	mi := &file_api_seampb_legs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1191,7 @@ func (x *TxnReply) String() string {
 func (*TxnReply) ProtoMessage() {}
 
 func (x *TxnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[12]
+	mi := &file_api_seampb_legs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1204,7 @@ func (x *TxnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnReply.ProtoReflect.Descriptor instead.
 func (*TxnReply) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TxnReply) GetStatus() TxnReply_Status {
@@ -1364,13 +1224,6 @@ func (x *TxnReply) GetOutcome() *Outcome {
 func (x *TxnReply) GetLeg() uint32 {
 	if x != nil {
 		return x.Leg
-	}
-	return 0
-}
-
-func (x *TxnReply) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
 	}
 	return 0
 }
@@ -1404,7 +1257,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_seampb_legs_proto_msgTypes[13]
+	mi := &file_api_seampb_legs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1269,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[13]
+	mi := &file_api_seampb_legs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1282,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetMode() Hold_Mode {
@@ -1509,7 +1362,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_api_seampb_legs_proto_msgTypes[14]
+	mi := &file_api_seampb_legs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1374,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_legs_proto_msgTypes[14]
+	mi := &file_api_seampb_legs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1387,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_api_seampb_legs_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_legs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetNonce() uint64 {
@@ -1576,7 +1429,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x8b\x05\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xe3\x04\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1594,11 +1447,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"unrepeated\x18\t \x01(\bR\n" +
 	"unrepeated\x12$\n" +
 	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\x12\x14\n" +
-	"\x05asked\x18\x15 \x01(\x10R\x05asked\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x16 \x01(\x04R\n" +
-	"generation\x12\x12\n" +
-	"\x04date\x18\x17 \x01(\x10R\x04date\x12 \n" +
+	"\x05asked\x18\x15 \x01(\x10R\x05asked\x12 \n" +
 	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vstood_aside\x18\x1a \x01(\bR\n" +
 	"stoodAside\x12\x17\n" +
@@ -1610,15 +1459,13 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\aRESOLVE\x10\x02\x12\v\n" +
 	"\aINQUIRE\x10\x03\x12\t\n" +
 	"\x05CLOSE\x10\x04\x12\t\n" +
-	"\x05AWAIT\x10\x05J\x04\b\x19\x10\x1a\"`\n" +
+	"\x05AWAIT\x10\x05J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x19\x10\x1a\"G\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12 \n" +
-	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\fR\trequestId\"3\n" +
+	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legsJ\x04\b\x03\x10\x04\"3\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04born\x18\x02 \x01(\x10R\x04born\"\xc3\x02\n" +
+	"\x04born\x18\x02 \x01(\x10R\x04born\"\xb3\x02\n" +
 	"\x03Leg\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x14\n" +
@@ -1626,14 +1473,13 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06checks\x18\x04 \x03(\v2\x11.seam.v1.LegCheckR\x06checks\x12)\n" +
 	"\x06writes\x18\x05 \x03(\v2\x11.seam.v1.LegWriteR\x06writes\x12+\n" +
 	"\x06report\x18\x06 \x01(\x0e2\x13.seam.v1.Leg.ReportR\x06report\x12!\n" +
-	"\x04name\x18\a \x01(\v2\r.seam.v1.NameR\x04name\x12\x14\n" +
-	"\x05trace\x18\b \x01(\x06R\x05trace\"9\n" +
+	"\x04name\x18\a \x01(\v2\r.seam.v1.NameR\x04name\"9\n" +
 	"\x06Report\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\f\n" +
 	"\bMETADATA\x10\x01\x12\t\n" +
 	"\x05VALUE\x10\x02\x12\t\n" +
 	"\x05WHOLE\x10\x03B\x06\n" +
-	"\x04_end\"Z\n" +
+	"\x04_endJ\x04\b\b\x10\t\"Z\n" +
 	"\x04Name\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\x10R\x04date\x12\x1c\n" +
@@ -1651,7 +1497,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x05 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\rR\x04stepB\b\n" +
-	"\x06_floor\"\xa7\x03\n" +
+	"\x06_floor\"\xb3\x02\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -1659,18 +1505,9 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\tsightings\x18\x04 \x03(\v2\x11.seam.v1.SightingR\tsightings\x12\x1a\n" +
 	"\boccupied\x18\x05 \x03(\rR\boccupied\x12 \n" +
 	"\fsaw_too_much\x18\x14 \x01(\bR\n" +
-	"sawTooMuch\x12\x18\n" +
-	"\arebuilt\x18\x15 \x01(\x10R\arebuilt\x12'\n" +
-	"\x06losses\x18\x18 \x03(\v2\x0f.seam.v1.MomentR\x06losses\x12'\n" +
-	"\x06traces\x18\x19 \x03(\v2\x0f.seam.v1.MomentR\x06traces\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x16 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
+	"sawTooMuch\x12\x14\n" +
 	"\x05nonce\x18\x17 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04call\x18d \x01(\x06R\x04call\"8\n" +
-	"\x06Moment\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\"\x7f\n" +
+	"\x04call\x18d \x01(\x06R\x04callJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\x7f\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05guard\x18\x01 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12/\n" +
@@ -1679,15 +1516,12 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xf9\x02\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xc2\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +
-	"\x03leg\x18\x03 \x01(\rR\x03leg\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
-	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xc6\x01\n" +
+	"\x03leg\x18\x03 \x01(\rR\x03leg\x12\x14\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xa9\x01\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\n" +
 	"\n" +
@@ -1702,14 +1536,9 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x04LATE\x10d\x12\x0e\n" +
 	"\n" +
 	"NAMES_FULL\x10\a\x12\t\n" +
-	"\x05TIGHT\x10\b\x12\v\n" +
-	"\aREBUILT\x10\v\x12\x0f\n" +
+	"\x05TIGHT\x10\b\x12\x0f\n" +
 	"\vSTAND_ASIDE\x10\f\x12\f\n" +
-	"\bREBOOTED\x10\r\x12\b\n" +
-	"\x04LOST\x10\t\x12\n" +
-	"\n" +
-	"\x06UNSURE\x10\n" +
-	"\"\xae\x02\n" +
+	"\bREBOOTED\x10\r\"\x04\b\t\x10\vJ\x04\b\x04\x10\x05\"\xae\x02\n" +
 	"\x04Hold\x12&\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x12.seam.v1.Hold.ModeR\x04mode\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1746,7 +1575,7 @@ func file_api_seampb_legs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_legs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_seampb_legs_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_seampb_legs_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_seampb_legs_proto_goTypes = []any{
 	(TxnCommand_Kind)(0), // 0: seam.v1.TxnCommand.Kind
 	(Leg_Report)(0),      // 1: seam.v1.Leg.Report
@@ -1761,16 +1590,15 @@ var file_api_seampb_legs_proto_goTypes = []any{
 	(*LegCheck)(nil),     // 10: seam.v1.LegCheck
 	(*LegWrite)(nil),     // 11: seam.v1.LegWrite
 	(*Outcome)(nil),      // 12: seam.v1.Outcome
-	(*Moment)(nil),       // 13: seam.v1.Moment
-	(*Obstacle)(nil),     // 14: seam.v1.Obstacle
-	(*Sighting)(nil),     // 15: seam.v1.Sighting
-	(*TxnReply)(nil),     // 16: seam.v1.TxnReply
-	(*Hold)(nil),         // 17: seam.v1.Hold
-	(*Decision)(nil),     // 18: seam.v1.Decision
-	(*Condition)(nil),    // 19: seam.v1.Condition
-	(Step_Kind)(0),       // 20: seam.v1.Step.Kind
-	(Decline_Reason)(0),  // 21: seam.v1.Decline.Reason
-	(*Item)(nil),         // 22: seam.v1.Item
+	(*Obstacle)(nil),     // 13: seam.v1.Obstacle
+	(*Sighting)(nil),     // 14: seam.v1.Sighting
+	(*TxnReply)(nil),     // 15: seam.v1.TxnReply
+	(*Hold)(nil),         // 16: seam.v1.Hold
+	(*Decision)(nil),     // 17: seam.v1.Decision
+	(*Condition)(nil),    // 18: seam.v1.Condition
+	(Step_Kind)(0),       // 19: seam.v1.Step.Kind
+	(Decline_Reason)(0),  // 20: seam.v1.Decline.Reason
+	(*Item)(nil),         // 21: seam.v1.Item
 }
 var file_api_seampb_legs_proto_depIdxs = []int32{
 	0,  // 0: seam.v1.TxnCommand.kind:type_name -> seam.v1.TxnCommand.Kind
@@ -1785,26 +1613,24 @@ var file_api_seampb_legs_proto_depIdxs = []int32{
 	1,  // 9: seam.v1.Leg.report:type_name -> seam.v1.Leg.Report
 	8,  // 10: seam.v1.Leg.name:type_name -> seam.v1.Name
 	9,  // 11: seam.v1.LegCheck.id:type_name -> seam.v1.CheckID
-	19, // 12: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
-	20, // 13: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
+	18, // 12: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
+	19, // 13: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
 	9,  // 14: seam.v1.Outcome.failed:type_name -> seam.v1.CheckID
-	14, // 15: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
-	15, // 16: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
-	13, // 17: seam.v1.Outcome.losses:type_name -> seam.v1.Moment
-	13, // 18: seam.v1.Outcome.traces:type_name -> seam.v1.Moment
-	21, // 19: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
-	22, // 20: seam.v1.Sighting.item:type_name -> seam.v1.Item
-	2,  // 21: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
-	12, // 22: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
-	3,  // 23: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
-	7,  // 24: seam.v1.Hold.leg:type_name -> seam.v1.Leg
-	12, // 25: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
-	7,  // 26: seam.v1.Decision.held:type_name -> seam.v1.Leg
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	13, // 15: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
+	14, // 16: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
+	20, // 17: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
+	21, // 18: seam.v1.Sighting.item:type_name -> seam.v1.Item
+	2,  // 19: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
+	12, // 20: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
+	3,  // 21: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
+	7,  // 22: seam.v1.Hold.leg:type_name -> seam.v1.Leg
+	12, // 23: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
+	7,  // 24: seam.v1.Decision.held:type_name -> seam.v1.Leg
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_legs_proto_init() }
@@ -1822,7 +1648,7 @@ func file_api_seampb_legs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_legs_proto_rawDesc), len(file_api_seampb_legs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

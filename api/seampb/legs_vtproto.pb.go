@@ -34,8 +34,6 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Unrepeated = m.Unrepeated
 	r.Scope = m.Scope.CloneVT()
 	r.Asked = m.Asked
-	r.Generation = m.Generation
-	r.Date = m.Date
 	r.Fingerprint = m.Fingerprint
 	r.StoodAside = m.StoodAside
 	r.HeldId = m.HeldId
@@ -89,11 +87,6 @@ func (m *Scope) CloneVT() *Scope {
 		}
 		r.Legs = tmpContainer
 	}
-	if rhs := m.RequestId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.RequestId = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,7 +124,6 @@ func (m *Leg) CloneVT() *Leg {
 	r.Index = m.Index
 	r.Report = m.Report
 	r.Name = m.Name.CloneVT()
-	r.Trace = m.Trace
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -262,8 +254,6 @@ func (m *Outcome) CloneVT() *Outcome {
 	r := new(Outcome)
 	r.Timestamp = m.Timestamp
 	r.SawTooMuch = m.SawTooMuch
-	r.Rebuilt = m.Rebuilt
-	r.Generation = m.Generation
 	r.Nonce = m.Nonce
 	r.Call = m.Call
 	if rhs := m.Failed; rhs != nil {
@@ -292,20 +282,6 @@ func (m *Outcome) CloneVT() *Outcome {
 		copy(tmpContainer, rhs)
 		r.Occupied = tmpContainer
 	}
-	if rhs := m.Losses; rhs != nil {
-		tmpContainer := make([]*Moment, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Losses = tmpContainer
-	}
-	if rhs := m.Traces; rhs != nil {
-		tmpContainer := make([]*Moment, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Traces = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,24 +290,6 @@ func (m *Outcome) CloneVT() *Outcome {
 }
 
 func (m *Outcome) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Moment) CloneVT() *Moment {
-	if m == nil {
-		return (*Moment)(nil)
-	}
-	r := new(Moment)
-	r.Era = m.Era
-	r.Timestamp = m.Timestamp
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Moment) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -386,7 +344,6 @@ func (m *TxnReply) CloneVT() *TxnReply {
 	r.Status = m.Status
 	r.Outcome = m.Outcome.CloneVT()
 	r.Leg = m.Leg
-	r.Generation = m.Generation
 	r.Delay = m.Delay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -546,12 +503,6 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 	if this.Asked != that.Asked {
 		return false
 	}
-	if this.Generation != that.Generation {
-		return false
-	}
-	if this.Date != that.Date {
-		return false
-	}
 	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
@@ -596,9 +547,6 @@ func (this *Scope) EqualVT(that *Scope) bool {
 				return false
 			}
 		}
-	}
-	if string(this.RequestId) != string(that.RequestId) {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -685,9 +633,6 @@ func (this *Leg) EqualVT(that *Leg) bool {
 		return false
 	}
 	if !this.Name.EqualVT(that.Name) {
-		return false
-	}
-	if this.Trace != that.Trace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -881,48 +826,8 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	if this.SawTooMuch != that.SawTooMuch {
 		return false
 	}
-	if this.Rebuilt != that.Rebuilt {
-		return false
-	}
-	if this.Generation != that.Generation {
-		return false
-	}
 	if this.Nonce != that.Nonce {
 		return false
-	}
-	if len(this.Losses) != len(that.Losses) {
-		return false
-	}
-	for i, vx := range this.Losses {
-		vy := that.Losses[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Moment{}
-			}
-			if q == nil {
-				q = &Moment{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Traces) != len(that.Traces) {
-		return false
-	}
-	for i, vx := range this.Traces {
-		vy := that.Traces[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Moment{}
-			}
-			if q == nil {
-				q = &Moment{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if this.Call != that.Call {
 		return false
@@ -932,28 +837,6 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 
 func (this *Outcome) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Outcome)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Moment) EqualVT(that *Moment) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Era != that.Era {
-		return false
-	}
-	if this.Timestamp != that.Timestamp {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Moment) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Moment)
 	if !ok {
 		return false
 	}
@@ -1031,9 +914,6 @@ func (this *TxnReply) EqualVT(that *TxnReply) bool {
 		return false
 	}
 	if this.Leg != that.Leg {
-		return false
-	}
-	if this.Generation != that.Generation {
 		return false
 	}
 	if this.Delay != that.Delay {
@@ -1194,21 +1074,6 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
-	if m.Date != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Date))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb9
-	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Asked != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Asked))
@@ -1361,13 +1226,6 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RequestId) > 0 {
-		i -= len(m.RequestId)
-		copy(dAtA[i:], m.RequestId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequestId)))
-		i--
-		dAtA[i] = 0x1a
-	}
 	if len(m.Legs) > 0 {
 		for iNdEx := len(m.Legs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Legs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1463,12 +1321,6 @@ func (m *Leg) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Trace != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Trace))
-		i--
-		dAtA[i] = 0x41
 	}
 	if m.Name != nil {
 		size, err := m.Name.MarshalToSizedBufferVT(dAtA[:i])
@@ -1801,34 +1653,6 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
-	if len(m.Traces) > 0 {
-		for iNdEx := len(m.Traces) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Traces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xca
-		}
-	}
-	if len(m.Losses) > 0 {
-		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xc2
-		}
-	}
 	if m.Nonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
@@ -1836,21 +1660,6 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xb9
-	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.Rebuilt != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Rebuilt))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa9
 	}
 	if m.SawTooMuch {
 		i--
@@ -1925,50 +1734,6 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
 		i--
 		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Moment) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Moment) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Moment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Timestamp != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.Era != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2134,11 +1899,6 @@ func (m *TxnReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Leg != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leg))
@@ -2383,12 +2143,6 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.Asked != 0 {
 		n += 10
 	}
-	if m.Generation != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
-	if m.Date != 0 {
-		n += 10
-	}
 	if m.Fingerprint != 0 {
 		n += 10
 	}
@@ -2416,10 +2170,6 @@ func (m *Scope) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	l = len(m.RequestId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2476,9 +2226,6 @@ func (m *Leg) SizeVT() (n int) {
 	if m.Name != nil {
 		l = m.Name.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Trace != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2607,45 +2354,11 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.SawTooMuch {
 		n += 3
 	}
-	if m.Rebuilt != 0 {
-		n += 10
-	}
-	if m.Generation != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
 	if m.Nonce != 0 {
 		n += 10
 	}
-	if len(m.Losses) > 0 {
-		for _, e := range m.Losses {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Traces) > 0 {
-		for _, e := range m.Traces {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Call != 0 {
 		n += 10
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Moment) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Era != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
-	}
-	if m.Timestamp != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2712,9 +2425,6 @@ func (m *TxnReply) SizeVT() (n int) {
 	}
 	if m.Leg != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leg))
-	}
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.Delay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Delay))
@@ -3147,35 +2857,6 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Asked = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
-			}
-			m.Date = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Date = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 24:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
@@ -3318,40 +2999,6 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 			m.Legs = append(m.Legs, &Leg{})
 			if err := m.Legs[len(m.Legs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RequestId = append(m.RequestId[:0], dAtA[iNdEx:postIndex]...)
-			if m.RequestId == nil {
-				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -3686,16 +3333,6 @@ func (m *Leg) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)
-			}
-			m.Trace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Trace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4502,35 +4139,6 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SawTooMuch = bool(v != 0)
-		case 21:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rebuilt", wireType)
-			}
-			m.Rebuilt = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Rebuilt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 23:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
@@ -4541,74 +4149,6 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Losses = append(m.Losses, &Moment{})
-			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 25:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Traces", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Traces = append(m.Traces, &Moment{})
-			if err := m.Traces[len(m.Traces)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 100:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
@@ -4618,86 +4158,6 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Moment) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Moment: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Moment: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
-			}
-			m.Era = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Era |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Timestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -5134,25 +4594,6 @@ func (m *TxnReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Leg |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5943,35 +5384,6 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Asked = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
-			}
-			m.Date = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Date = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 24:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
@@ -6115,37 +5527,6 @@ func (m *Scope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Legs[len(m.Legs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RequestId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6473,16 +5854,6 @@ func (m *Leg) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)
-			}
-			m.Trace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Trace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7286,35 +6657,6 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SawTooMuch = bool(v != 0)
-		case 21:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rebuilt", wireType)
-			}
-			m.Rebuilt = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Rebuilt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 23:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
@@ -7325,74 +6667,6 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Losses = append(m.Losses, &Moment{})
-			if err := m.Losses[len(m.Losses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 25:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Traces", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Traces = append(m.Traces, &Moment{})
-			if err := m.Traces[len(m.Traces)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 100:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
@@ -7402,86 +6676,6 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Moment) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Moment: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Moment: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
-			}
-			m.Era = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Era |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Timestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -7918,25 +7112,6 @@ func (m *TxnReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Leg |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,9 +45,8 @@ type attempt struct {
 	*transaction
 	id
 	began time.Duration
-	// These are the coordinator's from before the first Prepare.
-	generation uint64
-	heard      Heard
+	// heard is from before the first Prepare.
+	heard Heard
 	// These are as the transaction had them when the attempt began.
 	since      int64
 	stoodAside bool
@@ -81,7 +80,7 @@ func (t *transaction) attempt() {
 		return
 	}
 	a.id = id{nonce: max(cluster.Random(), 1), born: max(cluster.Now(), t.goodBirth)}
-	a.generation, a.heard = t.co.generation.Load(), heardBy(cluster)
+	a.heard = heardBy(cluster)
 	if t.since == 0 {
 		t.since = a.born
 	}
@@ -112,7 +111,6 @@ func (a *attempt) chooseHome() bool {
 		if r == nil {
 			return false
 		}
-		a.co.hearOf(r.Generation)
 		score := a.co.heat.score(l)
 		if l == a.tight {
 			score, a.insists = math.MaxInt, true
@@ -139,7 +137,7 @@ func (a *attempt) prepare(legs []*seampb.Leg) {
 		var part []*seampb.Leg
 		part, legs = a.co.firstRange(legs)
 		w := a.step(seampb.TxnCommand_PREPARE, part[0].Key)
-		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists, w.Txn.Generation = part, a.home, a.since, a.insists, a.generation
+		w.Txn.Legs, w.Txn.Home, w.Txn.Since, w.Txn.Insists = part, a.home, a.since, a.insists
 		w.Txn.StoodAside = a.stoodAside
 		a.explainName(w.Txn)
 		if a.patience > usualPatience {
@@ -158,12 +156,8 @@ func (a *attempt) explainName(step *seampb.TxnCommand) {
 	if len(step.Held) > 0 && !a.txn.Generated {
 		step.HeldId = uint32(1 + slices.IndexFunc(a.held, func(l *seampb.Leg) bool { return l.Name != nil }))
 	}
-	if step.AsksForTraces() {
-		step.Scope = &seampb.Scope{Digest: a.scope.Digest, Legs: a.scope.Legs, RequestId: a.requestID}
-	} else if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
+	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
 		step.Scope = a.scope
-	}
-	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil || l.Trace != 0 }) {
 		step.Asked = a.born - int64(a.began-a.asked)
 	}
 }
@@ -218,7 +212,7 @@ func (a *attempt) answered(vote *seampb.Outcome) {
 	}
 	w := a.step(seampb.TxnCommand_COMMIT, a.home)
 	w.Txn.Legs, w.Txn.Held, w.Txn.Outcome, w.Txn.Since = a.own, bare(a.held), &a.votes, a.since
-	w.Txn.Generation, w.Txn.Date, w.Txn.StoodAside = a.generation, a.txn.Date, a.stoodAside
+	w.Txn.StoodAside = a.stoodAside
 	w.Txn.Unrepeated = true
 	a.explainName(w.Txn)
 	decided := func(resp *seampb.Response, err error) { a.takeDecision(w, resp, err) }
@@ -253,7 +247,7 @@ func (a *attempt) forLegs(o *seampb.Outcome) *seampb.Outcome {
 	if len(a.txn.RequestId) > 0 && len(o.Sightings) > 0 {
 		return o.CloneVT()
 	}
-	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch, Generation: o.Generation, Nonce: o.Nonce, Call: o.Call}
+	return &seampb.Outcome{Timestamp: o.Timestamp, Failed: o.Failed, Obstacles: o.Obstacles, SawTooMuch: o.SawTooMuch, Nonce: o.Nonce, Call: o.Call}
 }
 
 // refused takes a range's word that the attempt will never commit.
@@ -283,8 +277,6 @@ func (a *attempt) refused(resp *seampb.Response) {
 				a.tight = l
 			}
 		}
-	case seampb.TxnReply_REBUILT:
-		a.co.hearOf(resp.Txn.Generation)
 	case seampb.TxnReply_BAD_BIRTH:
 		a.goodBirth, a.transaction.since = resp.Timestamp, 0
 	case seampb.TxnReply_STAND_ASIDE:

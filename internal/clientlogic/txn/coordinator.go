@@ -22,6 +22,7 @@ var (
 	ErrRefused         = errors.New("refused")
 	ErrUnknownOutcome  = errors.New("outcome unknown")
 	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction", ErrInvalid)
+	ErrUnconfirmed     = fmt.Errorf("%w: it was decided, but not every range has confirmed its part", ErrUnknownOutcome)
 )
 
 // Sender routes a step and retries it, until it has an answer or an error that is final. It calls
@@ -70,9 +71,6 @@ type Coordinator struct {
 	standings  standings
 	// finishing counts the steps in flight that no caller waits for.
 	finishing atomic.Int64
-	// generation is the highest of any range that it has heard of. An attempt that
-	// begins with a recovery's generation can have no vote from before that (R30).
-	generation atomic.Uint64
 }
 
 // New returns a coordinator.
@@ -101,12 +99,6 @@ func (co *Coordinator) Flush() (idle bool) {
 	idle = co.finishing.Load() == 0
 	co.flushCloses(true)
 	return idle && co.finishing.Load() == 0
-}
-
-func (co *Coordinator) hearOf(generation uint64) {
-	for known := co.generation.Load(); known < generation && !co.generation.CompareAndSwap(known, generation); {
-		known = co.generation.Load()
-	}
 }
 
 // finish sends a step that no caller waits for. If it fails, the leaders will do the rest.

@@ -54,8 +54,8 @@ type round struct {
 	caller  Sender
 	awaited atomic.Int32
 	failure atomic.Pointer[error]
-	// These are set once some range has answered so.
-	lost, unsure, rebooted atomic.Bool
+	// rebooted is set once some range has answered so.
+	rebooted atomic.Bool
 	// then is given nil if every range has answered.
 	then func(error)
 }
@@ -90,12 +90,7 @@ func (r *round) send(legs []*seampb.Leg) {
 			if err != nil {
 				r.failure.Store(new(err))
 			}
-			switch resp.GetTxn().GetStatus() {
-			case seampb.TxnReply_LOST:
-				r.lost.Store(true)
-			case seampb.TxnReply_UNSURE:
-				r.unsure.Store(true)
-			case seampb.TxnReply_REBOOTED:
+			if resp.GetTxn().GetStatus() == seampb.TxnReply_REBOOTED {
 				r.rebooted.Store(true)
 			}
 			r.send(beyond(part, resp.GetResume()))

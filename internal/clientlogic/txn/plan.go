@@ -33,8 +33,7 @@ type plan struct {
 	stepLegs []*seampb.Leg
 	// empty has the checks of spans that have no keys.
 	empty *seampb.Leg
-	// These are unset unless it has a request ID. requestID shares no memory with the caller.
-	requestID   []byte
+	// These are unset unless it has a request ID.
 	scope       *seampb.Scope
 	fingerprint uint64
 	// failures are the steps that decline the transaction if they are reached.
@@ -70,13 +69,8 @@ func (p *plan) make(t *seampb.Txn) error {
 	}
 	if p.detach(); named != nil {
 		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
-		p.requestID, p.fingerprint = named.Key, p.scope.Fingerprint(t.RequestId)
+		p.fingerprint = p.scope.Fingerprint(t.RequestId)
 		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date, Generated: t.Generated}
-		for _, l := range p.legs {
-			if t.Date == 0 && l != named && len(l.Writes) > 0 {
-				l.Trace = p.fingerprint
-			}
-		}
 		if p.size += p.scope.SizeVT(); p.size > maxBytes {
 			return invalid("the transaction has %d bytes, as its request ID makes its keys count twice, and the limit is %d", p.size, maxBytes)
 		}

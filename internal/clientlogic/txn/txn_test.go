@@ -346,21 +346,3 @@ func TestSilenceIsNotBlamedOnTheRangeThatAStaleRouteNamed(t *testing.T) {
 		}
 	}
 }
-
-func TestStepsShowTheScopeOfTheirTracesOnceTheClusterIsRecovered(t *testing.T) {
-	w := &world{last: map[string]*seampb.Write{}}
-	co := New(w)
-	for _, generation := range []uint64{0, seampb.Era(1)} {
-		co.hearOf(generation)
-		w.run(co, parse(t, transfer+` request_id: "d"`))
-		for text, step := range w.last {
-			c := step.Txn
-			if len(c.Legs) == 0 || c.Legs[0].Trace == 0 {
-				continue
-			}
-			if shown := c.Scope.Fingerprint(c.Scope.GetRequestId()) == c.Legs[0].Trace; shown != (generation != 0) {
-				t.Errorf("at generation %d, %s has the scope %v", generation, text, c.Scope)
-			}
-		}
-	}
-}

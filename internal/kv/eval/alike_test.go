@@ -25,41 +25,31 @@ func TestArbitraryStepsLeaveUnlikeReplicasAlike(t *testing.T) {
 		seeds = 20
 	}
 	for seed := range seeds {
-		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed, false) }) {
-			break
-		}
-	}
-}
-
-func TestArbitraryTracesLeaveUnlikeReplicasAlike(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(20) {
-		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed, true) }) {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed) }) {
 			break
 		}
 	}
 }
 
 // A merge joins holds from left to right, and a restart loads them in the order of their votes.
-func TestRestartBetweenAMergeAndAResolveLeavesTheSameTraces(t *testing.T) {
-	play := func(habit func(*twin)) string {
+func TestRestartAfterAMergeLeavesHoldsInTheSameOrder(t *testing.T) {
+	play := func(habit func(*twin)) (order string) {
 		r := newTwin(t)
 		r.reshape()
 		left, right := steps{r.ranges[0], 1}, steps{r.ranges[1], 1}
-		deleteAll := tracing(spanning(writing("a", seampb.Step_DELETE)), 7)
+		deleteAll := spanning(writing("a", seampb.Step_DELETE))
 		left.Closed = right.prepare(deleteAll)
-		voted := left.prepare(deleteAll)
+		left.prepare(deleteAll)
 		r.reshape()
 		habit(r)
-		if left.resolve(voted + 1); len(left.Traces) != 2 {
-			t.Fatalf("the traces are %v", left.Traces)
+		for h := range left.Holds.Holds().All() {
+			order += string(h.Leg.Key)
 		}
-		return fmt.Sprintf("the traces %v and the digest %x", left.Traces, left.Digest())
+		return order
 	}
-	want := play(habits[0])
 	for i, habit := range habits {
-		if got := play(habit); got != want {
-			t.Errorf("replica %d has %s, and replica 0 has %s", i, got, want)
+		if got := play(habit); got != "ba" {
+			t.Errorf("replica %d has the holds %q", i, got)
 		}
 	}
 }
@@ -72,7 +62,7 @@ var habits = []func(*twin){
 	func(r *twin) { r.collectGarbage(); r.takeSnapshot() },
 }
 
-func playArbitraryLog(t *testing.T, seed uint64, tracing bool) {
+func playArbitraryLog(t *testing.T, seed uint64) {
 	log := arbitrary.New(seed)
 	var twins []*twin
 	for range habits {
@@ -101,10 +91,7 @@ func playArbitraryLog(t *testing.T, seed uint64, tracing bool) {
 		case 2, 3, 4:
 			everywhere("look", (*twin).contents)
 		default:
-			w, proposal := log.Next(now), Proposal{At: now + log.Int64N(2), NamesFull: log.IntN(10) == 0}
-			if tracing {
-				proposal.Era, proposal.TracesFull = log.AddTraces(w), log.IntN(4) == 0
-			}
+			w, proposal := log.Next(now), Proposal{At: now + log.Int64N(2), Spills: log.IntN(10) == 0, NamesFull: log.IntN(10) == 0}
 			if ValidateWrite(w) == nil {
 				everywhere(fmt.Sprintf("%.600v", w), func(r *twin) string { return r.take(proposal, w) })
 			}
@@ -168,7 +155,6 @@ func (r *twin) forget(back int64) string {
 	for _, part := range r.ranges {
 		to := max(part.GCThreshold, part.Closed-back)
 		part.GCThreshold, part.RequestThreshold, part.DatedThreshold = to, to, to
-		part.Traces = part.Traces.After(to)
 	}
 	return ""
 }

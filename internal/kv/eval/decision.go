@@ -17,13 +17,8 @@ import (
 // commit decides an attempt whose other legs have voted.
 func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked bool, err error) {
 	c, s := a.w.Txn, a.s
-	switch known, err := a.recall(reply); {
-	case err != nil || reply.Outcome != nil:
+	if known, err := a.recall(reply); known || err != nil {
 		return false, err
-	case a.w.Replay && a.s.Lost.mayHide(a.w.Key, c.Generation): // even if it is barred, which may have come later
-		return false, a.refuseAsTooOld(out)
-	case known:
-		return false, nil
 	}
 	if a.w.Born < s.GCThreshold {
 		if reply.Status = seampb.TxnReply_BAD_BIRTH; a.w.Replay {
@@ -54,10 +49,6 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 		held := slices.ContainsFunc(ballots, func(b ballot) bool { return b.held })
 		if held || forged(appendLegs(slices.Clip(c.Legs), beside, math.MaxInt64), decided) { // no coordinator sends these (R26)
 			reply.Status, reply.Outcome = seampb.TxnReply_BARRED, nil
-		} else if c.Date != 0 && c.Date <= decided.Rebuilt { // its request ID has no record, but may have had one (R32)
-			reply.Status, reply.Outcome = seampb.TxnReply_FORGOTTEN, nil
-		} else if seampb.MayHaveLost(decided.Losses, decided.Traces...) { // likewise, and some of its writes may remain
-			reply.Status, reply.Outcome, reply.Generation = seampb.TxnReply_FORGOTTEN, nil, a.proposed.Era
 		}
 	}
 	if reply.Status != seampb.TxnReply_DONE {
@@ -66,8 +57,7 @@ func (a *attempt) commit(reply *seampb.TxnReply, out *seampb.Response) (blocked 
 	}
 
 	a.tick(decided.Timestamp)
-	decided.Timestamp, decided.Generation, decided.Rebuilt = s.Closed, c.Generation, 0
-	decided.Losses, decided.Traces = nil, nil
+	decided.Timestamp = s.Closed
 	if len(c.Held) > 0 {
 		decided.Nonce = a.w.Nonce
 	}
@@ -115,7 +105,7 @@ func (a *attempt) inquire(reply *seampb.TxnReply, out *seampb.Response) error {
 	if reply.Status = seampb.TxnReply_BARRED; !known && !forgotten {
 		a.remember(a.w.Key, holds.IDOf(a.w), nil)
 	}
-	if a.w.Replay && (forgotten || a.s.Lost.mayHide(a.w.Key, a.w.Txn.Generation)) {
+	if a.w.Replay && forgotten {
 		return a.refuseAsTooOld(out)
 	}
 	return nil

@@ -36,7 +36,7 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 
 // prereadLegs also reads for the Resolve that will follow a Prepare.
 func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, c *seampb.TxnCommand) (err error) {
-	legs, recovered := c.Legs, seampb.EraOf(c.Generation) != 0
+	legs := c.Legs
 	for i := 0; i < len(legs) && err == nil; i++ {
 		switch l := legs[i]; {
 		case l.IsSpan():
@@ -44,8 +44,6 @@ func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, c 
 		case bounds.Contains(l.Key):
 			if l.Name != nil {
 				_, _, err = b.Record(l.Key, nameRecordID(l.Name), 0)
-			} else if l.Trace != 0 && recovered {
-				_, _, err = b.Record(l.Key, mvcc.TraceID(l.Trace), 0)
 			}
 			if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
 				_, err = b.Present(l.Key, tombstones)

@@ -72,7 +72,7 @@ func OutcomeIn(r mvcc.Record) *seampb.Outcome {
 // a range's RequestThreshold. Their bytes are valid only during the call.
 func RequestRecords(v *mvcc.View, threshold int64, fn func(mvcc.Record) error) error {
 	return v.Records(func(r mvcc.Record) error {
-		if r.ID.Kind != mvcc.NamedRecord || r.ID.IsTrace() || r.Timestamp <= threshold {
+		if r.ID.Kind != mvcc.NamedRecord || r.Timestamp <= threshold {
 			return nil
 		}
 		return fn(r)

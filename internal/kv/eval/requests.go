@@ -100,11 +100,8 @@ func (a *attempt) byRequestID(out *seampb.Response) error {
 	case err != nil:
 		return err
 	case f == recorded:
-		if err := a.answerWith(record, fingerprintOf(a.w), out); err != nil || !a.doubtsPiece(true, out) {
-			return err
-		}
-		fallthrough
-	case f == forgotten, a.doubtsPiece(false, out), a.sweeps() && a.pieceMayRepeat():
+		return a.answerWith(record, fingerprintOf(a.w), out)
+	case f == forgotten:
 		return refuse(out, &seampb.Error{Code: seampb.Error_FORGOTTEN, Message: seampb.WhyForgotten})
 	case f == late:
 		return a.refuseAsTooOld(out)

@@ -13,16 +13,12 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	s.GarbageBytes /= 2
 	s.DeletedBytes /= 2
 	s.NamedBytes /= 2
-	s.TraceBytes /= 2
 	s.DatedBytes /= 2
 	other := *s
 	s.LiveBytes = min(leftBytes, s.LiveBytes)
 	other.LiveBytes -= s.LiveBytes
 	s.Tombstones, other.Tombstones = s.Tombstones.Clip(left), s.Tombstones.Clip(right)
 	s.Holds, other.Holds = s.Holds.Clip(left), s.Holds.Clip(right)
-	s.Lost, other.Lost = s.Lost.Within(left), s.Lost.Within(right)
-	s.Proofs, other.Proofs = s.Proofs.Clip(left), s.Proofs.Clip(right)
-	s.Traces, other.Traces = s.Traces.Clip(left), s.Traces.Clip(right)
 	return other
 }
 
@@ -32,15 +28,13 @@ func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
 	s.CallThreshold, s.Doubt, s.RareUntil = max(s.CallThreshold, o.CallThreshold), max(s.Doubt, o.Doubt), max(s.RareUntil, o.RareUntil)
-	s.Lost, s.Proofs = s.Lost.Join(o.Lost...), s.Proofs.Join(o.Proofs...)
-	s.Traces = s.Traces.Join(o.Traces...).After(s.RequestThreshold)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Holds = s.Holds.Join(o.Holds)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes
 	s.GarbageSince = mvcc.Earliest(s.GarbageSince, o.GarbageSince)
 	s.RequestsSince = mvcc.Earliest(s.RequestsSince, o.RequestsSince)
 	s.DatedThreshold, s.DatedSince = max(s.DatedThreshold, o.DatedThreshold), mvcc.Earliest(s.DatedSince, o.DatedSince)
-	s.NamedBytes, s.TraceBytes, s.DatedBytes = s.NamedBytes+o.NamedBytes, s.TraceBytes+o.TraceBytes, s.DatedBytes+o.DatedBytes
+	s.NamedBytes, s.DatedBytes = s.NamedBytes+o.NamedBytes, s.DatedBytes+o.DatedBytes
 	s.SizeStale = s.SizeStale || o.SizeStale
 	s.StoredBytes, s.Divided = s.StoredBytes+o.StoredBytes, s.Divided || o.Divided
 	s.DeletedBytes, s.DeletedSince = s.DeletedBytes+o.DeletedBytes, mvcc.Earliest(s.DeletedSince, o.DeletedSince)

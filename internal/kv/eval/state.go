@@ -25,7 +25,8 @@ type State struct {
 	// CallThreshold is the earliest that a call may have been made, if it is to be sure that
 	// any request ID which was forgotten was request.keep old by then.
 	CallThreshold int64
-	// DatedThreshold is RequestThreshold for dated ones. It is later if they took too much room.
+	// DatedThreshold is the earliest date that a request ID with no record may have. It is later than
+	// RequestThreshold if records from before it may have been lost.
 	DatedThreshold int64
 	// RecordsUntil is the latest birth of a write that left a record as a replay.
 	RecordsUntil int64
@@ -33,11 +34,6 @@ type State struct {
 	Doubt int64
 	// RareUntil is the timestamp of the latest rare record. Once that has expired, a request ID takes one lookup.
 	RareUntil int64
-	// Lost is what recoveries of these keys may have taken, and Proofs the held spans that they did not.
-	Lost   Gaps
-	Proofs Proofs
-	// Traces are those of undated request IDs that no record under a key stands for.
-	Traces Traces
 
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
@@ -55,7 +51,7 @@ type State struct {
 	// The rest are local estimates of what mvcc.Tally counts.
 	LiveBytes, GarbageBytes, GarbageSince int64
 	RequestsSince, DatedSince             int64
-	NamedBytes, TraceBytes, DatedBytes    int64
+	NamedBytes, DatedBytes                int64
 	// SizeStale is set when only a collection can tell how much is live.
 	SizeStale bool
 	// StoredBytes is never too small, since receivers of snapshots count on it. It
@@ -149,7 +145,7 @@ func (s *State) Recount(t mvcc.Tally, before *State) {
 		if s.GarbageBytes > before.GarbageBytes {
 			t.GarbageSince = mvcc.Earliest(t.GarbageSince, before.Closed)
 		}
-		if s.NamedBytes+s.TraceBytes+s.DatedBytes > before.NamedBytes+before.TraceBytes+before.DatedBytes {
+		if s.NamedBytes+s.DatedBytes > before.NamedBytes+before.DatedBytes {
 			t.RequestsSince = mvcc.Earliest(t.RequestsSince, before.Closed)
 		}
 		if s.DatedBytes > before.DatedBytes {
@@ -166,6 +162,5 @@ func (s *State) Recount(t mvcc.Tally, before *State) {
 	s.GarbageBytes = max(0, t.GarbageBytes+s.GarbageBytes-before.GarbageBytes)
 	s.DeletedBytes = max(0, t.DeletedBytes+s.DeletedBytes-before.DeletedBytes)
 	s.NamedBytes, s.DatedBytes = t.NamedBytes+s.NamedBytes-before.NamedBytes, t.DatedBytes+s.DatedBytes-before.DatedBytes
-	s.TraceBytes = t.TraceBytes + s.TraceBytes - before.TraceBytes
 	s.GarbageSince, s.RequestsSince, s.DatedSince, s.DeletedSince = t.GarbageSince, t.RequestsSince, t.DatedSince, t.DeletedSince
 }

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"slices"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/holds"
@@ -29,19 +27,18 @@ func (a *attempt) transact(out *seampb.Response) (blocked bool, err error) {
 	case seampb.TxnCommand_COMMIT:
 		blocked, err = a.commit(&reply, out)
 	case seampb.TxnCommand_RESOLVE:
-		err = a.resolve(a.w.Txn.Outcome, &reply)
+		err = a.resolve(a.w.Txn.Outcome)
 	case seampb.TxnCommand_INQUIRE:
 		err = a.inquire(&reply, out)
 	case seampb.TxnCommand_AWAIT:
 		blocked = Blocked(a.s.Holds.Holds(), a.w, false)
-		err = a.admitLoss(a.w.Txn.Outcome, &reply)
 	}
 	if !blocked {
 		a.close()
 	}
 	if out != nil && !blocked {
 		out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, keys.Span{})
-		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome, Leg: reply.Leg, Generation: reply.Generation}
+		out.Txn = &seampb.TxnReply{Status: reply.Status, Outcome: reply.Outcome, Leg: reply.Leg}
 	}
 	return blocked, err
 }
@@ -90,7 +87,7 @@ func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
 
 // resolve drops the attempt's holds, and applies them if it has committed (R26).
 // One that is forged counts as an abort. It cannot be refused, since a recovery would bring it again for ever.
-func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error {
+func (a *attempt) resolve(outcome *seampb.Outcome) error {
 	var few [4]holds.Hold
 	taken := a.s.Holds.Take(holds.IDOf(a.w), few[:0])
 	if outcome != nil && forged(appendLegs(make([]*seampb.Leg, 0, 4), taken, outcome.Timestamp), outcome) {
@@ -99,13 +96,6 @@ func (a *attempt) resolve(outcome *seampb.Outcome, reply *seampb.TxnReply) error
 	if len(taken) > 0 && outcome != nil {
 		// Even a leg that only read must keep later writes from landing beneath the transaction.
 		a.s.Closed = max(a.s.Closed+1, outcome.Timestamp)
-	}
-	if outcome != nil {
-		unheld := !slices.ContainsFunc(taken, func(h holds.Hold) bool { return h.Timestamp < outcome.Timestamp })
-		if unheld || outcome.Generation < a.proposed.Era || slices.ContainsFunc(a.s.Lost, func(g Gap) bool { return g.doubts(outcome) }) {
-			reply.Status = seampb.TxnReply_UNSURE
-		}
-		a.noteOutlasted(taken, outcome)
 	}
 	return a.release(taken, outcome)
 }
@@ -151,7 +141,7 @@ func Blockers(set *holds.Set, w *seampb.Write, all bool, fn func(holds.Hold) (mo
 			mode = seampb.Hold_EXCLUSIVE
 		}
 		for h := range set.On(l) {
-			blocks := h.Blocks(holds.IDOf(w), mode) || mayLeaveTrace(h, l, w)
+			blocks := h.Blocks(holds.IDOf(w), mode)
 			if w.Txn.Kind == seampb.TxnCommand_AWAIT {
 				blocks = awaited(h, w.Txn.Outcome)
 			}

@@ -74,8 +74,6 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the request ID has %d bytes; the limit is %d", len(w.RequestId), maxRequestIDSize)
 	case w.Born < 0 || w.Born > maxBorn:
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
-	case len(w.Sweep.GetLosses()) > seampb.MaxMoments:
-		return invalid("the write names more recoveries than a cluster can have")
 	case w.Date < 0 || w.Date > maxBorn || w.Date != 0 && len(w.RequestId) == 0 && !w.Asks:
 		return invalid("a date must be a timestamp, and needs a request ID")
 	case w.Asks && (w.Txn != nil || m.SizeVT() > 0):

@@ -67,7 +67,7 @@ func tooManyParts(c *seampb.TxnCommand) bool {
 		guard = max(guard, len(b.Guard))
 	}
 	return max(checks+len(o.GetFailed()), writes+len(o.GetObstacles())) > maxParts || len(c.Legs)+len(o.GetOccupied()) > maxLegs ||
-		guard > maxGuard || o.Seen() > seampb.MaxSeen || max(len(o.GetLosses()), len(o.GetTraces())) > seampb.MaxMoments
+		guard > maxGuard || o.Seen() > seampb.MaxSeen
 }
 
 func validateLeg(l *seampb.Leg) *seampb.Error {

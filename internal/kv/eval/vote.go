@@ -26,10 +26,6 @@ type ballot struct {
 
 // poll finds whether the legs can be held, in which modes, and what they find. It changes nothing.
 func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, err error) {
-	if rebuilt := max(a.s.Lost.generation(), a.proposed.Era); a.w.Txn.Generation < rebuilt {
-		reply.Status, reply.Generation = seampb.TxnReply_REBUILT, rebuilt
-		return false, nil
-	}
 	set := a.s.Holds.Holds()
 	if set != nil && Blocked(set, a.w, false) {
 		return true, nil
@@ -45,9 +41,7 @@ func (a *attempt) poll(ballots []ballot, reply *seampb.TxnReply) (blocked bool, 
 	found := new(seampb.Outcome)
 	for i := range ballots {
 		b := &ballots[i]
-		found.Rebuilt = max(found.Rebuilt, a.s.Lost.until(b.leg))
-		found.Losses, err = a.s.Lost.losses(found.Losses, b.leg), a.findTraces(b.leg, found)
-		if b.mode = holds.ModeOf(b.leg); err == nil && !b.leg.IsSpan() {
+		if b.mode = holds.ModeOf(b.leg); !b.leg.IsSpan() {
 			blocked, err = a.pollKey(set, b, found)
 		}
 		if c := a.w.Txn; b.tight && c.Kind == seampb.TxnCommand_PREPARE && !c.Insists {
@@ -199,7 +193,7 @@ func (a *attempt) applyLeg(l *seampb.Leg, mode seampb.Hold_Mode, decided *seampb
 	if w == nil || decided.Declined() != nil {
 		return nil
 	}
-	switch a.leaveTrace(l, decided.Generation); {
+	switch {
 	case l.IsSpan():
 		return a.deleteKeys(keys.Span{Start: l.Key, End: l.End}, ts)
 	case mode == seampb.Hold_RESERVED && a.s.Holds.Holds() != nil && a.sharesKey(l):

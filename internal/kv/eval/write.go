@@ -19,10 +19,6 @@ type Proposal struct {
 	At, Latest int64
 	// Spills means that the range's one key has had its share of request IDs, and NamesFull that the range has room for none.
 	Spills, NamesFull bool
-	// TracesFull means that there is none for the traces that they leave with single keys.
-	TracesFull bool
-	// Era is the first generation since the cluster's latest recovery began, or 0.
-	Era uint64
 	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
 	Applied time.Duration
 }
@@ -45,9 +41,6 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	}
 	s.Closed = max(proposed.At, s.Closed+1)
 	s.Closed = seampb.CommitFrom(max(s.Closed, w.Born+1))
-	if a.sweeps() {
-		defer a.passOnLoss(out)
-	}
 	if w.Asks {
 		return false, a.tell(out)
 	} else if len(w.RequestId) > 0 {
@@ -128,9 +121,6 @@ func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) err
 func (a *attempt) deleteSpan(out *seampb.Response) error {
 	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
 	out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, asked)
-	if a.sweeps() {
-		a.tracePiece(out)
-	}
 	return a.deleteKeys(asked.Intersect(a.bounds), a.s.Closed)
 }
 

@@ -55,7 +55,7 @@ func New(l *seampb.Leg, home []byte) Hold {
 	h, leg := &all.hold, &all.leg
 	leg.Key, h.Home, value = room[:len(l.Key):len(l.Key)], room[len(l.Key):][:len(home):len(home)], room[len(l.Key)+len(home):]
 	h.Leg, leg.End, leg.Index, leg.Name, leg.Writes = leg, bytes.Clone(l.End), l.Index, l.Name.CloneVT(), all.writes[:0]
-	if leg.Trace = l.Trace; len(l.Writes) != 1 {
+	if len(l.Writes) != 1 {
 		for _, w := range l.Writes {
 			leg.Writes = append(leg.Writes, w.CloneVT())
 		}
@@ -83,8 +83,8 @@ func (h Hold) Of(id ID) bool { return h.ID() == id && h.Undecided() }
 type Set struct {
 	// points are in the order of their keys, and then of their arrival.
 	points []Hold
-	// spans are in the order of compareSpans. Their traces and proofs keep the order in which they
-	// are applied, so it must be the same whether they came by votes, a merge or a restart.
+	// spans are in the order of compareSpans. They are applied in that order,
+	// which is the same whether they came by votes, a merge or a restart.
 	spans []Hold
 }
 

@@ -18,7 +18,7 @@ func (r *Replica) toLog(request *seampb.Request) *seampb.Write {
 	if w.Txn.GetKind() != seampb.TxnCommand_COMMIT || !r.predatesStore(request) {
 		return w
 	}
-	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE, Generation: w.Txn.Generation}
+	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}
 	return &seampb.Write{Key: w.Key, Mutation: w.Mutation, Nonce: w.Nonce, Born: w.Born, Replay: w.Replay, Txn: step}
 }
 

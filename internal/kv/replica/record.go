@@ -73,7 +73,7 @@ func (r *Replica) progress() wire.Progress {
 		Index: r.raft.Applied().Index, Term: r.raft.Applied().Term,
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
-		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, TraceBytes: d.TraceBytes, DatedBytes: d.DatedBytes,
+		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
 		CallThreshold: d.CallThreshold, Doubt: d.Doubt, RareUntil: d.RareUntil, RequestsSince: d.RequestsSince, SizeStale: r.gc.sizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
@@ -83,7 +83,7 @@ func dataFrom(p *wire.Progress, a Attachment) eval.State {
 	return eval.State{
 		Closed: p.Closed, GCThreshold: p.GcThreshold, RequestThreshold: p.RequestThreshold, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
-		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, TraceBytes: p.TraceBytes, DatedBytes: p.DatedBytes,
+		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
 		CallThreshold: p.CallThreshold, Doubt: p.Doubt, RareUntil: p.RareUntil, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 	}

@@ -293,17 +293,20 @@ func TestQuestionAfterAPowerCutIsNotAdmittedAsACommit(t *testing.T) {
 	s.expect(nil, "-1", "1")
 }
 
-// The leaders resolve the hold first, so the coordinator asks the ranges whether a recovery has undone it.
-func TestAwaitAfterAResolveConfirmsNothingThatARestoreLost(t *testing.T) {
+// The leaders resolve the hold first. To the coordinator, one that a restore has undone looks the same.
+func TestResolveThatFindsNoHoldConfirmsNothingThatARestoreLost(t *testing.T) {
 	t.Parallel()
 	for name, restored := range map[string]bool{"restore": true, "power cut": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSurvivor(t)
 			backup := s.backUp()
-			s.before[seampb.TxnCommand_RESOLVE], s.before[seampb.TxnCommand_AWAIT] = s.settle, s.powerCut
-			if restored {
-				s.before[seampb.TxnCommand_AWAIT] = func() { s.reboot(backup) }
+			s.before[seampb.TxnCommand_RESOLVE] = func() {
+				if s.settle(); restored {
+					s.reboot(backup)
+				} else {
+					s.powerCut()
+				}
 			}
 			if s.transfer(""); restored {
 				s.expect(txn.ErrUnknownOutcome, "", "")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -72,7 +71,7 @@ func permitWrite(g *certs.Grant, w *seampb.Write) error {
 			}
 		}
 	}
-	if err == nil && !(showsScope(w.Txn) && showsTraces(w.Txn)) {
+	if err == nil && !showsScope(w.Txn) {
 		return errScope
 	}
 	return err
@@ -91,16 +90,6 @@ func showsScope(step *seampb.TxnCommand) bool {
 		}
 	}
 	return true
-}
-
-// showsTraces is showsScope for the traces that a step asks after. A vote tells of
-// none until the cluster has been recovered, and then refuses a step that does not know of that.
-func showsTraces(step *seampb.TxnCommand) bool {
-	if !step.AsksForTraces() {
-		return true
-	}
-	shown := step.Scope.Fingerprint(step.Scope.GetRequestId())
-	return !slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Trace != 0 && l.Trace != shown })
 }
 
 // guardAdmin lets only an admin change the cluster, and logs each attempt with who made it.

@@ -52,25 +52,3 @@ func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 		t.Error("a read can hide behind a write")
 	}
 }
-
-// After a recovery a vote tells whether a key has the trace of some transaction, and so confirms a guess at all that it holds.
-func TestLimitedCallerAsksOnlyForTracesOfWhatItCouldHaveSent(t *testing.T) {
-	g, own := &certs.Grant{Role: certs.Client, Prefixes: [][]byte{[]byte("a/")}}, []byte("a/1")
-	scopeWith := func(key string) *seampb.Scope {
-		return &seampb.Scope{RequestId: []byte("a/id"), Legs: []*seampb.Leg{{Key: own}, {Key: []byte(key)}, {Key: []byte("a/id")}}}
-	}
-	asks := func(shown *seampb.Scope, of ...*seampb.Scope) bool {
-		step := &seampb.TxnCommand{Scope: shown, Generation: seampb.Era(1)}
-		for _, s := range of {
-			step.Legs = append(step.Legs, &seampb.Leg{Key: own, Trace: s.Fingerprint(s.RequestId)})
-		}
-		return permit(g, &seampb.Request{Write: &seampb.Write{Key: own, Txn: step}}) == nil
-	}
-	mine, theirs := scopeWith("a/2"), scopeWith("b")
-	if !asks(mine, mine, mine) {
-		t.Error("it may not ask for its own")
-	}
-	if asks(nil, theirs) || asks(theirs, theirs) || asks(mine, theirs) || asks(mine, mine, theirs) {
-		t.Error("it may ask for another's")
-	}
-}

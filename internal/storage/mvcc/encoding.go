@@ -15,7 +15,7 @@ import (
 //	'd' key 0x00 kindVersion ^timestamp        a version
 //	'd' key 0x00 kindAttempt id ^timestamp     a record that expires with history
 //	'd' key 0x00 kindRequest id ^timestamp     a record named by the caller
-//	'd' key 0x00 kindDated id ^timestamp       a record named and dated by the caller
+//	'd' key 0x00 kindDated id ^timestamp       one that was dated too, in store format 13
 //	'm' key                                    the caller's own metadata
 //	'n' number                                 a pack of changes to metadata
 //	'r' kind step                              a receipt, by which a hole shows

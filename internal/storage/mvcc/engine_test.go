@@ -180,9 +180,9 @@ func TestStoredSplitKeyDoesNotReadThroughTheLastKey(t *testing.T) {
 	e := openEngine(t, vfs.NewMem())
 	b := e.NewBatch()
 	for i := range uint64(1000) {
-		b.PutRecord([]byte("house"), TraceID(i), 1, nil)
+		b.PutRecord([]byte("house"), RecordID{Kind: NamedRecord, ID: [16]byte{byte(i >> 16), byte(i >> 8), byte(i)}}, 1, nil)
 	}
-	b.PutRecord([]byte("a"), TraceID(0), 1, nil)
+	b.PutRecord([]byte("a"), RecordID{Kind: NamedRecord}, 1, nil)
 	check(t, b.Commit())
 	for start, want := range map[string]string{"": "house", "b": ""} {
 		v := must(e.Pin(span(start, ""), Tombstones{}))

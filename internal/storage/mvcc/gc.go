@@ -31,8 +31,8 @@ type Tally struct {
 	// RequestsSince is the timestamp of the oldest named or dated record, and DatedSince
 	// that of the oldest dated one, or 0.
 	RequestsSince, DatedSince int64
-	// These are the parts of StoredBytes that those records take. NamedBytes leaves out the traces.
-	NamedBytes, TraceBytes, DatedBytes int64
+	// These are the parts of StoredBytes that those records take.
+	NamedBytes, DatedBytes int64
 	// StoredBytes is all that an export would carry.
 	StoredBytes int64
 	// DeletedBytes is the last values of the keys that have none now, and
@@ -156,11 +156,7 @@ func (s *gcPass) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOption
 		s.leave(stored, size, e.timestamp)
 	case e.kind == kindRequest && e.timestamp > opts.RequestThreshold:
 		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
-		if bytes.HasPrefix(stored[len(e.owner)+1:], tracePrefix) {
-			s.tally.TraceBytes += entrySize(len(stored), size)
-		} else {
-			s.tally.NamedBytes += entrySize(len(stored), size)
-		}
+		s.tally.NamedBytes += entrySize(len(stored), size)
 	case e.kind == kindDated && e.timestamp > opts.DatedThreshold:
 		s.tally.RequestsSince = Earliest(s.tally.RequestsSince, e.timestamp)
 		s.tally.DatedSince = Earliest(s.tally.DatedSince, e.timestamp)

@@ -1,10 +1,6 @@
 package mvcc
 
-import (
-	"bytes"
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 // RecordID names one of a key's records. A record is a note that a write was
 // applied; it is stored with the key, and so goes wherever the key goes.
@@ -20,24 +16,8 @@ type RecordKind byte
 const (
 	AttemptRecord RecordKind = iota // with GCThreshold
 	NamedRecord                     // with RequestThreshold
-	DatedRecord                     // with DatedThreshold
+	DatedRecord                     // with DatedThreshold; only store format 13 made them
 )
-
-// tracePrefix begins the ID of a trace. No hash or timestamp does.
-var tracePrefix = []byte{0xff, 0, 0, 0, 0, 0, 0, 0}
-
-// TraceID returns the ID of a trace: a named record that speaks of a request whose own record is
-// under another key. Traces are counted apart from the rest.
-func TraceID(name uint64) RecordID {
-	id := RecordID{Kind: NamedRecord}
-	binary.BigEndian.PutUint64(id.ID[copy(id.ID[:], tracePrefix):], name)
-	return id
-}
-
-// IsTrace reports whether TraceID has made the ID.
-func (id RecordID) IsTrace() bool {
-	return id.Kind == NamedRecord && bytes.HasPrefix(id.ID[:], tracePrefix)
-}
 
 // recordKinds has the stored kind of each RecordKind.
 var recordKinds = [...]byte{kindAttempt, kindRequest, kindDated}

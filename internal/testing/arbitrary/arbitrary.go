@@ -73,26 +73,6 @@ func (g *Writes) Next(now int64) *seampb.Write {
 	return w
 }
 
-// AddTraces has a write leave traces and speak of recoveries. It returns an era for the write to apply in.
-func (g *Writes) AddTraces(w *seampb.Write) (era uint64) {
-	anyEra := func() uint64 { return seampb.Era(g.IntN(3)) }
-	losses := []*seampb.Moment{{Era: anyEra(), Timestamp: g.stamp() - g.Int64N(20)}}
-	if c := w.Txn; c != nil {
-		for _, l := range c.Legs {
-			l.Trace = g.Uint64N(3)
-		}
-		if c.Generation = seampb.Era(2); c.Outcome != nil {
-			c.Outcome.Generation, c.Outcome.Losses = anyEra(), losses
-		}
-	} else if g.IntN(2) == 0 {
-		w.Mutation, w.RequestId, w.Date = &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: g.Key()}, g.value()[:1], 0
-		if g.IntN(2) == 0 {
-			w.Sweep = &seampb.Sweep{Name: g.Uint64N(3), Era: anyEra(), Losses: losses}
-		}
-	}
-	return anyEra()
-}
-
 func (g *Writes) outcome() *seampb.Outcome {
 	switch g.IntN(8) {
 	case 0:

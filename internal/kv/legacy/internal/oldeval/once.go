@@ -238,7 +238,7 @@ func (a *attempt) putRecord(key []byte, id mvcc.RecordID, ts int64, record []byt
 	case mvcc.AttemptRecord:
 		s.addGarbage(mvcc.GarbageSize(key, record), ts)
 	case mvcc.NamedRecord:
-		if s.RequestsSince = mvcc.Earliest(s.RequestsSince, ts); id.IsTrace() {
+		if s.RequestsSince = mvcc.Earliest(s.RequestsSince, ts); isTrace(id) {
 			s.TraceBytes += size
 		} else {
 			s.NamedBytes += size

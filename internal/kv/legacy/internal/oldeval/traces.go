@@ -3,6 +3,7 @@ package oldeval
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -104,7 +105,7 @@ func (a *attempt) leaveTrace(l *oldpb.Leg, generation uint64) {
 	case a.proposed.TracesFull:
 		t.Span, t.Name, t.OfKeys = keys.Only(l.Key), 0, true
 	default:
-		a.putRecord(l.Key, mvcc.TraceID(l.Trace), t.Timestamp, newRecord(t.Era, 0)) // with its era for a fingerprint
+		a.putRecord(l.Key, traceID(l.Trace), t.Timestamp, newRecord(t.Era, 0)) // with its era for a fingerprint
 		return
 	}
 	if len(t.End) > maxTraceBound {
@@ -135,7 +136,7 @@ func (a *attempt) findTraces(l *oldpb.Leg, vote *oldpb.Outcome) error {
 	if l.IsSpan() {
 		return nil
 	}
-	record, found, err := a.b.Record(l.Key, mvcc.TraceID(l.Trace), a.s.RequestThreshold)
+	record, found, err := a.b.Record(l.Key, traceID(l.Trace), a.s.RequestThreshold)
 	if found && err == nil {
 		var era uint64
 		_, era, err = decodeOutcome(record[:min(len(record), recordHeaderSize)])
@@ -193,4 +194,17 @@ func (a *attempt) passOnLoss(out *oldpb.Response) {
 	if _, sweep := a.piece(); out != nil && out.Error == nil && len(sweep.Losses) > 0 {
 		out.Sweep = &oldpb.Sweep{Era: out.Sweep.GetEra(), Losses: sweep.Losses}
 	}
+}
+
+// tracePrefix begins the ID of a trace. No hash or timestamp does.
+var tracePrefix = []byte{0xff, 0, 0, 0, 0, 0, 0, 0}
+
+func traceID(name uint64) mvcc.RecordID {
+	id := mvcc.RecordID{Kind: mvcc.NamedRecord}
+	binary.BigEndian.PutUint64(id.ID[copy(id.ID[:], tracePrefix):], name)
+	return id
+}
+
+func isTrace(id mvcc.RecordID) bool {
+	return id.Kind == mvcc.NamedRecord && bytes.HasPrefix(id.ID[:], tracePrefix)
 }
