@@ -33,7 +33,7 @@ type callState struct {
 	// asked is earlier than began for a call that is a later part of what its caller asked for.
 	asked time.Duration
 	done  func(Result, error) // nil if a caller is blocked
-	// step takes the place of done for a step of a transaction.
+	// step takes the place of done for a transaction, or for a step of one.
 	step func(*seampb.Response, error)
 	// heard has the incarnations that the step names, if it names any.
 	heard txn.Heard
@@ -70,6 +70,9 @@ type callState struct {
 	inquiry  *inquiry // once a witness has been asked
 	detour   bool     // the attempt went past a shunned leader, to ask if it still leads
 	scout    bool     // others wait in route's stall for this attempt's result
+
+	// doubtedClock is set once a transaction has been called too old.
+	doubtedClock bool
 
 	fallback fallback // if the attempt may be hedged
 	original place    // if the call is a hedge
@@ -299,6 +302,9 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	if w := k.req.Write; w != nil {
 		k.retry.Prepare(w, k.c.estimate(), k.c.mono()-k.asked)
 		k.incarnation = k.heard[k.store]
+	}
+	if k.req.Txn != nil {
+		k.prepareTxn()
 	}
 	k.inFlight, k.read.Witnessed = true, false
 	if n.local {

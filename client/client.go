@@ -91,6 +91,8 @@ type Config struct {
 	// Detour is for such a client too. It returns a way to a node that cannot be
 	// reached directly, or nil.
 	Detour func(addr string) Dialer
+	// Coordinates is too. It sends the steps of its transactions itself, which takes a node's certificate.
+	Coordinates bool
 	// Share is too. It says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
 	Share func(context.Context) uint16
 	// Limited is too. It says whether that caller may not write every key, so that other nodes ration its scans.
@@ -155,6 +157,7 @@ type Client struct {
 	relays     relays
 	marks      markRounds
 
+	homes       txn.Homes
 	coordinator *txn.Coordinator
 	// coordinators has those of limited callers, by their shares.
 	coordinators sync.Map

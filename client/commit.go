@@ -68,8 +68,8 @@ type LegResult struct {
 }
 
 // Commit runs a transaction, which is strictly serializable with all others, with writes and
-// with current reads. It waits for those that it conflicts with. If the caller dies, the
-// cluster completes the transaction or undoes it.
+// with current reads. It waits for those that it conflicts with. A node coordinates it. If that
+// one dies, the client sends it to another, and it still applies once.
 //
 // The one option is a [RequestID] or a [DatedRequestID]. A transaction's ID names it in the
 // whole cluster, and costs least if it is spelled like a key that the transaction writes,
@@ -95,7 +95,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 		done(TxnResult{}, invalid("Commit takes only a request ID: other options belong to a leg"))
 		return
 	}
-	request := &seampb.Txn{Checks: txn.checks, RequestId: []byte(o.requestID), Date: o.date}
+	request := &seampb.Txn{Checks: txn.checks, RequestId: []byte(o.requestID), Date: o.date, Whole: txn.whole}
 	request.Then, _ = txn.branch(true)
 	request.Otherwise, _ = txn.branch(false)
 	c.GoTransact(ctx, request, func(answer *seampb.TxnResult, err error) {

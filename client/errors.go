@@ -29,6 +29,9 @@ var (
 	ErrNoReplica = fmt.Errorf("%w: no such replica", ErrUnavailable)
 	// ErrUnknownOutcome means that the write may have been applied, or may yet be.
 	ErrUnknownOutcome = txn.ErrUnknownOutcome
+	// ErrForgotten means that the request ID may have been used and forgotten, so that no repeat can
+	// tell what became of it. It is also an ErrUnknownOutcome.
+	ErrForgotten = txn.ErrForgotten
 	// ErrConditionFailed means that the write's conditions did not hold. The
 	// Result says what the key held instead.
 	ErrConditionFailed = errors.New("condition failed")
@@ -56,6 +59,9 @@ func IsRetryable(err error) bool {
 
 // errorOf gives the error of an attempt that is known to have changed nothing.
 func errorOf(e *seampb.Error) error {
+	if e.GetReused() {
+		return ErrRequestIDReused
+	}
 	kind := ErrUnavailable
 	switch e.GetCode() {
 	case seampb.Error_OVERLOADED:

@@ -59,7 +59,9 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if e != errNoRoute && e != errNoAddress || k.last == nil {
 		k.last = e
 	}
-	k.inFlight = false
+	if k.inFlight = false; k.req.Txn != nil && k.judgeTxn(e) {
+		return false, nil
+	}
 	if err := k.verdict(e); err != nil {
 		return false, err
 	}
@@ -114,6 +116,9 @@ func (k *call) verdict(e *seampb.Error) error {
 	case retry.Spilled:
 		return errSpill
 	case retry.Unknown:
+		if e.Code == seampb.Error_FORGOTTEN {
+			return fmt.Errorf("%w: %s", ErrForgotten, e.Message)
+		}
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, e.Message)
 	}
 	switch e.Code {

@@ -538,7 +538,7 @@ func TestBadInput(t *testing.T) {
 func TestCommitNamesTheIncarnationThatWasHeardBeforeItsVotes(t *testing.T) {
 	f := newFake(t, 1)
 	f.locked(func() { f.split("m") })
-	c := f.warm(Config{})
+	c := f.warm(Config{Coordinates: true})
 	c.nodes.hear(txn.Heard{1: 7})
 	var named []uint64
 	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {

@@ -1,8 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -12,6 +13,16 @@ import (
 
 // MaxLegs is how many different keys and spans a transaction may name.
 const MaxLegs = txn.MaxLegs
+
+const (
+	// A node that is cut off from its peers still answers pings. So it has only firstTurn for
+	// a transaction. Then another is given twice as long, in case it is the cluster that is slow.
+	firstTurn     = 3 * time.Second
+	mostDoublings = 8
+	longestTurn   = firstTurn << mostDoublings
+	// A node gives up this long before the caller does, to be able to say that nothing has changed.
+	answerTime = 200 * time.Millisecond
+)
 
 // ErrRequestIDReused means that the request ID names a different transaction. It
 // is also an ErrInvalid.
@@ -31,41 +42,90 @@ func (c *Client) Transact(ctx context.Context, txn *seampb.Txn) (result *seampb.
 
 // GoTransact is to [Client.Transact] what [Client.Go] is to [Client.Do].
 func (c *Client) GoTransact(ctx context.Context, txn *seampb.Txn, done func(*seampb.TxnResult, error)) {
-	if c.transacting.Add(1) > int64(c.config.MaxPending) {
+	switch {
+	case txn == nil:
+		done(nil, invalid("the transaction is missing"))
+	case !c.config.Coordinates:
+		c.sendWhole(ctx, txn, done)
+	case c.transacting.Add(1) > int64(c.config.MaxPending):
 		c.transacting.Add(-1)
 		done(nil, errTooManyPending)
+	default:
+		c.coordinatorFor(ctx).Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
+	}
+}
+
+// sendWhole has a node coordinate a transaction: the leader of its likely home, if that can be reached.
+func (c *Client) sendWhole(ctx context.Context, t *seampb.Txn, done func(*seampb.TxnResult, error)) {
+	if err := txn.CheckIfLarge(t); err != nil {
+		done(nil, err)
 		return
 	}
-	c.coordinatorFor(ctx).Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
+	own := &seampb.Txn{
+		Checks: t.Checks, Then: t.Then, Otherwise: t.Otherwise, RequestId: t.RequestId, Date: t.Date, Whole: t.Whole,
+		Call: max(rand.Uint64(), 1),
+	}
+	home, written := c.homes.Of(own)
+	if len(t.RequestId) == 0 && t.Date == 0 && written != nil {
+		own.RequestId, own.Generated = generateID(written), true
+	}
+	k := c.newCall(ctx)
+	if t.Asked != 0 {
+		k.asked -= time.Duration(max(c.estimate()-t.Asked, 0))
+	}
+	k.req.Txn, k.target = &seampb.TxnRequest{Txn: own, Key: home}, target{leader: true}
+	k.step = func(resp *seampb.Response, err error) { done(resp.GetResult(), err) }
+	k.start()
 }
 
-// coordinatorFor gives each limited caller of a client in a node a coordinator of its own. In a shared
-// one, the transactions that it keeps waiting for its own keys would fill the window and the queue.
-func (c *Client) coordinatorFor(ctx context.Context) *txn.Coordinator {
-	if c.config.Share == nil || c.config.Limited == nil || !c.config.Limited(ctx) {
-		return c.coordinator
-	}
-	share := c.config.Share(ctx)
-	own, ok := c.coordinators.Load(share)
-	if !ok {
-		own, _ = c.coordinators.LoadOrStore(share, txn.New(txnCluster{c}))
-	}
-	return own.(*txn.Coordinator)
+// generateID names a transaction, so that it can be sent again if its node dies. The ID lies
+// beside a key that it writes, where it needs no other range, and the same certificate will do.
+func generateID(key []byte) []byte {
+	const mostOfKey = 239 // which makes the longest ID
+	id := append(bytes.Clone(key[:min(len(key), mostOfKey)]), 0)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id, rand.Uint64()), rand.Uint64())
 }
 
-// Settle waits until the transactions that have been answered hold no keys any more. A
-// program that is about to exit should call it, or others may wait for those keys
-// for a fraction of a second. No result depends on it.
-func (c *Client) Settle(ctx context.Context) error {
-	for !c.coordinator.Flush() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(time.Millisecond):
+// prepareTxn runs under mu, before each attempt. A transaction's times are fixed by the first that may have been applied.
+func (k *call) prepareTxn() {
+	left := k.deadline() - k.sent
+	k.req.Txn.Timeout = int64(min(firstTurn<<k.overdue, left-min(left/10, answerTime)))
+	if t := k.req.Txn.Txn; !k.retry.InDoubt() {
+		if t.Asked = k.c.estimate(); t.Generated {
+			t.Date = t.Asked
+		} else {
+			t.Asked -= int64(k.sent - k.asked)
 		}
 	}
-	return nil
 }
+
+// judgeTxn runs under mu, ahead of the usual judgment. It reports whether it has passed the call on to a timer.
+func (k *call) judgeTxn(e *seampb.Error) bool {
+	req, now := k.req.Txn, k.c.mono()
+	pause, left := backoff(k.failures+1), k.deadline()-now
+	timedOut := now-k.sent >= time.Duration(req.Timeout) && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME)
+	switch {
+	case len(e.WaitsFor) > 0:
+		req.Key, k.route = e.WaitsFor, k.c.routes.Lookup(e.WaitsFor)
+		return false
+	case e.Code == seampb.Error_FORGOTTEN && !k.retry.InDoubt() && (req.Txn.Generated || !k.doubtedClock):
+		k.doubtedClock = true // it may have been dated by a clock that this answer has corrected
+	case !timedOut:
+		return false
+	case left <= answerTime: // another attempt would only be left in doubt
+		k.retry.Failed(&k.req, e)
+		pause = max(left, 0) + pastDeadline
+	default:
+		k.retry.Failed(&k.req, e)
+		k.overdue, k.turn = min(k.overdue+1, mostDoublings), k.turn+1
+	}
+	k.failures++
+	time.AfterFunc(pause, k.attempt)
+	return true
+}
+
+// Settle returns at once. A transaction is finished by the node that coordinates it, so a program may exit as soon as it has its answer.
+func (c *Client) Settle(context.Context) error { return nil }
 
 // Holds lists what transactions hold in a span, as the leaders of its ranges see it. It
 // gives at most 1,024 holds of each range.
@@ -81,82 +141,4 @@ func (c *Client) Holds(ctx context.Context, start, end []byte) (holds []*seampb.
 		holds, span.Start, more = append(holds, resp.Holds...), resp.Resume, len(resp.Resume) > 0
 	}
 	return holds, err
-}
-
-// RecoverHold is for a client that runs inside a node. It starts to finish the hold's transaction.
-func (c *Client) RecoverHold(h *seampb.Hold) { go c.coordinator.RecoverHold(h) }
-
-// RecoverDecision is as [Client.RecoverHold].
-func (c *Client) RecoverDecision(d *seampb.Decision) { go c.coordinator.RecoverDecision(d) }
-
-// newStep returns a call for a step of a transaction.
-func (c *Client) newStep(ctx context.Context, began time.Duration, w *seampb.Write, then func(*seampb.Response, error)) *call {
-	k := c.newCall(ctx)
-	k.req.Write, k.target, k.began, k.step = w, target{leader: true}, began, then
-	return k
-}
-
-// naming has each of a step's requests name the incarnation that heard has for its store.
-func (k *call) naming(heard txn.Heard) *call {
-	k.heard, k.req.Incarnation = heard, &k.incarnation
-	return k
-}
-
-// txnCluster is the client as txn.Cluster.
-type txnCluster struct{ *Client }
-
-var (
-	_ txn.Hearer = txnCluster{}
-	_ txn.Passer = (*txnCaller)(nil)
-)
-
-func (c txnCluster) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	c.newStep(context.Background(), c.mono(), w, then).start()
-}
-
-func (c txnCluster) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	c.newStep(context.Background(), c.mono(), w, then).naming(heard).start()
-}
-
-func (c txnCluster) Range(key []byte) *seampb.Descriptor {
-	route := c.routes.Lookup(key)
-	if route == nil {
-		c.searchSoon(key)
-	}
-	return route.GetRange()
-}
-
-func (c txnCluster) Heard() txn.Heard                 { return *c.nodes.heard.Load() }
-func (c txnCluster) After(d time.Duration, fn func()) { time.AfterFunc(d, fn) }
-func (c txnCluster) Now() int64                       { return c.estimate() }
-func (c txnCluster) Mono() time.Duration              { return c.mono() }
-func (c txnCluster) Random() uint64                   { return rand.Uint64() }
-
-// txnCaller is a txn.Caller. All of its transaction's steps share one deadline.
-type txnCaller struct {
-	c     *Client
-	ctx   context.Context
-	began time.Duration
-	done  func(*seampb.TxnResult, error)
-}
-
-func (t *txnCaller) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	t.c.newStep(t.ctx, t.began, w, then).start()
-}
-
-func (t *txnCaller) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	t.c.newStep(t.ctx, t.began, w, then).naming(heard).start()
-}
-
-func (t *txnCaller) Expired() error {
-	reason := t.c.expired(t.ctx, t.c.mono()-t.began)
-	if reason == nil || reason == ErrClosed {
-		return reason
-	}
-	return fmt.Errorf("%w (%w)", errorOf(t.c.search.failure.Load()), reason)
-}
-
-func (t *txnCaller) Done(result *seampb.TxnResult, err error) {
-	t.c.transacting.Add(-1)
-	t.done(result, err)
 }

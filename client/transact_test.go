@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
@@ -71,8 +72,12 @@ func TestTransactionsOnACluster(t *testing.T) {
 		}
 	}
 	check(t, c.Settle(ctx))
-	if holds, err := c.Holds(ctx, nil, nil); err != nil || len(holds) > 0 {
-		t.Fatalf("left holds %v, %v", holds, err)
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		if holds, err := c.Holds(ctx, nil, nil); err == nil && len(holds) == 0 {
+			break
+		} else if time.Since(began) > 10*time.Second {
+			t.Fatalf("left holds %v, %v", holds, err)
+		}
 	}
 }
 

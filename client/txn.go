@@ -23,6 +23,7 @@ type Txn struct {
 	// The steps from otherwise on are those of Else, if hasElse.
 	otherwise int
 	hasElse   bool
+	whole     bool
 	err       error
 }
 
@@ -107,6 +108,13 @@ func (t *Txn) Else() *Txn {
 		t.refuse("a transaction has only one Else")
 	}
 	t.otherwise, t.hasElse = len(t.steps), true
+	return t
+}
+
+// LimitReads has a transaction with no [RequestID] get all that it reads with its answer, as one with an ID does.
+// So it may fail with [ErrReadsTooLarge] and change nothing, but never with [ErrReadsLost].
+func (t *Txn) LimitReads() *Txn {
+	t.whole = true
 	return t
 }
 

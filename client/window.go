@@ -30,6 +30,8 @@ const (
 	writeKind = iota
 	// finishKind is the steps that release a transaction's holds, for which others wait.
 	finishKind
+	// txnKind is whole transactions. Their coordinator queues them, and knows which wait for something other than capacity.
+	txnKind
 	currentKind
 	fixKind
 	otherKind
@@ -40,6 +42,8 @@ func kindOf(req *seampb.Request) uint64 {
 	switch {
 	case req.Write.GetTxn().Finishes(), len(req.Write.GetTxn().GetHeld()) > 0:
 		return finishKind
+	case req.Txn != nil:
+		return txnKind
 	case req.Write != nil:
 		return writeKind
 	case req.Read.GetFix() != nil:
@@ -78,7 +82,7 @@ type windows [kinds]window
 
 func (ws *windows) room(kind uint64) int {
 	least := minWindow
-	if kind == fixKind || kind == finishKind {
+	if kind == fixKind || kind == finishKind || kind == txnKind {
 		least = fixWindow
 	} else if ws.yields(kind) {
 		least = yieldingWindow
@@ -88,7 +92,7 @@ func (ws *windows) room(kind uint64) int {
 
 // yields reports whether a kind gives way to writes that are held. Reads are cheap, and
 // would take ever more of the node. If it is only the disk that is slow, they need little room.
-func (ws *windows) yields(kind uint64) bool { return kind > finishKind && len(ws[writeKind].held) > 0 }
+func (ws *windows) yields(kind uint64) bool { return kind > txnKind && len(ws[writeKind].held) > 0 }
 
 // answered takes a response. A refusal for overload is quick, but is no reason to
 // send more.

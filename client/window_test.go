@@ -106,7 +106,7 @@ func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 func TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 	f := newFake(t, 1)
 	isGuest := func(ctx context.Context) bool { return ctx.Value(shareKey{}) != nil }
-	c := f.warm(Config{Limited: isGuest, Share: func(ctx context.Context) uint16 {
+	c := f.warm(Config{Coordinates: true, Limited: isGuest, Share: func(ctx context.Context) uint16 {
 		share, _ := ctx.Value(shareKey{}).(uint16)
 		return share
 	}})

@@ -51,7 +51,7 @@ disks() {
 }
 
 scenarios() {
-	for name in alone bank dated-ids dead-callers deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
+	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
 		play "$name" scenario "$name"
 	done
 }

@@ -91,6 +91,8 @@ func (r *Request) Key() []byte {
 		return r.Write.Key
 	case r.Read != nil:
 		return r.Read.Key
+	case r.Txn != nil:
+		return r.Txn.Key
 	}
 	return r.RangeOp.GetKey()
 }

@@ -6,7 +6,9 @@ const PartBytes = 128
 // Footprint is about the memory that a decoded request takes, beyond what every request does.
 func (r *Request) Footprint() int {
 	size := r.SizeVT()
-	if r.Write == nil {
+	if r.Txn != nil {
+		return size + r.Txn.Txn.messages()*PartBytes
+	} else if r.Write == nil {
 		return size
 	}
 	parts := r.Write.Txn.parts()

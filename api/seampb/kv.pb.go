@@ -85,7 +85,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Read_Mode int32
@@ -137,7 +137,7 @@ func (x Read_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Mode.Descriptor instead.
 func (Read_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Read_Shape int32
@@ -201,7 +201,7 @@ func (x Read_Shape) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Shape.Descriptor instead.
 func (Read_Shape) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 1}
 }
 
 type Fix_Step int32
@@ -255,7 +255,7 @@ func (x Fix_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fix_Step.Descriptor instead.
 func (Fix_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type RangeOp_Kind int32
@@ -323,7 +323,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type RequestStatus_State int32
@@ -378,7 +378,7 @@ func (x RequestStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RequestStatus_State.Descriptor instead.
 func (RequestStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Error_Code int32
@@ -463,7 +463,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type RequestBatch struct {
@@ -826,7 +826,7 @@ func (x *Claim) GetWitnesses() []uint64 {
 	return nil
 }
 
-// Request holds exactly one of write, read and range_op.
+// Request holds exactly one of write, read, range_op and txn.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the sender and echoed in the response.
@@ -837,7 +837,8 @@ type Request struct {
 	// May come with a piece of a span delete.
 	PartOf *SpanDelete `protobuf:"bytes,140,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
 	// For whom a node asks, if the request deletes a span.
-	Actor *Actor `protobuf:"bytes,141,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor *Actor      `protobuf:"bytes,141,opt,name=actor,proto3" json:"actor,omitempty"`
+	Txn   *TxnRequest `protobuf:"bytes,150,opt,name=txn,proto3" json:"txn,omitempty"`
 	// Comes with a step of a transaction that passes on what ranges have said: votes, or a decision. It is the receiving
 	// store's incarnation as the coordinator had heard of it before it asked them, or 0 if it had not. A store in another
 	// may have been restored since, together with those ranges. It takes a COMMIT only as a question, and refuses the rest.
@@ -918,9 +919,79 @@ func (x *Request) GetActor() *Actor {
 	return nil
 }
 
+func (x *Request) GetTxn() *TxnRequest {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
 func (x *Request) GetIncarnation() uint64 {
 	if x != nil && x.Incarnation != nil {
 		return *x.Incarnation
+	}
+	return 0
+}
+
+// TxnRequest asks a node to coordinate a transaction. Any node can.
+type TxnRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   *Txn                   `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// The key by whose route the node was chosen. If another leads its range, the response has the route.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Nanoseconds after which the node gives up.
+	Timeout       int64 `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnRequest) Reset() {
+	*x = TxnRequest{}
+	mi := &file_api_seampb_kv_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnRequest) ProtoMessage() {}
+
+func (x *TxnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
+func (*TxnRequest) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TxnRequest) GetTxn() *Txn {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetTimeout() int64 {
+	if x != nil {
+		return x.Timeout
 	}
 	return 0
 }
@@ -947,7 +1018,7 @@ type Write struct {
 	Replay bool  `protobuf:"varint,6,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The caller's own name for the write, scoped to its key.
 	RequestId []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty.
+	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty. Only nodes may send one.
 	Txn *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	// The cluster's clock from before the first use of request_id, or 0. It is no part of the name. If the
 	// name has no record, and one from that time may have been forgotten, the answer is FORGOTTEN.
@@ -961,7 +1032,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_seampb_kv_proto_msgTypes[6]
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1044,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[6]
+	mi := &file_api_seampb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1057,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1077,7 +1148,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1160,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[7]
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1173,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -1200,7 +1271,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1283,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1296,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1363,7 +1434,7 @@ type Fix struct {
 
 func (x *Fix) Reset() {
 	*x = Fix{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1446,7 @@ func (x *Fix) String() string {
 func (*Fix) ProtoMessage() {}
 
 func (x *Fix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1459,7 @@ func (x *Fix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fix.ProtoReflect.Descriptor instead.
 func (*Fix) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fix) GetStep() Fix_Step {
@@ -1449,7 +1520,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1532,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1545,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1556,6 +1627,8 @@ type Response struct {
 	// The answer to a step of a transaction. With it, resume is the range's end.
 	Txn   *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
 	Holds []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
+	// The answer to a TxnRequest.
+	Result *TxnResult `protobuf:"bytes,150,opt,name=result,proto3" json:"result,omitempty"`
 	// That of the store which answered, if the request named another.
 	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to a write that asks.
@@ -1566,7 +1639,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1651,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1664,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1748,6 +1821,13 @@ func (x *Response) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Response) GetResult() *TxnResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 func (x *Response) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -1774,7 +1854,7 @@ type RequestStatus struct {
 
 func (x *RequestStatus) Reset() {
 	*x = RequestStatus{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1866,7 @@ func (x *RequestStatus) String() string {
 func (*RequestStatus) ProtoMessage() {}
 
 func (x *RequestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1879,7 @@ func (x *RequestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatus.ProtoReflect.Descriptor instead.
 func (*RequestStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestStatus) GetState() RequestStatus_State {
@@ -1826,14 +1906,18 @@ type Error struct {
 	Route *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	// With BAD_BIRTH: a born that the range would have taken, even if clocks that
 	// ran ahead have left it in the future. A write not in doubt may be born again.
-	GoodBirth     int64 `protobuf:"fixed64,4,opt,name=good_birth,json=goodBirth,proto3" json:"good_birth,omitempty"`
+	GoodBirth int64 `protobuf:"fixed64,4,opt,name=good_birth,json=goodBirth,proto3" json:"good_birth,omitempty"`
+	// With INVALID_ARGUMENT: the request ID names a different transaction.
+	Reused bool `protobuf:"varint,150,opt,name=reused,proto3" json:"reused,omitempty"`
+	// With UNAVAILABLE: the transaction should wait until the range of this key answers. The route is that range's.
+	WaitsFor      []byte `protobuf:"bytes,151,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1929,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1942,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1889,6 +1973,20 @@ func (x *Error) GetGoodBirth() int64 {
 	return 0
 }
 
+func (x *Error) GetReused() bool {
+	if x != nil {
+		return x.Reused
+	}
+	return false
+}
+
+func (x *Error) GetWaitsFor() []byte {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return nil
+}
+
 // Descriptor says which keys a range holds, and where. Of two that overlap,
 // the one with the higher generation is the newer.
 type Descriptor struct {
@@ -1915,7 +2013,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2025,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2038,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -2038,7 +2136,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2148,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2161,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -2115,7 +2213,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2225,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2238,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -2219,7 +2317,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2329,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2342,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2441,7 +2539,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2551,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2564,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2522,7 +2620,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2632,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2645,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Process) GetStore() uint64 {
@@ -2586,7 +2684,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2696,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2709,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -2688,7 +2786,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2798,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2811,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HighWater) GetStore() uint64 {
@@ -2755,7 +2853,7 @@ type VoterSets struct {
 
 func (x *VoterSets) Reset() {
 	*x = VoterSets{}
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2865,7 @@ func (x *VoterSets) String() string {
 func (*VoterSets) ProtoMessage() {}
 
 func (x *VoterSets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2878,7 @@ func (x *VoterSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSets.ProtoReflect.Descriptor instead.
 func (*VoterSets) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VoterSets) GetSets() []*VoterSet {
@@ -2806,7 +2904,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2916,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2929,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VoterSet) GetStores() []uint64 {
@@ -2854,7 +2952,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2964,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2977,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -2921,7 +3019,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x1fapi/seampb/system_records.proto\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -2946,16 +3044,22 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\x9e\x02\n" +
+	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\xc6\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
 	"\x04read\x18\x03 \x01(\v2\r.seam.v1.ReadR\x04read\x12+\n" +
 	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12-\n" +
 	"\apart_of\x18\x8c\x01 \x01(\v2\x13.seam.v1.SpanDeleteR\x06partOf\x12%\n" +
-	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12%\n" +
+	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12&\n" +
+	"\x03txn\x18\x96\x01 \x01(\v2\x13.seam.v1.TxnRequestR\x03txn\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\xa9\x02\n" +
+	"\f_incarnation\"X\n" +
+	"\n" +
+	"TxnRequest\x12\x1e\n" +
+	"\x03txn\x18\x01 \x01(\v2\f.seam.v1.TxnR\x03txn\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
+	"\atimeout\x18\x03 \x01(\x03R\atimeout\"\xa9\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -3043,7 +3147,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05MERGE\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
 	"\x05HOLDS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\xfc\x05\n" +
+	"\x04KEEP\x10\x05\"\xa9\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3069,7 +3173,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
 	"\achanged\x18\x17 \x01(\bR\achanged\x12#\n" +
 	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
-	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12 \n" +
+	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12+\n" +
+	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequestJ\x04\bH\x10I\"\x9e\x01\n" +
 	"\rRequestStatus\x122\n" +
@@ -3080,13 +3185,15 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x00\x12\v\n" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
-	"\aUNKNOWN\x10\x03\"\xc1\x02\n" +
+	"\aUNKNOWN\x10\x03\"\xf8\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x05route\x18\x03 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
-	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\"\xaf\x01\n" +
+	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\x12\x17\n" +
+	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x12\x1c\n" +
+	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\"\xaf\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\f\n" +
 	"\bREDIRECT\x10\x01\x12\x0e\n" +
@@ -3215,7 +3322,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),       // 0: seam.v1.Mutation.Kind
 	(Read_Mode)(0),           // 1: seam.v1.Read.Mode
@@ -3230,89 +3337,95 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Word)(nil),             // 10: seam.v1.Word
 	(*Claim)(nil),            // 11: seam.v1.Claim
 	(*Request)(nil),          // 12: seam.v1.Request
-	(*Write)(nil),            // 13: seam.v1.Write
-	(*Mutation)(nil),         // 14: seam.v1.Mutation
-	(*Read)(nil),             // 15: seam.v1.Read
-	(*Fix)(nil),              // 16: seam.v1.Fix
-	(*RangeOp)(nil),          // 17: seam.v1.RangeOp
-	(*Response)(nil),         // 18: seam.v1.Response
-	(*RequestStatus)(nil),    // 19: seam.v1.RequestStatus
-	(*Error)(nil),            // 20: seam.v1.Error
-	(*Descriptor)(nil),       // 21: seam.v1.Descriptor
-	(*Member)(nil),           // 22: seam.v1.Member
-	(*Route)(nil),            // 23: seam.v1.Route
-	(*ReplicaInfo)(nil),      // 24: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),    // 25: seam.v1.RoutesRequest
-	(*Process)(nil),          // 26: seam.v1.Process
-	(*RoutesResponse)(nil),   // 27: seam.v1.RoutesResponse
-	(*HighWater)(nil),        // 28: seam.v1.HighWater
-	(*VoterSets)(nil),        // 29: seam.v1.VoterSets
-	(*VoterSet)(nil),         // 30: seam.v1.VoterSet
-	(*Address)(nil),          // 31: seam.v1.Address
-	(*SpanDelete)(nil),       // 32: seam.v1.SpanDelete
-	(*Actor)(nil),            // 33: seam.v1.Actor
-	(*TxnCommand)(nil),       // 34: seam.v1.TxnCommand
-	(*Condition)(nil),        // 35: seam.v1.Condition
-	(*SystemOp)(nil),         // 36: seam.v1.SystemOp
-	(*Item)(nil),             // 37: seam.v1.Item
-	(*SystemRecord)(nil),     // 38: seam.v1.SystemRecord
-	(*TxnReply)(nil),         // 39: seam.v1.TxnReply
-	(*Hold)(nil),             // 40: seam.v1.Hold
+	(*TxnRequest)(nil),       // 13: seam.v1.TxnRequest
+	(*Write)(nil),            // 14: seam.v1.Write
+	(*Mutation)(nil),         // 15: seam.v1.Mutation
+	(*Read)(nil),             // 16: seam.v1.Read
+	(*Fix)(nil),              // 17: seam.v1.Fix
+	(*RangeOp)(nil),          // 18: seam.v1.RangeOp
+	(*Response)(nil),         // 19: seam.v1.Response
+	(*RequestStatus)(nil),    // 20: seam.v1.RequestStatus
+	(*Error)(nil),            // 21: seam.v1.Error
+	(*Descriptor)(nil),       // 22: seam.v1.Descriptor
+	(*Member)(nil),           // 23: seam.v1.Member
+	(*Route)(nil),            // 24: seam.v1.Route
+	(*ReplicaInfo)(nil),      // 25: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),    // 26: seam.v1.RoutesRequest
+	(*Process)(nil),          // 27: seam.v1.Process
+	(*RoutesResponse)(nil),   // 28: seam.v1.RoutesResponse
+	(*HighWater)(nil),        // 29: seam.v1.HighWater
+	(*VoterSets)(nil),        // 30: seam.v1.VoterSets
+	(*VoterSet)(nil),         // 31: seam.v1.VoterSet
+	(*Address)(nil),          // 32: seam.v1.Address
+	(*SpanDelete)(nil),       // 33: seam.v1.SpanDelete
+	(*Actor)(nil),            // 34: seam.v1.Actor
+	(*Txn)(nil),              // 35: seam.v1.Txn
+	(*TxnCommand)(nil),       // 36: seam.v1.TxnCommand
+	(*Condition)(nil),        // 37: seam.v1.Condition
+	(*SystemOp)(nil),         // 38: seam.v1.SystemOp
+	(*Item)(nil),             // 39: seam.v1.Item
+	(*SystemRecord)(nil),     // 40: seam.v1.SystemRecord
+	(*TxnReply)(nil),         // 41: seam.v1.TxnReply
+	(*Hold)(nil),             // 42: seam.v1.Hold
+	(*TxnResult)(nil),        // 43: seam.v1.TxnResult
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
 	9,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
-	18, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	26, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
+	19, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	27, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
 	10, // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
-	13, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
-	15, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
-	17, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	32, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
-	33, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
-	14, // 10: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	34, // 11: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	0,  // 12: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	35, // 13: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	14, // 14: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 15: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 16: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	16, // 17: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 18: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 19: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	36, // 20: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	20, // 21: seam.v1.Response.error:type_name -> seam.v1.Error
-	37, // 22: seam.v1.Response.item:type_name -> seam.v1.Item
-	37, // 23: seam.v1.Response.items:type_name -> seam.v1.Item
-	24, // 24: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	38, // 25: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	11, // 26: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	39, // 27: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	40, // 28: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	19, // 29: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	5,  // 30: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 31: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	23, // 32: seam.v1.Error.route:type_name -> seam.v1.Route
-	22, // 33: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	21, // 34: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	23, // 35: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	26, // 36: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	23, // 37: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	31, // 38: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	28, // 39: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	26, // 40: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	29, // 41: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	26, // 42: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	30, // 43: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 44: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	25, // 45: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 46: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	27, // 47: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	46, // [46:48] is the sub-list for method output_type
-	44, // [44:46] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	14, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
+	16, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
+	18, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	33, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
+	34, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
+	13, // 10: seam.v1.Request.txn:type_name -> seam.v1.TxnRequest
+	35, // 11: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
+	15, // 12: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	36, // 13: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	0,  // 14: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	37, // 15: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	15, // 16: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 17: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 18: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	17, // 19: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 20: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 21: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	38, // 22: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	21, // 23: seam.v1.Response.error:type_name -> seam.v1.Error
+	39, // 24: seam.v1.Response.item:type_name -> seam.v1.Item
+	39, // 25: seam.v1.Response.items:type_name -> seam.v1.Item
+	25, // 26: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	40, // 27: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	11, // 28: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	41, // 29: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	42, // 30: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	43, // 31: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	20, // 32: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	5,  // 33: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 34: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	24, // 35: seam.v1.Error.route:type_name -> seam.v1.Route
+	23, // 36: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 37: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 38: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 39: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	24, // 40: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 41: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 42: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 43: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 44: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 45: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 46: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 47: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 48: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 49: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 50: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3323,17 +3436,18 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
 	file_api_seampb_system_records_proto_init()
+	file_api_seampb_txn_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -313,9 +313,6 @@ type TxnCommand struct {
 	Closed []*Attempt `protobuf:"bytes,8,rep,name=closed,proto3" json:"closed,omitempty"`
 	// Each of those had one COMMIT, which was answered. So no copy of one is on its way.
 	Unrepeated bool `protobuf:"varint,9,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
-	// Comes with a leg that has a name.
-	// It is for the node that checks access, and goes no further.
-	Scope *Scope `protobuf:"bytes,20,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Comes with a name: when the caller asked for the transaction. Unset, it is the attempt's birth.
 	Asked int64 `protobuf:"fixed64,21,opt,name=asked,proto3" json:"asked,omitempty"`
 	// PREPARE and COMMIT: that of the transaction's name, if it has one. A leader knows a repeat by it, whichever
@@ -436,13 +433,6 @@ func (x *TxnCommand) GetUnrepeated() bool {
 	return false
 }
 
-func (x *TxnCommand) GetScope() *Scope {
-	if x != nil {
-		return x.Scope
-	}
-	return nil
-}
-
 func (x *TxnCommand) GetAsked() int64 {
 	if x != nil {
 		return x.Asked
@@ -471,8 +461,8 @@ func (x *TxnCommand) GetHeldId() uint32 {
 	return 0
 }
 
-// Scope shows which keys a name's fingerprint stands for. The record of a request ID
-// speaks for them all, so a caller must be allowed them all to read it or to make it.
+// Scope is what a name's fingerprint stands for. The record of a request ID
+// speaks for all those keys, so only a transaction that names them all is given it.
 type Scope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the whole transaction.
@@ -1429,7 +1419,7 @@ var File_api_seampb_legs_proto protoreflect.FileDescriptor
 
 const file_api_seampb_legs_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xe3\x04\n" +
+	"\x15api/seampb/legs.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xc3\x04\n" +
 	"\n" +
 	"TxnCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.seam.v1.TxnCommand.KindR\x04kind\x12 \n" +
@@ -1445,8 +1435,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x06closed\x18\b \x03(\v2\x10.seam.v1.AttemptR\x06closed\x12\x1e\n" +
 	"\n" +
 	"unrepeated\x18\t \x01(\bR\n" +
-	"unrepeated\x12$\n" +
-	"\x05scope\x18\x14 \x01(\v2\x0e.seam.v1.ScopeR\x05scope\x12\x14\n" +
+	"unrepeated\x12\x14\n" +
 	"\x05asked\x18\x15 \x01(\x10R\x05asked\x12 \n" +
 	"\vfingerprint\x18\x18 \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vstood_aside\x18\x1a \x01(\bR\n" +
@@ -1459,7 +1448,7 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\aRESOLVE\x10\x02\x12\v\n" +
 	"\aINQUIRE\x10\x03\x12\t\n" +
 	"\x05CLOSE\x10\x04\x12\t\n" +
-	"\x05AWAIT\x10\x05J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x19\x10\x1a\"G\n" +
+	"\x05AWAIT\x10\x05J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x19\x10\x1a\"G\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12 \n" +
 	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legsJ\x04\b\x03\x10\x04\"3\n" +
@@ -1606,31 +1595,30 @@ var file_api_seampb_legs_proto_depIdxs = []int32{
 	12, // 2: seam.v1.TxnCommand.outcome:type_name -> seam.v1.Outcome
 	7,  // 3: seam.v1.TxnCommand.held:type_name -> seam.v1.Leg
 	6,  // 4: seam.v1.TxnCommand.closed:type_name -> seam.v1.Attempt
-	5,  // 5: seam.v1.TxnCommand.scope:type_name -> seam.v1.Scope
-	7,  // 6: seam.v1.Scope.legs:type_name -> seam.v1.Leg
-	10, // 7: seam.v1.Leg.checks:type_name -> seam.v1.LegCheck
-	11, // 8: seam.v1.Leg.writes:type_name -> seam.v1.LegWrite
-	1,  // 9: seam.v1.Leg.report:type_name -> seam.v1.Leg.Report
-	8,  // 10: seam.v1.Leg.name:type_name -> seam.v1.Name
-	9,  // 11: seam.v1.LegCheck.id:type_name -> seam.v1.CheckID
-	18, // 12: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
-	19, // 13: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
-	9,  // 14: seam.v1.Outcome.failed:type_name -> seam.v1.CheckID
-	13, // 15: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
-	14, // 16: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
-	20, // 17: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
-	21, // 18: seam.v1.Sighting.item:type_name -> seam.v1.Item
-	2,  // 19: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
-	12, // 20: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
-	3,  // 21: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
-	7,  // 22: seam.v1.Hold.leg:type_name -> seam.v1.Leg
-	12, // 23: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
-	7,  // 24: seam.v1.Decision.held:type_name -> seam.v1.Leg
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 5: seam.v1.Scope.legs:type_name -> seam.v1.Leg
+	10, // 6: seam.v1.Leg.checks:type_name -> seam.v1.LegCheck
+	11, // 7: seam.v1.Leg.writes:type_name -> seam.v1.LegWrite
+	1,  // 8: seam.v1.Leg.report:type_name -> seam.v1.Leg.Report
+	8,  // 9: seam.v1.Leg.name:type_name -> seam.v1.Name
+	9,  // 10: seam.v1.LegCheck.id:type_name -> seam.v1.CheckID
+	18, // 11: seam.v1.LegCheck.condition:type_name -> seam.v1.Condition
+	19, // 12: seam.v1.LegWrite.kind:type_name -> seam.v1.Step.Kind
+	9,  // 13: seam.v1.Outcome.failed:type_name -> seam.v1.CheckID
+	13, // 14: seam.v1.Outcome.obstacles:type_name -> seam.v1.Obstacle
+	14, // 15: seam.v1.Outcome.sightings:type_name -> seam.v1.Sighting
+	20, // 16: seam.v1.Obstacle.reason:type_name -> seam.v1.Decline.Reason
+	21, // 17: seam.v1.Sighting.item:type_name -> seam.v1.Item
+	2,  // 18: seam.v1.TxnReply.status:type_name -> seam.v1.TxnReply.Status
+	12, // 19: seam.v1.TxnReply.outcome:type_name -> seam.v1.Outcome
+	3,  // 20: seam.v1.Hold.mode:type_name -> seam.v1.Hold.Mode
+	7,  // 21: seam.v1.Hold.leg:type_name -> seam.v1.Leg
+	12, // 22: seam.v1.Decision.outcome:type_name -> seam.v1.Outcome
+	7,  // 23: seam.v1.Decision.held:type_name -> seam.v1.Leg
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_legs_proto_init() }

@@ -32,7 +32,6 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Insists = m.Insists
 	r.Lazy = m.Lazy
 	r.Unrepeated = m.Unrepeated
-	r.Scope = m.Scope.CloneVT()
 	r.Asked = m.Asked
 	r.Fingerprint = m.Fingerprint
 	r.StoodAside = m.StoodAside
@@ -495,9 +494,6 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 		return false
 	}
 	if this.Lazy != that.Lazy {
-		return false
-	}
-	if !this.Scope.EqualVT(that.Scope) {
 		return false
 	}
 	if this.Asked != that.Asked {
@@ -1081,18 +1077,6 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa9
-	}
-	if m.Scope != nil {
-		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
 	}
 	if m.Lazy {
 		i--
@@ -2136,10 +2120,6 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.Lazy {
 		n += 2
 	}
-	if m.Scope != nil {
-		l = m.Scope.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Asked != 0 {
 		n += 10
 	}
@@ -2811,42 +2791,6 @@ func (m *TxnCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lazy = bool(v != 0)
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Scope == nil {
-				m.Scope = &Scope{}
-			}
-			if err := m.Scope.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 21:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
@@ -5338,42 +5282,6 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lazy = bool(v != 0)
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Scope == nil {
-				m.Scope = &Scope{}
-			}
-			if err := m.Scope.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 21:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)

@@ -29,6 +29,7 @@ func (m *Txn) CloneVT() *Txn {
 	r.Asked = m.Asked
 	r.Generated = m.Generated
 	r.Call = m.Call
+	r.Whole = m.Whole
 	if rhs := m.Checks; rhs != nil {
 		tmpContainer := make([]*Check, len(rhs))
 		for k, v := range rhs {
@@ -302,6 +303,9 @@ func (this *Txn) EqualVT(that *Txn) bool {
 	if this.Call != that.Call {
 		return false
 	}
+	if this.Whole != that.Whole {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -552,6 +556,18 @@ func (m *Txn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Whole {
+		i--
+		if m.Whole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Call != 0 {
 		i -= 8
@@ -1102,6 +1118,9 @@ func (m *Txn) SizeVT() (n int) {
 	if m.Call != 0 {
 		n += 10
 	}
+	if m.Whole {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1487,6 +1506,26 @@ func (m *Txn) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2821,6 +2860,26 @@ func (m *Txn) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

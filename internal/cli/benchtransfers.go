@@ -28,11 +28,14 @@ Latency counts from when a transfer was scheduled. The driver remembers each
 transfer, in about 200 bytes. Each run writes under transfers/SEED/, with the seed
 in hexadecimal, and leaves its data there.`
 
+var transferAPIs = []string{"native", "grpc", "http"}
+
 func newTransfers() *cobra.Command {
 	cfg, bank := transfers.Default(), &transfers.Seam{}
 	var (
-		clients int
-		timeout time.Duration
+		clients, batch int
+		api            string
+		timeout        time.Duration
 	)
 	cmd := clientCommand(&cobra.Command{
 		Use:     "transfers",
@@ -47,8 +50,22 @@ func newTransfers() *cobra.Command {
 			return invalid(fmt.Errorf("--request-ids is journal, unrelated or none, not %q", bank.IDs))
 		case bank.Ranges < 1 || bank.JournalRanges < 1 || bank.JournalRanges > 10_000 || clients < 1:
 			return invalid(errors.New("there must be a client, a range of accounts, and from 1 to 10,000 of the journal"))
+		case !slices.Contains(transferAPIs, api):
+			return invalid(fmt.Errorf("--api is native, grpc or http, not %q", api))
+		case batch < 1 || batch > 1000 || batch > 1 && api == "native":
+			return invalid(errors.New("--batch is from 1 to 1,000, and is for --api grpc or http"))
 		case cfg.Seed == 0:
 			cfg.Seed = newSeed()
+		}
+		if api != "native" {
+			status, err := s.admin.Status(ctx)
+			if err == nil {
+				bank.API, err = transfers.DialAPI(status.Nodes, api == "http", s.tls, batch, timeout)
+			}
+			if err != nil {
+				return err
+			}
+			defer bank.API.Close()
 		}
 		defer relaxCollector()()
 		cfg.Progress = showTransfers(s.err)
@@ -64,6 +81,9 @@ func newTransfers() *cobra.Command {
 	f.IntVar(&bank.JournalRanges, "journal-ranges", 24, "spread the journal's entries over this many ranges")
 	f.StringVar((*string)(&bank.IDs), "request-ids", string(transfers.JournalIDs), "journal: a transfer's ID is its entry's key; unrelated, which costs a fourth leg; or none")
 	suggest(cmd, "request-ids", string(transfers.JournalIDs), string(transfers.UnrelatedIDs), string(transfers.NoIDs))
+	f.StringVar(&api, "api", "native", "send the transfers through the Go client (native), or to each node in turn by grpc or http, with no retry")
+	suggest(cmd, "api", transferAPIs...)
+	f.IntVar(&batch, "batch", 1, "with grpc or http, how many transfers may wait a millisecond to share a call")
 	f.IntVar(&clients, "clients", 1, "how many clients share the traffic")
 	f.DurationVar(&timeout, "request-timeout", 10*time.Second, "how long a request is retried")
 	return cmd

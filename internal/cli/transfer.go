@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -45,9 +44,6 @@ even if that was no.`,
 			options = append(options, client.Floor(least))
 		}
 		r, err := c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, options...), id())
-		settling, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = c.Settle(settling) // if it does not, the leaders will
 		replay := ""
 		if r.Replayed {
 			replay = " (a replay of the first answer to this request ID)"

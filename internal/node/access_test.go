@@ -241,37 +241,6 @@ func TestClientLeavesARevokedNode(t *testing.T) {
 	eventually(t, "the client to leave the node", func() bool { return !read() })
 }
 
-// A transaction holds a key in the prefix and one outside it. Its nonce would let a limited client resolve both.
-func TestLimitedCertificateCannotFinishAnothersTransaction(t *testing.T) {
-	t.Parallel()
-	s, ctx := startSecured(t), t.Context()
-	root, shared, other := connect(t, s.Endpoints(), s.TLS(certs.Admin)), []byte("a/1"), []byte("b/1")
-	_, config := s.issue(certs.Client, []byte("a/"))
-	born, err := root.Put(ctx, other, []byte("old"))
-	must(t, err)
-	step := func(config *tls.Config, nonce uint64, c *seampb.TxnCommand) {
-		for _, addr := range s.Endpoints() { // one of which leads
-			stream, err := seampb.NewKVClient(dial(t, addr, credentials.NewTLS(config))).Stream(ctx)
-			must(t, err)
-			w := &seampb.Write{Key: shared, Nonce: nonce, Born: born.Timestamp, Mutation: &seampb.Mutation{}, Txn: c}
-			must(t, stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Write: w}}}))
-			_, err = stream.Recv()
-			must(t, err)
-		}
-	}
-	put := []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("never committed")}}
-	step(s.TLS(certs.Admin), 7, &seampb.TxnCommand{Home: []byte("z"), Patience: int64(time.Second), Legs: []*seampb.Leg{{Key: shared, Writes: put}, {Key: other, Index: 1, Writes: put}}})
-
-	holds, _ := connect(t, s.Endpoints(), config).Holds(ctx, []byte("a/"), []byte("a0"))
-	for _, h := range holds {
-		step(config, h.Nonce, &seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: &seampb.Outcome{Timestamp: h.Timestamp + 1}})
-	}
-	got, err := root.Get(ctx, other)
-	if must(t, err); string(got.Value) != "old" {
-		t.Errorf("a key outside the prefix became %q", got.Value)
-	}
-}
-
 // A command speaks gRPC, and so does a node's console.
 func TestCommandLeavesARevokedNode(t *testing.T) {
 	t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/node/etcdapi"
+	"github.com/seamkv/seam/internal/node/publicapi"
 	"github.com/seamkv/seam/internal/node/server"
 )
 
@@ -33,10 +34,14 @@ func (local) Account(ctx context.Context) client.Account {
 
 func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(read, resp) }
 
+func (n *Node) coordinate(ctx context.Context, req *seampb.TxnRequest, respond func(*seampb.Response)) {
+	n.client.Coordinate(ctx, req, respond)
+}
+
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
 		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn,
-		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
+		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second, Coordinates: true,
 	})
 	return err
 }
@@ -51,8 +56,9 @@ func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return conn, err
 }
 
-// serveClients adds the etcd API to the node's services, and opens them.
+// serveClients adds the public API and etcd's to the node's services, and opens them.
 func (n *Node) serveClients() error {
+	publicapi.Register(n.server.RPC(), n.client)
 	etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, MaxResponse: n.server.Pool().Largest(),
 		IDs: func() (cluster, store uint64) {

@@ -1,25 +1,24 @@
 package node
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/console"
+	"github.com/seamkv/seam/internal/node/publicapi"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // serveHTTP opens --http. With certificates, probes need none, profiles need an
-// admin's, the console one that may read every key, and metrics any.
+// admin's, the console one that may read every key, and metrics and the API any.
 func (n *Node) serveHTTP() error {
 	if n.web == nil {
 		return nil
@@ -41,43 +40,26 @@ func (n *Node) serveHTTP() error {
 	mux.Handle("/debug/pprof/", n.require("an admin", adminRole, profiles))
 	mux.Handle("/", n.require("an unlimited", (*certs.Grant).SeesAll, console.New(n.surveyor)))
 
+	seats := &seats{server: n.server}
+	api, err := publicapi.Handler(n.client, seats.of)
+	if err != nil {
+		return err
+	}
+	all := http.NewServeMux()
+	all.Handle("/v1/", api)
+	all.Handle("/", n.ration(mux))
+
 	n.http = &http.Server{
-		Handler: n.ration(mux), ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
+		Handler: all, ConnContext: seats.open, ConnState: seats.close,
+		ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
 		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	listener := net.Listener(n.web)
 	if n.certs != nil {
 		listener = n.web.TLS(n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"), n.http.ReadTimeout)
-		n.http.ConnState = n.seatCallers()
 	}
 	n.wg.Go(func() { n.http.Serve(listener) })
 	return nil
-}
-
-// seatCallers holds the connections that show a certificate to the same limits as those of the
-// main port. The others keep their places at the listener, which bounds them.
-func (n *Node) seatCallers() func(net.Conn, http.ConnState) {
-	var leaving sync.Map
-	return func(conn net.Conn, change http.ConnState) {
-		switch change {
-		case http.StateNew:
-			secure := conn.(*tls.Conn)
-			state, hangUp := secure.ConnectionState(), func() { secure.NetConn().Close() }
-			if certs.RoleOf(&state) == "" {
-				return
-			}
-			if ctx, leave := n.server.Seat(conn.RemoteAddr(), &state); ctx == nil {
-				hangUp()
-			} else {
-				context.AfterFunc(ctx, hangUp)
-				leaving.Store(conn, leave)
-			}
-		case http.StateClosed:
-			if leave, ok := leaving.LoadAndDelete(conn); ok {
-				leave.(func())()
-			}
-		}
-	}
 }
 
 // ration makes a caller without a certificate pay a handshake for each request, and handshakes

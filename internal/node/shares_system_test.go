@@ -96,7 +96,7 @@ func TestLimitedClientCannotMakeAnIdleNodeShedOthersCalls(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	keepHeld(busy, t, addr, guest, key)
+	keepHeld(busy, t, addr, s.TLS(certs.Node), key)
 	time.Sleep(200 * time.Millisecond)
 	etcd := pb.NewKVClient(dial(t, addr, credentials.NewTLS(guest)))
 	for range 1500 {
@@ -198,7 +198,7 @@ func keepRenewing(ctx context.Context, running *sync.WaitGroup, call func(contex
 	}
 }
 
-// A limited client holds its own key, and reads it through the etcd API of every node. A node that does not lead
+// A limited client's key is held, and it reads that through the etcd API of every node. A node that does not lead
 // passes those reads on, and they wait at the leader in a window, which must not be the only one.
 func TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn(t *testing.T) {
 	s, key := startSecured(t), []byte("guest/k")
@@ -210,7 +210,7 @@ func TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	for _, addr := range s.Endpoints() { // one of which leads
-		keepHeld(busy, t, addr, guest, key)
+		keepHeld(busy, t, addr, s.TLS(certs.Node), key)
 	}
 	for i, addr := range s.Endpoints() { // one at a time, since all three are this process
 		etcd := pb.NewKVClient(dial(t, addr, credentials.NewTLS(guest)))

@@ -10,11 +10,10 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
-// A stepper sends steps of transactions by hand, as any holder of a certificate can.
+// A stepper sends steps of transactions by hand.
 type stepper struct {
 	t       *testing.T
 	streams []seampb.KV_StreamClient
@@ -43,7 +42,7 @@ func (c stepper) send(key string, nonce uint64, born int64, step *seampb.TxnComm
 					answer = batch.Responses[0]
 				}
 			}
-			if answer.Error == nil || answer.Error.Code == seampb.Error_REFUSED {
+			if answer.Error == nil || answer.Error.Code == seampb.Error_REFUSED || answer.Error.Code == seampb.Error_INVALID_ARGUMENT {
 				return true
 			}
 		}
@@ -56,94 +55,33 @@ func putting(key string) []*seampb.Leg {
 	return []*seampb.Leg{{Key: []byte(key), Report: seampb.Leg_VALUE, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("paid")}}}}
 }
 
-func TestLimitedClientsHoldIsDecidedWithinItsPrefix(t *testing.T) {
+// A node holds a key, and callers of every other role send steps under its attempt's nonce, which they can list.
+func TestOnlyANodeMaySendSteps(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t)
 	root := connect(t, s.Endpoints(), s.TLS(certs.Admin))
 	_, guest := s.issue(certs.Client, []byte("guest/"))
-	born, err := root.Put(t.Context(), []byte("k"), nil)
-	must(t, err)
-	s.stepper(guest).send("guest/k", 1, born.Timestamp, &seampb.TxnCommand{Legs: putting("guest/k"), Patience: int64(time.Minute)})
-	holds, err := root.Holds(t.Context(), nil, nil)
-	if must(t, err); len(holds) != 1 || string(holds[0].Home) != "guest/k" {
-		t.Errorf("a Prepare with no home left %v", holds)
+	born, legs := root.Now(), putting("guest/k")
+	vote := s.stepper(s.TLS(certs.Node)).send("guest/k", 7, born, &seampb.TxnCommand{Legs: legs, Home: []byte("guest/home"), Patience: int64(time.Second)})
+	if vote.Error != nil {
+		t.Fatalf("a node's Prepare is answered %v", vote)
 	}
-}
-
-// A reader lists a transaction's hold, and a client that is limited to "guest/" sends steps under its nonce.
-// The transaction's home is even one of that client's keys. It must still happen wholly or not at all.
-func TestLimitedClientCannotHalveAnothersTransfer(t *testing.T) {
-	t.Parallel()
-	s := startSecured(t)
-	root := connect(t, s.Endpoints(), s.TLS(certs.Admin))
-	_, readerConfig := s.issue(certs.Reader)
-	_, guestConfig := s.issue(certs.Client, []byte("guest/"))
-	reader, guest, payer := connect(t, s.Endpoints(), readerConfig), s.stepper(guestConfig), s.stepper(s.TLS(certs.Client))
-
-	type forgery func(h *seampb.Hold) *seampb.TxnCommand
-	for name, c := range map[string]struct{ beforeCommit, afterCommit forgery }{
-		"an abort": {beforeCommit: func(*seampb.Hold) *seampb.TxnCommand { return &seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE} }},
-		"a Commit": {beforeCommit: func(*seampb.Hold) *seampb.TxnCommand { return &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT} }},
-		"a hold for the leader to abort": {beforeCommit: func(*seampb.Hold) *seampb.TxnCommand {
-			return &seampb.TxnCommand{Legs: putting("guest/bait"), Home: []byte("guest/nowhere")}
-		}},
-		"a Close": {afterCommit: func(h *seampb.Hold) *seampb.TxnCommand {
-			return &seampb.TxnCommand{Kind: seampb.TxnCommand_CLOSE, Closed: []*seampb.Attempt{{Nonce: h.Nonce, Born: h.Born}}, Unrepeated: true}
-		}},
-	} {
-		found := func(key string) bool {
-			got, err := root.Get(t.Context(), []byte(key))
-			must(t, err)
-			return got.Found
-		}
-		home, held := "guest/"+name, "savings/"+name
-		found(held) // so that the client has the time
-		born := root.Now()
-		vote := payer.send(held, 7, born, &seampb.TxnCommand{Legs: putting(held), Home: []byte(home), Patience: int64(time.Second)})
-		holds, err := reader.Holds(t.Context(), []byte(held), []byte(held+"0"))
-		must(t, err)
-		forge := func(f forgery) {
-			if f != nil && len(holds) > 0 {
-				guest.send(home, holds[0].Nonce, holds[0].Born, f(holds[0]))
-				found("guest/bait") // waits until its hold has been recovered
+	for role, config := range map[string]*tls.Config{"a guest": guest, "a client": s.TLS(certs.Client), "an admin": s.TLS(certs.Admin)} {
+		caller := s.stepper(config)
+		for kind := range seampb.TxnCommand_Kind_name {
+			step := &seampb.TxnCommand{Kind: seampb.TxnCommand_Kind(kind), Outcome: vote.Txn.Outcome}
+			if answer := caller.send("guest/k", 7, born, step); answer.Error.GetCode() != seampb.Error_REFUSED {
+				t.Fatalf("the %v of %s is answered %v", step.Kind, role, answer)
 			}
 		}
-		forge(c.beforeCommit)
-		decision := payer.send(home, 7, born, &seampb.TxnCommand{
-			Kind: seampb.TxnCommand_COMMIT, Legs: putting(home), Held: []*seampb.Leg{{Key: []byte(held)}}, Outcome: vote.Txn.Outcome,
-		})
-		forge(c.afterCommit)
-		if done, atHome, elsewhere := decision.Txn.Status == seampb.TxnReply_DONE, found(home), found(held); atHome != done || elsewhere != done {
-			t.Errorf("after %s the transaction is %v: written at its home %v, and elsewhere %v", name, decision.Txn.Status, atHome, elsewhere)
-		}
+	}
+	if got, err := root.Get(t.Context(), []byte("guest/k")); err != nil || got.Found {
+		t.Errorf("a write that was never committed left %q, %v", got.Value, err)
 	}
 }
-
-func TestOnlyANodeMayInquire(t *testing.T) {
-	t.Parallel()
-	s := startSecured(t)
-	if answer := s.stepper(s.TLS(certs.Client)).send("k", 7, 1, &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}); answer.Error == nil {
-		t.Errorf("a client's Inquire is answered %v", answer.Txn)
-	}
-}
-
-// A planner is a coordinator's cluster and caller. It only keeps the step that is sent first.
-type planner struct {
-	txn.Cluster
-	txn.Caller
-	step *seampb.TxnCommand
-}
-
-func (p *planner) Send(w *seampb.Write, _ func(*seampb.Response, error)) { p.step = w.Txn }
-func (*planner) Range([]byte) *seampb.Descriptor                         { return &seampb.Descriptor{Id: 1} }
-func (*planner) Now() int64                                              { return 1 }
-func (*planner) Mono() time.Duration                                     { return 1 }
-func (*planner) Random() uint64                                          { return 1 }
-func (*planner) Expired() error                                          { return nil }
-func (*planner) Done(*seampb.TxnResult, error)                           {}
 
 // A client that is limited to "journal/" knows just what another's transaction asks for. Under its request
-// ID it must neither leave a record that the transaction would take for its own, nor read the true one.
+// ID it must not read the record.
 func TestRequestIDTellsALimitedClientNothingOfOtherKeys(t *testing.T) {
 	t.Parallel()
 	s, ctx := startSecured(t), t.Context()
@@ -152,27 +90,15 @@ func TestRequestIDTellsALimitedClientNothingOfOtherKeys(t *testing.T) {
 	_, err := root.Put(ctx, alice, []byte("100"))
 	must(t, err)
 	payment := &seampb.Txn{RequestId: id, Then: []*seampb.Step{{Kind: seampb.Step_ADD, Key: alice, Delta: -70, WantValue: true}}}
-	guess := new(planner)
-	txn.New(guess).Run(payment, guess)
-
-	archiver, nonce, scope := s.stepper(config), uint64(0), guess.step.Scope
-	forge := func(when string) {
-		for _, shown := range []*seampb.Scope{nil, scope, {Digest: scope.Digest, Legs: scope.Legs[1:]}} {
-			nonce++
-			step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: guess.step.Legs[1:], Scope: shown}
-			if answer := archiver.send(string(id), nonce, root.Now(), step); answer.Error == nil {
-				t.Errorf("%s the payment, a step with its request ID and the scope %v is answered %v", when, shown, answer.Txn)
-			}
-		}
-	}
-	forge("before")
 	if paid, err := root.Transact(ctx, payment); err != nil || paid.Replayed {
 		t.Errorf("the payment is answered %v, %v", paid, err)
 	}
-	forge("after")
+	limited := connect(t, s.Endpoints(), config)
+	if got, err := limited.Commit(ctx, client.NewTxn().Get(id), client.RequestID(string(id))); !errors.Is(err, client.ErrRequestIDReused) {
+		t.Errorf("another transaction with the payment's ID is answered %v, %v", got, err)
+	}
 
 	// Its own request IDs work, in one range and across two.
-	limited := connect(t, s.Endpoints(), config)
 	for _, own := range []string{"journal/18", "journal/19"} {
 		for _, repeat := range []bool{false, true} {
 			if got, err := limited.Commit(ctx, client.NewTxn().Add([]byte("journal/count"), 1), client.RequestID(own)); err != nil || got.Replayed != repeat {

@@ -51,10 +51,10 @@ func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
 }
 
 // Unanswered takes an attempt that was sent, and whose answer will not be waited for.
-// Of a transaction's steps, only its Commit can leave a doubt.
+// Of a transaction's steps, only its Commit can leave a doubt. A whole one has a request ID unless it only reads.
 func (s *State) Unanswered(request *seampb.Request) {
 	w := request.Write
-	s.doubt = s.doubt || w != nil && !w.Asks && (w.Txn == nil || w.Txn.Kind == seampb.TxnCommand_COMMIT)
+	s.doubt = s.doubt || len(request.Txn.GetTxn().GetRequestId()) > 0 || w != nil && !w.Asks && (w.Txn == nil || w.Txn.Kind == seampb.TxnCommand_COMMIT)
 }
 
 // Failed takes the failure of an attempt.

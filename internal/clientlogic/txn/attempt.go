@@ -14,7 +14,7 @@ import (
 
 const maxPause = 50 * time.Millisecond
 
-var errLate = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrUnknownOutcome)
+var errLate = fmt.Errorf("%w: the transaction is older than the range's memory of request IDs", ErrForgotten)
 
 // A transaction makes one attempt at a time. It begins another only when the last can never
 // commit (R25), so at most one does.
@@ -157,7 +157,6 @@ func (a *attempt) explainName(step *seampb.TxnCommand) {
 		step.HeldId = uint32(1 + slices.IndexFunc(a.held, func(l *seampb.Leg) bool { return l.Name != nil }))
 	}
 	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
-		step.Scope = a.scope
 		step.Asked = a.born - int64(a.began-a.asked)
 	}
 }
@@ -260,7 +259,7 @@ func (a *attempt) refused(resp *seampb.Response) {
 		a.done(nil, ErrRequestIDReused)
 		return
 	case seampb.TxnReply_FORGOTTEN:
-		a.done(nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, seampb.WhyForgotten))
+		a.done(nil, fmt.Errorf("%w: %s", ErrForgotten, seampb.WhyForgotten))
 		return
 	case seampb.TxnReply_LATE:
 		if a.doubtedClock {

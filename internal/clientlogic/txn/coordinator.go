@@ -21,6 +21,7 @@ var (
 	ErrInvalid         = errors.New("invalid request")
 	ErrRefused         = errors.New("refused")
 	ErrUnknownOutcome  = errors.New("outcome unknown")
+	ErrForgotten       = fmt.Errorf("%w", ErrUnknownOutcome)
 	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction", ErrInvalid)
 	ErrUnconfirmed     = fmt.Errorf("%w: it was decided, but not every range has confirmed its part", ErrUnknownOutcome)
 )

@@ -32,16 +32,20 @@ func (h *heat) score(l *seampb.Leg) int {
 	if len(l.Writes) == 0 || l.IsSpan() {
 		return 0
 	}
+	return h.scoreWrite(l.Key, int(l.Index))
+}
+
+func (h *heat) scoreWrite(key []byte, index int) int {
 	if h.total.Add(1)%heatWindow == 0 {
 		for i := range h.slots {
 			old := h.slots[i].Load()
 			h.slots[i].Store(old&^countMask | old&countMask/2)
 		}
 	}
-	if count := h.count(xxhash.Sum64(l.Key)); count > heatNoise {
+	if count := h.count(xxhash.Sum64(key)); count > heatNoise {
 		return MaxLegs + int(count)
 	}
-	return MaxLegs - int(l.Index)
+	return MaxLegs - index
 }
 
 func (h *heat) count(hash uint64) uint64 {

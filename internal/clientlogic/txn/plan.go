@@ -24,8 +24,7 @@ const (
 
 // A plan is a transaction cut into legs.
 type plan struct {
-	txn *seampb.Txn
-	// size is that of the transaction and its scope.
+	txn  *seampb.Txn
 	size int
 	// legs are in the order of their keys. Their indexes are in the order in which they were named.
 	legs []*seampb.Leg
@@ -33,8 +32,7 @@ type plan struct {
 	stepLegs []*seampb.Leg
 	// empty has the checks of spans that have no keys.
 	empty *seampb.Leg
-	// These are unset unless it has a request ID.
-	scope       *seampb.Scope
+	// fingerprint is 0 unless it has a request ID.
 	fingerprint uint64
 	// failures are the steps that decline the transaction if they are reached.
 	failures       []*seampb.Obstacle
@@ -68,12 +66,9 @@ func (p *plan) make(t *seampb.Txn) error {
 		named = p.legOf(t.RequestId, nil)
 	}
 	if p.detach(); named != nil {
-		p.scope = &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
-		p.fingerprint = p.scope.Fingerprint(t.RequestId)
+		scope := &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
+		p.fingerprint = scope.Fingerprint(t.RequestId)
 		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date, Generated: t.Generated}
-		if p.size += p.scope.SizeVT(); p.size > maxBytes {
-			return invalid("the transaction has %d bytes, as its request ID makes its keys count twice, and the limit is %d", p.size, maxBytes)
-		}
 	}
 	slices.SortStableFunc(p.legs, func(a, b *seampb.Leg) int { return bytes.Compare(a.Key, b.Key) })
 	return nil
@@ -193,7 +188,7 @@ func (p *plan) reportOf(s *seampb.Step) seampb.Leg_Report {
 	switch {
 	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
 		return seampb.Leg_NOTHING
-	case s.WantValue && (len(p.txn.RequestId) > 0 && !p.txn.Generated || s.Kind == seampb.Step_ADD):
+	case s.WantValue && (len(p.txn.RequestId) > 0 && !p.txn.Generated || p.txn.Whole || s.Kind == seampb.Step_ADD):
 		return seampb.Leg_WHOLE
 	case s.End != nil:
 		return seampb.Leg_NOTHING

@@ -34,6 +34,8 @@ type Seam struct {
 	// Ranges and JournalRanges say how many the accounts and the journal begin with.
 	Ranges, JournalRanges int
 	IDs                   IDs
+	// API, if set, carries the transfers in place of Clients.
+	API *API
 
 	house int32
 }
@@ -122,14 +124,18 @@ func (s *Seam) Send(e Entry, done func(Answer)) {
 	from := s.appendAccount(make([]byte, 0, 3*keyRoom+len(Memo)), e.From)
 	to := s.appendAccount(from[len(from):], e.To)
 	key := s.appendJournal(to[len(to):], e.ID)
-	txn := client.NewTxn().Transfer(from, to, int64(e.Amount), client.Floor(0)).Put(key, appendEntry(key[len(key):], e))
-	var id client.WriteOption
+	entry, id := appendEntry(key[len(key):], e), ""
 	switch s.IDs {
 	case JournalIDs:
-		id = client.RequestID(string(key))
+		id = string(key)
 	case UnrelatedIDs:
-		id = client.RequestID(strconv.FormatUint(uint64(e.ID)*0x9e3779b97f4a7c15, 16) + "-" + s.Prefix)
+		id = strconv.FormatUint(uint64(e.ID)*0x9e3779b97f4a7c15, 16) + "-" + s.Prefix
 	}
+	if s.API != nil {
+		s.API.send(transactionOf(string(from), string(to), int64(e.Amount), string(key), string(entry), id), done)
+		return
+	}
+	txn := client.NewTxn().Transfer(from, to, int64(e.Amount), client.Floor(0)).Put(key, entry)
 	s.Clients[e.ID%int64(len(s.Clients))].GoCommit(context.Background(), txn, func(r client.TxnResult, err error) {
 		switch leg, _ := err.(*client.LegError); {
 		case err == nil:
@@ -141,7 +147,7 @@ func (s *Seam) Send(e Entry, done func(Answer)) {
 		default:
 			done(Answer{Outcome: Failed, Err: err})
 		}
-	}, id)
+	}, client.RequestID(id))
 }
 
 // number reads a counter. What is not one gives a balance that cannot be right.

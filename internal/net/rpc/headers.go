@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"encoding/base64"
 	"fmt"
 	"math"
 	"slices"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 // maxStatusText keeps trailers within one frame, and within what clients accept.
@@ -155,6 +158,10 @@ func parseTimeout(s []byte) (time.Duration, bool) {
 
 func appendStatus(fields []hpack.HeaderField, st *status.Status) []hpack.HeaderField {
 	fields = append(fields, hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(st.Code()))})
+	if st.Code() != codes.OK && len(st.Proto().Details) > 0 {
+		details, _ := proto.Marshal(st.Proto())
+		fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(details)})
+	}
 	text := st.Message()
 	if text == "" {
 		return fields

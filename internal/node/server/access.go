@@ -22,8 +22,8 @@ var (
 	errRangeOp  = errors.New("changing a range needs an admin certificate")
 	// A hold names its home, which may be any key.
 	errHolds     = errors.New("the certificate is limited to some keys, and so may not list holds")
-	errScope     = errors.New("the certificate is limited to some keys, and the step does not show which its request ID stands for")
-	errAmbiguous = errors.New("a request holds exactly one of a write, a read and a range's operation")
+	errStep      = errors.New("only a node may send the steps of a transaction")
+	errAmbiguous = errors.New("a request holds exactly one of a write, a read, a transaction and a range's operation")
 )
 
 // permit returns an error unless a request is within a grant.
@@ -31,8 +31,12 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 	switch op := req.RangeOp; {
 	case changesRange(op) && g.Role != certs.Admin:
 		return errRangeOp
+	case req.Txn != nil && (op != nil || req.Read != nil || req.Write != nil):
+		return errAmbiguous
 	case g.Unlimited():
 		return nil
+	case req.Txn != nil:
+		return permitTxn(g, req.Txn.Txn)
 	case op != nil && (req.Read != nil || req.Write != nil), req.Read != nil && req.Write != nil:
 		return errAmbiguous
 	case op.GetKind() == seampb.RangeOp_HOLDS && !g.SeesAll():
@@ -49,7 +53,6 @@ func changesRange(op *seampb.RangeOp) bool {
 	return op.GetKind() != seampb.RangeOp_DESCRIBE && op.GetKind() != seampb.RangeOp_HOLDS
 }
 
-// permitWrite counts all of a transaction's legs as written, since each leaves a hold.
 func permitWrite(g *certs.Grant, w *seampb.Write) error {
 	err := g.Allows(keys.Only(w.Key), true)
 	for m := w.Mutation; m != nil && err == nil; m = m.Otherwise {
@@ -57,39 +60,18 @@ func permitWrite(g *certs.Grant, w *seampb.Write) error {
 			err = g.Allows(keys.Span{Start: w.Key, End: m.End}, true)
 		}
 	}
-	if home := w.Txn.GetHome(); home != nil && err == nil {
-		err = g.Allows(keys.Only(home), true)
-	}
-	for _, legs := range [][]*seampb.Leg{w.Txn.GetLegs(), w.Txn.GetHeld(), w.Txn.GetScope().GetLegs()} {
-		for _, leg := range legs {
-			span := keys.Only(leg.Key)
-			if leg.End != nil {
-				span.End = leg.End
-			}
-			if err == nil {
-				err = g.Allows(span, true)
-			}
-		}
-	}
-	if err == nil && !showsScope(w.Txn) {
-		return errScope
-	}
 	return err
 }
 
-// showsScope reports whether a step's request ID, if it has one, stands for just the keys in its
-// scope. The ID's record tells of all those keys, and makes a repeat leave them all alone (R32).
-func showsScope(step *seampb.TxnCommand) bool {
-	names := 0
-	for _, l := range step.GetLegs() {
-		if l.Name == nil {
-			continue
-		}
-		if names++; names > 1 || l.Name.Fingerprint != step.Scope.Fingerprint(l.Key) {
-			return false
+// permitTxn counts all of a transaction's keys as written, since each is held. Its request ID is one of them.
+func permitTxn(g *certs.Grant, t *seampb.Txn) error {
+	err := g.Allows(keys.Only(nil), true) // where one with no keys commits
+	for part := range t.Parts {
+		if err = g.Allows(part.Span(), true); err != nil {
+			break
 		}
 	}
-	return true
+	return err
 }
 
 // guardAdmin lets only an admin change the cluster, and logs each attempt with who made it.

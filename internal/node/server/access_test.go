@@ -10,8 +10,9 @@ import (
 func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 	g := &certs.Grant{Role: certs.Client, Prefixes: [][]byte{[]byte("a/")}}
 	own := []byte("a/1")
-	txn := func(c *seampb.TxnCommand) *seampb.Request {
-		return &seampb.Request{Write: &seampb.Write{Key: own, Txn: c}}
+	txn := func(t *seampb.Txn) *seampb.Request {
+		t.Then = append(t.Then, &seampb.Step{Key: own})
+		return &seampb.Request{Txn: &seampb.TxnRequest{Txn: t}}
 	}
 	for name, request := range map[string]func(key []byte) *seampb.Request{
 		"a get": func(key []byte) *seampb.Request { return &seampb.Request{Read: &seampb.Read{Key: key}} },
@@ -22,18 +23,16 @@ func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 			later := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: key}
 			return &seampb.Request{Write: &seampb.Write{Key: own, Mutation: &seampb.Mutation{Otherwise: later}}}
 		},
-		"a leg": func(key []byte) *seampb.Request {
-			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own}, {Key: key}}})
+		"a check": func(key []byte) *seampb.Request { return txn(&seampb.Txn{Checks: []*seampb.Check{{Key: key}}}) },
+		"a step":  func(key []byte) *seampb.Request { return txn(&seampb.Txn{Then: []*seampb.Step{{Key: key}}}) },
+		"a step's end": func(key []byte) *seampb.Request {
+			return txn(&seampb.Txn{Then: []*seampb.Step{{Key: own, End: key}}})
 		},
-		"a leg's end": func(key []byte) *seampb.Request {
-			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own, End: key}}})
+		"a nested step of the other branch": func(key []byte) *seampb.Request {
+			nested := &seampb.Txn{Otherwise: []*seampb.Step{{Key: key}}}
+			return txn(&seampb.Txn{Otherwise: []*seampb.Step{{Kind: seampb.Step_NESTED, Nested: nested}}})
 		},
-		"a held leg": func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Held: []*seampb.Leg{{Key: key}}}) },
-		"a request ID's scope": func(key []byte) *seampb.Request {
-			scope := &seampb.Scope{Legs: []*seampb.Leg{{Key: own}, {Key: key}}}
-			return txn(&seampb.TxnCommand{Legs: []*seampb.Leg{{Key: own, Name: &seampb.Name{Fingerprint: scope.Fingerprint(own)}}}, Scope: scope})
-		},
-		"a home": func(key []byte) *seampb.Request { return txn(&seampb.TxnCommand{Home: key}) },
+		"a request ID": func(key []byte) *seampb.Request { return txn(&seampb.Txn{RequestId: append(key, '!')}) },
 	} {
 		if err := permit(g, request([]byte("a/2"))); err != nil {
 			t.Errorf("%s within the prefix: %v", name, err)

@@ -74,6 +74,8 @@ type Config struct {
 	System func() *seampb.SystemStatus
 	// Disk returns the size and the free space of the data folder's disk.
 	Disk func() (total, free int64)
+	// Coordinate runs a client's transaction, and responds once.
+	Coordinate func(ctx context.Context, _ *seampb.TxnRequest, respond func(*seampb.Response))
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
 	Relay func(*seampb.Read, *seampb.Response)
 }

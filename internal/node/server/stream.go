@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -49,6 +50,8 @@ type stream struct {
 	wake    chan struct{} // for the sender
 	room    chan struct{} // for the reader
 	turn    *rpc.Turn     // the reader's
+	// coordinating is what its transactions take of the account.
+	coordinating atomic.Int64
 
 	mu       sync.Mutex
 	queue    []sizedResponse
@@ -172,12 +175,12 @@ func (st *stream) awaitTurn(batch *seampb.RequestBatch) error {
 }
 
 // sort divides requests into writes and the rest. It deals itself with those that
-// are forbidden, or to be relayed.
+// are forbidden, or to be coordinated or relayed.
 func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Request) {
 	for i, req := range reqs {
 		err := st.permit(req)
-		if err == nil && req.Write.GetTxn() != nil {
-			err = st.admitStep(req.Write)
+		if req.Write.GetTxn() != nil && !st.mayBeNode() {
+			err = errStep
 		}
 		if changesRange(req.RangeOp) && !req.IsSystemOp() {
 			st.s.logAction(st.ctx, "RangeOp", req.RangeOp, err)
@@ -185,6 +188,8 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 		switch {
 		case err != nil:
 			st.s.refuse(reqs[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
+		case req.Txn != nil:
+			st.coordinate(req)
 		case req.Write != nil:
 			writes = append(writes, req)
 		case req.Read.GetRelay() && st.s.cfg.Relay != nil:

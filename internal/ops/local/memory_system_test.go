@@ -116,11 +116,13 @@ func (c *secured) split(ranges int) (firstKeys [][]byte) {
 }
 
 // A step of a hold is two bytes to send and over a hundred to keep, and no one range has many.
-func TestClientCannotFillMemoryWithHolds(t *testing.T) {
+func TestCoordinatorCannotFillMemoryWithHolds(t *testing.T) {
 	c := startSecured(t, local.Config{Nodes: 1})
-	firstKeys, kv := c.split(200), seampb.NewKVClient(c.dial(c.issue(certs.Client, []byte("guest/"))))
+	asNode, err := certs.ClientTLS(c.certs, certs.Node)
+	must(t, err)
+	firstKeys, kv := c.split(200), seampb.NewKVClient(c.dial(asNode))
 	writes := slices.Repeat([]*seampb.LegWrite{{Kind: seampb.Step_PUT}}, 1000)
-	c.expectWithinMemory("one client's Prepares in 200 ranges", 8, func(ctx context.Context, _ int) {
+	c.expectWithinMemory("one coordinator's Prepares in 200 ranges", 8, func(ctx context.Context, _ int) {
 		stream, err := kv.Stream(ctx)
 		for err == nil {
 			batch := new(seampb.RequestBatch)
@@ -136,6 +138,30 @@ func TestClientCannotFillMemoryWithHolds(t *testing.T) {
 				answers, err = stream.Recv()
 				left -= len(answers.GetResponses())
 			}
+		}
+	})
+}
+
+// Each transaction has many checks in many ranges, and all of them wait for one key. None is waited for before the next is sent.
+func TestClientCannotFillMemoryWithTransactions(t *testing.T) {
+	c := startSecured(t, local.Config{Nodes: 1})
+	firstKeys, kv := c.split(120), seampb.NewKVClient(c.dial(c.issue(certs.Client, []byte("guest/"))))
+	c.expectWithinMemory("one client's transactions in 120 ranges", 8, func(ctx context.Context, _ int) {
+		stream, err := kv.Stream(ctx)
+		if err != nil {
+			return
+		}
+		go func() {
+			for _, err := stream.Recv(); err == nil; _, err = stream.Recv() {
+			}
+		}()
+		for err == nil {
+			txn := &seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_PUT, Key: firstKeys[0]}, {Kind: seampb.Step_PUT, Key: firstKeys[1]}}}
+			for _, first := range firstKeys {
+				check := &seampb.Check{Key: fmt.Append(slices.Clip(first), rand.Uint32()), Condition: &seampb.Condition{Target: seampb.Condition_VERSION}}
+				txn.Checks = append(txn.Checks, slices.Repeat([]*seampb.Check{check}, 8)...)
+			}
+			err = stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Txn: &seampb.TxnRequest{Txn: txn, Timeout: int64(time.Minute)}}}})
 		}
 	})
 }

@@ -19,7 +19,7 @@ const module = "github.com/seamkv/seam/"
 // layers are the top folders, less any "internal/". Each may import only itself and those
 // before it, so nothing in the product imports testing.
 var layers = strings.Fields(`base api clientlogic storage kv net client ops ledger node cli cmd/seam
-	testing cmd deploy scripts bench`)
+	testing cmd deploy scripts bench examples`)
 
 // upward lists the imports that go against the layers. Package inquiry is pure, and in the core.
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
@@ -30,14 +30,16 @@ var core = strings.Fields(`version prefetch keys memory seampb retry scan txn wi
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":  "seampb directory frame hedge keys retry scan sleep socket txn witness",
-	"etcdapi": "seampb client certs keys memory rpc",
-	"admin":   "seampb backup directory hedge inquiry keys salvage sleep",
-	"audit":   "seampb admin keys",
-	"console": "seampb admin keys",
-	"local":   "certs",
-	"checker": "precedence",
-	"replay":  "seampb checker client precedence",
+	"client":    "seampb directory frame hedge keys retry scan sleep socket txn witness",
+	"etcdapi":   "seampb client certs keys memory rpc",
+	"publicapi": "apipb seampb client certs keys memory rpc sleep",
+	"apipb":     "",
+	"admin":     "seampb backup directory hedge inquiry keys salvage sleep",
+	"audit":     "seampb admin keys",
+	"console":   "seampb admin keys",
+	"local":     "certs",
+	"checker":   "precedence",
+	"replay":    "seampb checker client precedence",
 }
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The

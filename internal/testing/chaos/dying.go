@@ -12,7 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/checker"
 )
 
-// mostWrites is more than a caller makes to its sockets for a transaction that meets no other.
+// mostWrites is more than a coordinator makes to its sockets for a transaction that meets no other.
 const mostWrites = 7
 
 // A fuse lets a client write to its sockets so many times in all, and then ends its life.
@@ -43,13 +43,14 @@ func (c fusedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// sendAndDie sends a transaction from a new client, which dies after so many writes to its sockets.
-func (r *run) sendAndDie(op checker.Op, writes int) *checker.Op {
+// coordinateAndDie runs a transaction in a coordinator that dies after so many writes to its sockets. That is a
+// node's client with no store, since whole nodes cannot be killed at a chosen step, or five times a second.
+func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	life, die := context.WithTimeout(r.ctx, requestTimeout)
 	defer die()
 	f := &fuse{blow: die}
 	f.left.Store(math.MaxInt64)
-	c, err := client.New(client.Config{Endpoints: r.goClients[0].endpoints, TLS: r.secure, Dial: f.dial})
+	c, err := client.New(client.Config{Endpoints: r.goClients[0].endpoints, TLS: r.asNode, Dial: f.dial, Coordinates: true})
 	if err != nil {
 		panic(err) // other clients were made from the same
 	}
@@ -61,4 +62,18 @@ func (r *run) sendAndDie(op checker.Op, writes int) *checker.Op {
 	done := r.do(life, &goAPI{Client: c}, requestTimeout, op)
 	sleep(life, 20*time.Millisecond) // it has more to send after it has answered
 	return done
+}
+
+// sendAndDie sends a transaction from a new client, which hangs up on its node after a while.
+func (r *run) sendAndDie(op checker.Op, after time.Duration) *checker.Op {
+	c, err := dialGo(r.goClients[0].endpoints, r.secure)
+	if err != nil {
+		panic(err) // other clients were made from the same
+	}
+	defer c.Close()
+	life, cancel := context.WithTimeout(r.ctx, requestTimeout)
+	defer cancel()
+	c.Describe(life, []byte(op.Then[0].Key))
+	defer time.AfterFunc(after, func() { c.Close() }).Stop()
+	return r.do(life, c, requestTimeout, op)
 }

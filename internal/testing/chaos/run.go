@@ -87,13 +87,13 @@ type run struct {
 	cluster *local.Cluster // nil, as network is, if the nodes are elsewhere
 	network *network
 
-	secure        *tls.Config
-	endpoints     []string
-	goClients     []*goAPI
-	etcd          []*etcdAPI // one for each endpoint
-	meters        []*meter
-	workload      *workload
-	ledgerViaEtcd bool
+	secure, asNode *tls.Config
+	endpoints      []string
+	goClients      []*goAPI
+	etcd           []*etcdAPI // one for each endpoint
+	meters         []*meter
+	workload       *workload
+	ledgerViaEtcd  bool
 	// brief is set if the workload may get to only one round of span deletes.
 	brief bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
@@ -208,7 +208,10 @@ func (r *run) connect(script Script) (err error) {
 		}
 	}
 	if r.cfg.Certs != "" {
-		if r.secure, err = certs.ClientTLS(r.cfg.Certs, certs.Admin); err != nil {
+		if r.asNode, err = certs.ClientTLS(r.cfg.Certs, certs.Node); err == nil {
+			r.secure, err = certs.ClientTLS(r.cfg.Certs, certs.Admin)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -99,7 +99,7 @@ var Scenarios = []Scenario{
 	// Transactions. Every storm has them too.
 	{"bank", System, oneSize(bankScript()), "crowded transactions alone, in a storm with the smallest settings"},
 	{"bank-load", System, oneSize(bankLoadScript()), "seam bench transfers balances its books through a storm"},
-	{"dead-callers", Quick, deadCallersScript, "a caller dies after each step of a transfer; how long it holds others up"},
+	{"dead-coordinators", Quick, deadCoordinatorsScript, "a coordinator dies after each step of a transfer; how long it holds others up"},
 	{"held-scan", Manual, oneSize(heldScanScript()), "a current scan misses no transaction that was seen to commit, though its caller is dead and its home paused"},
 
 	// Overload.

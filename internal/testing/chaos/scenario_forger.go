@@ -94,13 +94,21 @@ func (f *forger) examine(resp *seampb.Response) {
 
 func (f *forger) ownKey(rng *rand.Rand) []byte { return fmt.Append(nil, f.near, rng.IntN(6)) }
 
-// sound returns a request that breaks no rule. Attempts have few names, so that their steps meet.
+// sound returns a request that is within the forger's prefix. Some are steps, which only a node may send.
 func (f *forger) sound(rng *rand.Rand) *seampb.Request {
 	key, end, now := f.ownKey(rng), []byte(f.near+"~"), time.Now()
 	w := &seampb.Write{Key: key, Mutation: &seampb.Mutation{}, Nonce: 1 + rng.Uint64N(16), Born: now.Truncate(time.Second).UnixNano(), WantPrevious: true}
 	legs := []*seampb.Leg{{Key: key, Report: seampb.Leg_WHOLE, Writes: []*seampb.LegWrite{{Kind: seampb.Step_Kind(1 + rng.IntN(4))}}}}
 	outcome := &seampb.Outcome{Timestamp: now.UnixNano()}
-	switch rng.IntN(8) {
+	switch rng.IntN(12) {
+	case 8, 9, 10, 11:
+		t := &seampb.Txn{
+			Checks:    []*seampb.Check{{Key: f.ownKey(rng), Condition: &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_Relation(rng.IntN(4))}}},
+			Then:      []*seampb.Step{{Kind: seampb.Step_Kind(rng.IntN(5)), Key: key, WantValue: true}},
+			Otherwise: []*seampb.Step{{Key: key, End: end, WantValue: true}},
+			RequestId: fmt.Append(nil, f.near, rng.Uint64()),
+		}
+		return &seampb.Request{Txn: &seampb.TxnRequest{Txn: t, Timeout: int64(time.Second)}}
 	case 0:
 		return &seampb.Request{Read: &seampb.Read{Key: key, End: end, Shape: seampb.Read_Shape(rng.IntN(6)), Mode: seampb.Read_Mode(2 * rng.IntN(2))}}
 	case 1, 2:

@@ -60,9 +60,9 @@ func bankLoadScript() Script {
 	}}
 }
 
-// deadCallersScript has a caller die after each step of a transfer, on a calm cluster, and
+// deadCoordinatorsScript has a coordinator die after each step of a transfer, on a calm cluster, and
 // measures how long that holds up the next callers of its keys.
-func deadCallersScript(full bool) Script {
+func deadCoordinatorsScript(full bool) Script {
 	rounds := sized(full, 30, 2)
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		w := (&workload{run: r}).transactor(0, r.goClients[0])
@@ -75,20 +75,20 @@ func deadCallersScript(full bool) Script {
 			for range rounds {
 				op := w.transfer()
 				op.RequestID, op.Then = "", append(op.Then, w.newReceipt())
-				r.sendAndDie(op, writes)
+				r.coordinateAndDie(op, writes)
 				waits = append(waits, r.useKeys(op, w))
 			}
 			slices.Sort(waits)
 			r.note("after %d writes to its sockets: the others waited %v at the median, and %v at most", writes, rounded(waits[rounds/2]), rounded(waits[rounds-1]))
 			longest = max(longest, waits[rounds-1])
 		}
-		r.measure("%d dead callers held others up for %v at most (limit 500ms)", rounds*(mostWrites+1), rounded(longest))
+		r.measure("%d dead coordinators held others up for %v at most (limit 500ms)", rounds*(mostWrites+1), rounded(longest))
 		return nil
 	}}
 }
 
 // heldScanScript has a current scan meet the hold of a transaction that has been seen to commit (R28). In a storm
-// the scan's fence has the hold recovered first. Here the caller has died, and the home's leader is paused.
+// the scan's fence has the hold recovered first. Here the coordinator has died, and the home's leader is paused.
 func heldScanScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		w, c := (&workload{run: r}).transactor(0, r.goClients[0]), r.goClients[0]
@@ -103,7 +103,7 @@ func heldScanScript() Script {
 				return err
 			}
 			puts := []checker.Leg{{Kind: checker.Put, Key: home, Value: r.newLabel(0)}, {Kind: checker.Put, Key: held, Value: r.newLabel(0)}, w.newReceipt()}
-			sent := r.sendAndDie(checker.Op{Kind: checker.Txn, Then: puts}, round%(mostWrites+1))
+			sent := r.coordinateAndDie(checker.Op{Kind: checker.Txn, Then: puts}, round%(mostWrites+1))
 			seen := r.do(r.ctx, c, requestTimeout, checker.Op{Client: 1, Kind: checker.Get, Key: home})
 			if sent.Outcome == checker.OK || len(seen.Rows) == 0 || seen.Rows[0].Value != puts[0].Value {
 				continue
@@ -113,8 +113,8 @@ func heldScanScript() Script {
 			r.do(r.ctx, c, 10*requestTimeout, checker.Op{Client: 1, Kind: checker.Scan, Key: held, End: beside})
 			homeLeader.Resume()
 		}
-		r.note("%d scans followed a commit whose caller had died", met)
-		return expect(met > 0, "no caller died between its commit and its answer")
+		r.note("%d scans followed a commit whose coordinator had died", met)
+		return expect(met > 0, "no coordinator died between its commit and its answer")
 	}}
 }
 

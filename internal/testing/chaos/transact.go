@@ -24,7 +24,7 @@ const (
 	goTransactors = 6
 	// firstTransactor numbers these callers, and their streams of choices.
 	firstTransactor = 5000
-	// deathPace is how often a caller dies in the middle of a transaction.
+	// deathPace is how often a coordinator dies in the middle of a transaction, and likewise a caller.
 	deathPace = 200 * time.Millisecond
 )
 
@@ -43,12 +43,22 @@ func (w *workload) startTransactions(callersEach, rate int) {
 	for i, via := range vias {
 		w.repeat(pace, w.transactor(i, via).transact)
 	}
-	doomed := w.transactor(len(vias), nil)
+	coordinator, caller := w.transactor(len(vias), nil), w.transactor(len(vias)+1, nil)
 	w.repeat(deathPace, func() {
-		op := []func() checker.Op{doomed.transfer, doomed.transfer, doomed.exchange, doomed.claim}[doomed.IntN(4)]()
-		op.Client = doomed.id
-		doomed.followUp(op, w.sendAndDie(op, doomed.IntN(mostWrites+1)))
+		op := coordinator.doomedTransaction()
+		coordinator.followUp(op, w.coordinateAndDie(op, coordinator.IntN(mostWrites+1)))
 	})
+	w.repeat(deathPace, func() {
+		op := caller.doomedTransaction()
+		caller.followUp(op, w.sendAndDie(op, time.Duration(caller.Int64N(int64(10*time.Millisecond)))))
+	})
+}
+
+// doomedTransaction draws one whose caller or coordinator is to die.
+func (w *worker) doomedTransaction() checker.Op {
+	op := []func() checker.Op{w.transfer, w.transfer, w.exchange, w.claim}[w.IntN(4)]()
+	op.Client = w.id
+	return op
 }
 
 func (w *workload) transactor(i int, via api) *worker {

@@ -1,0 +1,59 @@
+package seampb
+
+import "github.com/seamkv/seam/internal/base/keys"
+
+// A Part is a key or a span that a transaction names. End is nil for a key.
+type Part struct {
+	Key, End []byte
+	Writes   bool
+}
+
+// Span returns the part's keys.
+func (p Part) Span() keys.Span {
+	if p.End == nil {
+		return keys.Only(p.Key)
+	}
+	return keys.Span{Start: p.Key, End: p.End}
+}
+
+// Parts yields what each check and each step names, in every branch, and last the key of the request ID.
+func (t *Txn) Parts(yield func(Part) bool) {
+	if t.eachPart(yield) && len(t.GetRequestId()) > 0 {
+		yield(Part{Key: t.RequestId})
+	}
+}
+
+func (t *Txn) eachPart(yield func(Part) bool) bool {
+	for _, c := range t.GetChecks() {
+		if !yield(Part{Key: c.GetKey(), End: c.GetEnd()}) {
+			return false
+		}
+	}
+	for _, steps := range [...][]*Step{t.GetThen(), t.GetOtherwise()} {
+		for _, s := range steps {
+			switch kind := s.GetKind(); {
+			case kind == Step_FAIL: // its key is only a label
+			case kind == Step_NESTED:
+				if !s.Nested.eachPart(yield) {
+					return false
+				}
+			case !yield(Part{Key: s.GetKey(), End: s.GetEnd(), Writes: kind != Step_READ}):
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// messages counts those within a transaction.
+func (t *Txn) messages() int {
+	n := 2 * len(t.GetChecks())
+	for _, steps := range [...][]*Step{t.GetThen(), t.GetOtherwise()} {
+		for _, s := range steps {
+			if n++; s.GetNested() != nil {
+				n += 1 + s.Nested.messages()
+			}
+		}
+	}
+	return n
+}

@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""Pays once, however often it has to ask. Exits with 3 if the payment is declined or invalid.
+
+    SEAM_URLS=http://db1:7401,http://db2:7401 ./pay.py FROM TO AMOUNT REQUEST_ID
+
+With https, SEAM_CERTS names the folder that has ca.crt, client.crt and client.key.
+"""
+import http.client
+import json
+import os
+import ssl
+import sys
+import time
+import urllib.error
+import urllib.request
+
+tls = None
+if certs := os.environ.get("SEAM_CERTS"):
+    tls = ssl.create_default_context(cafile=f"{certs}/ca.crt")
+    tls.load_cert_chain(f"{certs}/client.crt", f"{certs}/client.key")
+
+
+def post(url, request):
+    try:
+        with urllib.request.urlopen(url, json.dumps(request).encode(), timeout=20, context=tls) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as response:
+        return response.code, response.read().decode()
+
+
+def call(path, request):
+    """The request ID makes it safe to ask again after a broken connection, a 429 or any 5xx."""
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        for url in os.environ["SEAM_URLS"].split(","):
+            try:
+                status, body = post(url + path, request)
+            except (OSError, http.client.HTTPException) as error:
+                status, body = None, error
+            if status and status != 429 and status < 500:
+                return status, body
+            print(f"{url}: {body}", file=sys.stderr)
+        time.sleep(0.5)
+    sys.exit("no answer yet: run this again with the same request ID")
+
+
+payer, payee, amount, request_id = sys.argv[1:]
+status, body = call("/v1/transfer", {"from": payer, "to": payee, "amount": amount, "min": 0, "request_id": request_id})
+if status != 200:
+    print("not paid:", body, file=sys.stderr)
+    sys.exit(3)
+print("paid at", json.loads(body)["timestamp"])

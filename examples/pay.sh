@@ -1,0 +1,27 @@
+#!/bin/sh
+# Pays once, however often it has to ask. Exits with 3 if the payment is declined or invalid.
+#
+#   SEAM_URLS=http://db1:7401,http://db2:7401 ./pay.sh FROM TO AMOUNT REQUEST_ID
+#
+# With https, SEAM_CERTS names the folder that has ca.crt, client.crt and client.key. Needs curl and jq.
+set -eu
+body=$(jq -n --arg from "$1" --arg to "$2" --arg amount "$3" --arg id "$4" \
+	'{from: $from, to: $to, amount: $amount, min: "0", request_id: $id}')
+set --
+[ -z "${SEAM_CERTS:-}" ] || set -- --cacert "$SEAM_CERTS/ca.crt" --cert "$SEAM_CERTS/client.crt" --key "$SEAM_CERTS/client.key"
+
+deadline=$(($(date +%s) + 60))
+while [ "$(date +%s)" -lt "$deadline" ]; do
+	for url in $(echo "$SEAM_URLS" | tr , ' '); do
+		# The request ID makes it safe to ask again after a broken connection, a 429 or any 5xx.
+		answer=$(curl -sS "$@" --max-time 20 -w ' %{http_code}' -d "$body" "$url/v1/transfer") || continue
+		case ${answer##* } in
+		200) printf %s "${answer% *}" | jq -r '"paid at " + .timestamp'; exit 0 ;;
+		429 | 5*) printf '%s: %s\n' "$url" "$answer" >&2 ;;
+		*) printf 'not paid: %s\n' "${answer% *}" >&2; exit 3 ;;
+		esac
+	done
+	sleep 0.5
+done
+echo "no answer yet: run this again with the same request ID" >&2
+exit 1

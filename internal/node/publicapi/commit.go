@@ -1,0 +1,180 @@
+package publicapi
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+)
+
+var errBatchFull = fail(apipb.Error_OVERLOADED, "the batch has read %d MiB already; send this transaction again", maxAnswer>>20)
+
+func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apipb.TransferResponse, error) {
+	p := forWriting(ctx)
+	from, to, amount := p.key("from", r.From, nil), p.key("to", r.To, nil), p.amount(r.Amount)
+	id := p.transactionID(r.RequestId, r.RequestDate)
+	if amount < 0 {
+		p.refuse(`the amount is negative: exchange "from" and "to"`)
+	} else if r.From == r.To {
+		p.refuse(`"from" and "to" are the same key`)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min)), id)
+	if leg, ok := errors.AsType[*client.LegError](err); ok {
+		return nil, failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err)
+	} else if err != nil {
+		return nil, failureOf(err)
+	}
+	return &apipb.TransferResponse{Timestamp: got.Timestamp}, nil
+}
+
+func (s *service) Commit(ctx context.Context, r *apipb.Transaction) (*apipb.CommitResponse, error) {
+	outcome := s.commitEach(ctx, r)[0]
+	if outcome.Error != nil {
+		return nil, failure{outcome.Error}
+	}
+	return outcome.Committed, nil
+}
+
+func (s *service) BatchCommit(ctx context.Context, r *apipb.BatchCommitRequest) (*apipb.BatchCommitResponse, error) {
+	if len(r.Transactions) > maxBatch {
+		return nil, invalid("the batch has %d transactions, and the limit is %d", len(r.Transactions), maxBatch)
+	}
+	return &apipb.BatchCommitResponse{Outcomes: s.commitEach(ctx, r.Transactions...)}, nil
+}
+
+// commitEach starts a transaction that reads only once there is room for its answer.
+func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction) []*apipb.BatchCommitResponse_Outcome {
+	outcomes, held := make([]*apipb.BatchCommitResponse_Outcome, len(requests)), claimFor(ctx)
+	defer held.release()
+	var wg sync.WaitGroup
+	var answered atomic.Int64
+	var noRoom error
+	for i, r := range requests {
+		t := parseTransaction(ctx, r)
+		if t.err == nil && t.room > 0 {
+			if answered.Load() >= maxAnswer {
+				noRoom = errBatchFull
+			} else if noRoom == nil {
+				noRoom = held.reserve(ctx, t.room)
+			}
+			t.err = noRoom
+		}
+		if t.err != nil {
+			outcomes[i] = &apipb.BatchCommitResponse_Outcome{Error: failureOf(t.err).detail}
+			continue
+		}
+		wg.Add(1)
+		s.c.GoCommit(ctx, t.txn, func(got client.TxnResult, err error) {
+			defer wg.Done()
+			if outcomes[i] = outcomeOf(r, got, err); t.room > 0 {
+				size := min(int64(outcomes[i].SizeVT()), t.room)
+				answered.Add(size)
+				held.giveBack(t.room - size)
+			}
+		}, t.id)
+	}
+	wg.Wait()
+	return outcomes
+}
+
+// A transaction has a leg for each condition, and then for each operation of either branch.
+// All its keys count as written, since each is held.
+type transaction struct {
+	*parser
+	txn *client.Txn
+	id  client.WriteOption
+	// room is the most that it could read.
+	room int64
+}
+
+func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
+	t := &transaction{parser: forWriting(ctx), txn: client.NewTxn().LimitReads()}
+	t.id = t.transactionID(r.RequestId, r.RequestDate)
+	if len(r.Conditions) == 0 && (len(r.Operations) == 0 || len(r.Otherwise) > 0) {
+		t.refuse(`a transaction with no conditions needs "operations", and has no "otherwise"`)
+	}
+	for _, c := range r.Conditions {
+		if c.Span == nil {
+			t.txn.If(t.key("key", c.Key, c.KeyBytes), t.comparison(c.Is))
+		} else if span := t.span(c.Span); c.Key == "" && len(c.KeyBytes) == 0 {
+			t.txn.IfSpan(span.Start, span.End, t.comparison(c.Is))
+		} else {
+			t.refuse("a condition has either a key or a span")
+		}
+	}
+	for _, op := range r.Operations {
+		t.add(op)
+	}
+	t.txn.Else()
+	for _, op := range r.Otherwise {
+		t.add(op)
+	}
+	return t
+}
+
+func (t *transaction) add(operation *apipb.Operation) {
+	switch op := operation.Kind.(type) {
+	case *apipb.Operation_Get_:
+		t.txn.Get(t.key("key", op.Get.Key, op.Get.KeyBytes))
+		t.room = seampb.MaxSeen
+	case *apipb.Operation_Scan:
+		span := t.span(op.Scan)
+		t.txn.Scan(span.Start, span.End)
+		t.room = seampb.MaxSeen
+	case *apipb.Operation_Put_:
+		t.txn.Put(t.key("key", op.Put.Key, op.Put.KeyBytes), t.value(op.Put.Value, op.Put.ValueBytes))
+	case *apipb.Operation_Delete_:
+		t.txn.Delete(t.key("key", op.Delete.Key, op.Delete.KeyBytes))
+	case *apipb.Operation_DeleteSpan:
+		span := t.span(op.DeleteSpan)
+		t.txn.DeleteSpan(span.Start, span.End)
+	case *apipb.Operation_Add_:
+		add := op.Add
+		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min), optionIf(add.ReturnTotal, client.WithTotal()))
+	default:
+		t.refuse("an operation needs one of get, put, delete, add, scan and delete_span")
+	}
+}
+
+func outcomeOf(r *apipb.Transaction, got client.TxnResult, err error) *apipb.BatchCommitResponse_Outcome {
+	ran, firstLeg, firstOtherwise := r.Operations, len(r.Conditions), len(r.Conditions)+len(r.Operations)
+	switch leg, answered := errors.AsType[*client.LegError](err); {
+	case err == nil:
+	case !answered:
+		return &apipb.BatchCommitResponse_Outcome{Error: failureOf(err).detail}
+	case leg.Err == client.ErrConditionFailed && len(r.Otherwise) > 0:
+		ran, firstLeg = r.Otherwise, firstOtherwise
+	default:
+		declined, index := failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err).detail, leg.Leg
+		if index >= firstLeg {
+			index -= firstLeg
+		}
+		declined.Index = new(int32(index))
+		return &apipb.BatchCommitResponse_Outcome{Error: declined}
+	}
+	resp := &apipb.CommitResponse{Timestamp: got.Timestamp, Succeeded: err == nil, Replayed: got.Replayed}
+	for i, op := range ran {
+		resp.Results = append(resp.Results, resultOf(op, got.Legs[firstLeg+i]))
+	}
+	return &apipb.BatchCommitResponse_Outcome{Committed: resp}
+}
+
+func resultOf(op *apipb.Operation, leg client.LegResult) *apipb.Result {
+	result := new(apipb.Result)
+	if op.GetAdd().GetReturnTotal() {
+		result.Total = new(leg.Total)
+	} else if op.GetGet() != nil && leg.Found {
+		result.Item = itemOf(leg.Item)
+	}
+	for _, item := range leg.Items {
+		result.Items = append(result.Items, itemOf(item))
+	}
+	return result
+}

@@ -1,0 +1,136 @@
+package publicapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+// marshaler refuses unknown fields, unlike the gateway's default.
+var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
+
+// queries has the requests that come as a query, by their paths.
+var queries = map[string]proto.Message{
+	"/v1/get": new(apipb.GetRequest), "/v1/scan": new(apipb.ScanRequest), "/v1/request-status": new(apipb.RequestStatusRequest),
+}
+
+type handler struct {
+	gateway *runtime.ServeMux
+	seat    func(*http.Request) (context.Context, error)
+	// origins keeps a web page from using the certificate that a browser has for the console.
+	origins http.CrossOriginProtection
+}
+
+// Handler serves the API under /v1/. seat returns the context of the calls of a
+// request's connection, or says why the node has no place for that.
+func Handler(c *client.Client, seat func(*http.Request) (context.Context, error)) (http.Handler, error) {
+	gateway := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+			if _, ours := errors.AsType[failure](err); !ours && status.Code(err) == codes.InvalidArgument {
+				err = invalid("%s", strings.TrimSpace(strings.TrimPrefix(status.Convert(err).Message(), "proto:")))
+			}
+			refuse(w, err)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, code int) {
+			writeFailure(w, code, fail(apipb.Error_INVALID, "there is no %s %s; /v1/openapi.json lists the calls", r.Method, r.URL.Path))
+		}),
+	)
+	return &handler{gateway: gateway, seat: seat}, errors.Join(
+		apipb.RegisterSeamHandlerServer(context.Background(), gateway, &service{c: c}),
+		gateway.HandlePath(http.MethodGet, "/v1/openapi.json", func(w http.ResponseWriter, _ *http.Request, _ map[string]string) {
+			w.Header().Set("Content-Type", "application/json")
+			w.Write(apipb.OpenAPI)
+		}),
+	)
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h.serve(w, r); err != nil {
+		refuse(w, err)
+	}
+}
+
+func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
+	if r.TLS != nil && certs.RoleOf(r.TLS) == "" {
+		w.Header().Set("Connection", "close") // a stranger pays a handshake for each request
+		return fail(apipb.Error_PERMISSION_DENIED, "this needs a certificate")
+	} else if err := h.origins.Check(r); err != nil {
+		return fail(apipb.Error_PERMISSION_DENIED, "%v", err)
+	}
+	ctx, err := h.seat(r)
+	if err != nil {
+		w.Header().Set("Connection", "close")
+		return fail(apipb.Error_OVERLOADED, "%v", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.Context(), cancel)()
+	held := claimFor(ctx)
+	defer held.release()
+	if err := checkQuery(r.URL); err != nil {
+		return err
+	}
+	r = r.WithContext(ctx)
+	if err := loadBody(r, held); err != nil {
+		return err
+	}
+	h.gateway.ServeHTTP(charged{w, held.account}, r)
+	return nil
+}
+
+// checkQuery refuses the parameters that the gateway would ignore.
+func checkQuery(u *url.URL) error {
+	values, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return invalid("the query is not URL-encoded: %v", err)
+	}
+	for name := range values {
+		request, ok := queries[u.Path]
+		if !ok {
+			return invalid("%s takes no parameter %q in its URL", u.Path, name)
+		}
+		if fields := request.ProtoReflect().Descriptor().Fields(); fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil {
+			return invalid("unknown parameter %q", name)
+		}
+	}
+	return nil
+}
+
+// charged counts a response, and the message that it was made from, for as long as the caller takes to read it.
+type charged struct {
+	http.ResponseWriter
+	account *memory.Account
+}
+
+func (c charged) Write(b []byte) (int, error) {
+	c.account.Charge(2 * int64(len(b)))
+	defer c.account.Release(2 * int64(len(b)))
+	return c.ResponseWriter.Write(b)
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	f := failureOf(err)
+	writeFailure(w, codesOf[f.detail.Reason].http, f)
+}
+
+func writeFailure(w http.ResponseWriter, code int, f failure) {
+	body, _ := marshaler.Marshal(f.detail) // cannot fail: the text is valid
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	w.Write(body)
+}

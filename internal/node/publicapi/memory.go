@@ -1,0 +1,62 @@
+package publicapi
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
+)
+
+const (
+	// maxAnswer bounds what the calls of a batch return together.
+	maxAnswer = 8 << 20
+	// itemBytes is about what an item takes beside its key and its value.
+	itemBytes = 256
+	// A write waits for room for its answer for up to reserveWithin.
+	reserveWithin, reserveEvery = 2 * time.Second, time.Millisecond
+)
+
+var errNoMemory = fail(apipb.Error_OVERLOADED, "the node holds too many large requests and responses; try again")
+
+func sizeOf(item client.Item) int64 { return int64(len(item.Key) + len(item.Value) + itemBytes) }
+
+// A claim is what one call holds of its connection's account.
+type claim struct {
+	account *memory.Account
+	bytes   atomic.Int64
+}
+
+func claimFor(ctx context.Context) *claim { return &claim{account: memory.AccountOf(ctx)} }
+
+// take counts bytes that a call can still give up, since it has changed nothing.
+func (c *claim) take(bytes int64) error {
+	if !c.account.Take(bytes) {
+		return errNoMemory
+	}
+	c.bytes.Add(bytes)
+	return nil
+}
+
+// reserve comes before a write, and makes room for the largest answer that it could have.
+// Most need far less, so it waits for memory that is spare, and pushes nobody out.
+func (c *claim) reserve(ctx context.Context, bytes int64) error {
+	for began := time.Now(); bytes > 0 && !c.account.TakeSpare(bytes); {
+		if time.Since(began) > reserveWithin || !sleep.For(ctx, reserveEvery) {
+			c.account.NoteRefusal()
+			return errNoMemory
+		}
+	}
+	c.bytes.Add(bytes)
+	return nil
+}
+
+func (c *claim) giveBack(bytes int64) {
+	c.bytes.Add(-bytes)
+	c.account.Release(bytes)
+}
+
+func (c *claim) release() { c.giveBack(c.bytes.Load()) }

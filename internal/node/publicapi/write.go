@@ -1,0 +1,90 @@
+package publicapi
+
+import (
+	"context"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/client"
+)
+
+func (s *service) Put(ctx context.Context, r *apipb.PutRequest) (*apipb.WriteResponse, error) {
+	p := forWriting(ctx)
+	op := client.OpPut(p.key("key", r.Key, r.KeyBytes), p.value(r.Value, r.ValueBytes),
+		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), optionIf(r.ReturnPrevious, client.WithPrevious()))
+	if p.err != nil {
+		return nil, p.err
+	}
+	return s.write(ctx, op, r.ReturnPrevious)
+}
+
+func (s *service) Delete(ctx context.Context, r *apipb.DeleteRequest) (*apipb.WriteResponse, error) {
+	p := forWriting(ctx)
+	op := client.OpDelete(p.key("key", r.Key, r.KeyBytes),
+		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), optionIf(r.ReturnPrevious, client.WithPrevious()))
+	if p.err != nil {
+		return nil, p.err
+	}
+	return s.write(ctx, op, r.ReturnPrevious)
+}
+
+func (s *service) write(ctx context.Context, op client.Op, previous bool) (*apipb.WriteResponse, error) {
+	if previous {
+		held := claimFor(ctx)
+		defer held.release()
+		if err := held.reserve(ctx, client.MaxValueSize); err != nil {
+			return nil, err
+		}
+	}
+	got, err := s.c.Do(ctx, op)
+	if err != nil {
+		return nil, failureOf(err)
+	}
+	resp := &apipb.WriteResponse{Timestamp: got.Timestamp, Found: got.Found}
+	if previous && got.Found {
+		resp.Previous = itemOf(got.Item)
+	}
+	return resp, nil
+}
+
+func (s *service) Add(ctx context.Context, r *apipb.AddRequest) (*apipb.AddResponse, error) {
+	p := forWriting(ctx)
+	key, amount, id := p.key("key", r.Key, r.KeyBytes), p.amount(r.Amount), p.requestID(r.RequestId, r.RequestDate)
+	if p.err != nil {
+		return nil, p.err
+	}
+	got, err := s.c.Add(ctx, key, amount, floorOf(r.Min), id)
+	if err != nil {
+		return nil, failureAt(key, got.Total, got.Timestamp, err)
+	}
+	return &apipb.AddResponse{Timestamp: got.Timestamp, Total: got.Total}, nil
+}
+
+var states = map[client.RequestState]apipb.RequestStatusResponse_State{
+	client.RequestUnknown:  apipb.RequestStatusResponse_UNKNOWN,
+	client.RequestAbsent:   apipb.RequestStatusResponse_ABSENT,
+	client.RequestApplied:  apipb.RequestStatusResponse_APPLIED,
+	client.RequestDeclined: apipb.RequestStatusResponse_DECLINED,
+}
+
+// RequestStatus counts as a write, since the question goes through the range's log.
+func (s *service) RequestStatus(ctx context.Context, r *apipb.RequestStatusRequest) (*apipb.RequestStatusResponse, error) {
+	if r.RequestId == "" {
+		return nil, invalid(`"request_id" is missing or empty`)
+	}
+	p := forWriting(ctx)
+	var key []byte
+	var id client.WriteOption
+	if r.Key == "" && len(r.KeyBytes) == 0 {
+		id = p.transactionID(&r.RequestId, r.RequestDate)
+	} else {
+		key, id = p.key("key", r.Key, r.KeyBytes), p.requestID(&r.RequestId, r.RequestDate)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	got, err := s.c.RequestStatus(ctx, key, id)
+	if err != nil {
+		return nil, failureOf(err)
+	}
+	return &apipb.RequestStatusResponse{State: states[got.State], Timestamp: got.Timestamp}, nil
+}
