@@ -5,6 +5,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -48,7 +49,7 @@ func (out *outcome) dropIfOutdated(read *Read) bool {
 	if read.settled {
 		return true
 	}
-	if v := read.Replica.View(); v.State != replica.Live || v.Term != read.View.Term || v.Members != read.View.Members {
+	if v := read.Replica.View(); v.State != lifecycle.Live || v.Term != read.View.Term || v.Members != read.View.Members {
 		read.settled, out.refused = true, append(out.refused, read)
 	}
 	return read.settled

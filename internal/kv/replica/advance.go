@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -60,7 +61,7 @@ func (q *requests) awaitTime(c Call) {
 // seekAdvance sets about raising the closed timestamp.
 func (q *requests) seekAdvance(to int64) {
 	switch r := q.replica; {
-	case !r.raft.HasLeader() || r.state != Live:
+	case !r.raft.HasLeader() || r.gate.State() != lifecycle.Live:
 	case r.raft.Leads():
 		q.advanceTo(to)
 	case q.advanceAsked <= r.data.Closed || r.host.Now() >= q.advanceAskedAt+followerTimeout:
@@ -76,7 +77,7 @@ func (q *requests) seekAdvance(to int64) {
 func (q *requests) advanceTo(to int64) {
 	r := q.replica
 	l, now := r.leading, r.env.Peers.Now()
-	if r.state != Live {
+	if r.gate.State() != lifecycle.Live {
 		return
 	}
 	q.hurry() // a follower may be waiting for a Resolve

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -239,10 +240,10 @@ func (r *Replica) Publish() {
 		return
 	}
 	if v.Applied != r.raft.Applied().Index || r.changed {
-		if r.state != r.settledState() {
+		if r.gate.State() != r.settledState() {
 			r.become(r.settledState())
 		}
-		if r.data.GCThreshold != v.gcThreshold {
+		if r.data.GCThreshold != v.GCThreshold {
 			r.restrictHistory()
 		} else {
 			r.publish()
@@ -253,7 +254,7 @@ func (r *Replica) Publish() {
 }
 
 // afterApply starts whatever the new state calls for.
-func (r *Replica) afterApply(before *View) {
+func (r *Replica) afterApply(before *lifecycle.View) {
 	changed := r.changed
 	r.changed = false
 	r.raft.ReleaseApplied()
@@ -266,7 +267,7 @@ func (r *Replica) afterApply(before *View) {
 	}
 	r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings())
 	r.gc.consider()
-	if r.state == Frozen && before.RangeState.Frozen != r.rangeState.Frozen {
+	if r.gate.State() == lifecycle.Frozen && before.RangeState.Frozen != r.rangeState.Frozen {
 		r.syncFreeze()
 	}
 	if r.raft.Removed() {
@@ -277,14 +278,14 @@ func (r *Replica) afterApply(before *View) {
 		r.requests.watchHolds()
 	}
 	r.raft.Settle(changed)
-	if r.raft.Serving() && (changed || !before.serving || r.leading.WantsSplit()) {
+	if r.raft.Serving() && (changed || !before.Serving || r.leading.WantsSplit()) {
 		r.leading.ReconcileNow()
 	}
 }
 
 // checkpoint has the applied state made durable before long, so the log can be truncated.
 func (r *Replica) checkpoint() {
-	if r.checkpointing == 0 && r.raft.Durable() < r.raft.Applied().Index && r.state.HasData() {
+	if r.checkpointing == 0 && r.raft.Durable() < r.raft.Applied().Index && r.gate.State().HasData() {
 		r.checkpointing = r.raft.Applied().Index
 		r.host.Checkpoint(r)
 	}
@@ -300,7 +301,7 @@ func (r *Replica) Checkpointed() {
 
 func (r *Replica) madeDurable(index uint64) {
 	r.raft.MadeDurable(index)
-	if r.state == Frozen {
+	if r.gate.State() == lifecycle.Frozen {
 		r.publish()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -23,14 +24,14 @@ type checker struct {
 	due *wire.Change
 	// digest is of the last check that was taken up. It has no sum while digesting is set, to that job's urgency.
 	digest    *wire.Digest
-	digesting Urgency
+	digesting storeenv.Urgency
 	keeping   keeping
 }
 
 // takeAgreement need not be durable: a replica that forgets it only counts for less.
 func (c *checker) takeAgreement(agreed *wire.Digest) {
 	r := c.replica
-	if r.state.HasData() && c.lineage.reset(agreed) {
+	if r.gate.State().HasData() && c.lineage.reset(agreed) {
 		b := r.env.Engine.NewBatch()
 		c.lineage.save(b, r.rangeID)
 		_ = b.Commit() // an error has failed the store
@@ -52,9 +53,9 @@ func (c *checker) noteDamagedEntry(w metaWriter, index uint64) {
 // the checks of earlier leaders, which nobody waits for. Nor does anybody ask a learner.
 func (c *checker) takeDigest() {
 	r := c.replica
-	applied, urgency := r.raft.Applied(), Checking
+	applied, urgency := r.raft.Applied(), storeenv.Checking
 	if c.due.Urgent {
-		urgency = Vouching
+		urgency = storeenv.Vouching
 	}
 	if c.due = nil; c.digesting >= urgency || applied.Term != r.raft.Term() || r.desc().Replica(r.ID()).GetLearner() {
 		return
@@ -70,7 +71,7 @@ func (c *checker) takeDigest() {
 			if c.digest != digest { // an urgent one has overtaken it
 				return
 			}
-			if c.digesting, digest.Sum = Idle, rest+sum; r.raft.Running() && r.raft.HasLeader() {
+			if c.digesting, digest.Sum = storeenv.Idle, rest+sum; r.raft.Running() && r.raft.HasLeader() {
 				c.answerDigest(r.raft.LeaderStore(), digest)
 			}
 		})
@@ -84,7 +85,7 @@ func (c *checker) takeDigest() {
 func (c *checker) answerDigest(store uint64, q *wire.Digest) {
 	r, answer := c.replica, c.digest
 	switch taken := answer.GetIndex() == q.Index; {
-	case r.View().Applied < q.Index, taken && c.digesting != Idle:
+	case r.View().Applied < q.Index, taken && c.digesting != storeenv.Idle:
 		return
 	case !taken:
 		answer = &wire.Digest{Index: q.Index, Missed: true}
@@ -151,7 +152,7 @@ func (c *checker) keepCopy(store, replica uint64) {
 	answer := func() { r.tell(store, r.rangeID, &wire.Control{CopyKept: r.ID()}) }
 	switch {
 	case replica != r.ID():
-	case c.keeping.done, r.state == Uninitialized:
+	case c.keeping.done, r.gate.State() == lifecycle.Uninitialized:
 		answer()
 	default:
 		c.keep(&c.keeping, keys.Span{}, answer)
@@ -169,7 +170,7 @@ func (c *checker) keep(k *keeping, span keys.Span, then func()) {
 		return
 	}
 	k.busy = true
-	r.host.Background(Idle, func() Job {
+	r.host.Background(storeenv.Idle, func() storeenv.Job {
 		data, ok := r.pinSpan(span)
 		if k.busy = ok; !ok {
 			return nil

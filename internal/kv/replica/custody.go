@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -40,7 +41,7 @@ type custodyAnswer struct {
 // Call it exclusively.
 func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 	k := &r.custody
-	if !r.state.HasData() {
+	if !r.gate.State().HasData() {
 		return true
 	}
 	span := r.desc().Span().Intersect(keys.Span{Start: from})
@@ -52,7 +53,7 @@ func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 		return true
 	}
 	r.host.Post(func() {
-		if r.state.HasData() && len(doubts) > 0 && (k.askedAt < since || r.host.Now() >= k.askedAt+peers.Interval) {
+		if r.gate.State().HasData() && len(doubts) > 0 && (k.askedAt < since || r.host.Now() >= k.askedAt+peers.Interval) {
 			r.askForCustody(doubts)
 		}
 	})
@@ -103,7 +104,7 @@ func (r *Replica) askForCustody(doubts []doubt) {
 // TakeCustody takes another voter's answer. Call it on the worker.
 func (r *Replica) TakeCustody(answer *wire.Custody) {
 	k, askedAt, start := &r.custody, time.Duration(answer.AskedAt), string(answer.Start)
-	if !r.state.HasData() || answer.Generation != r.desc().Generation {
+	if !r.gate.State().HasData() || answer.Generation != r.desc().Generation {
 		return
 	}
 	if r.takeSources(answer); k.answers[start].askedAt >= askedAt {
@@ -118,7 +119,7 @@ func (r *Replica) TakeCustody(answer *wire.Custody) {
 
 // Supersedes reports whether a view of the replica has its range's keys as of a higher generation, and they are not known to be
 // wrong. Since it must be higher, no two replicas can each stand in for the other. It may be called from anywhere.
-func (r *Replica) Supersedes(v *View, generation uint64) bool {
+func (r *Replica) Supersedes(v *lifecycle.View, generation uint64) bool {
 	return v.State.HasData() && v.RangeState.Range.Generation > generation &&
 		v.Halted == "" && !v.RangeState.HasDiverged(r.ID())
 }

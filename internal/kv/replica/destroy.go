@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -49,7 +50,7 @@ func (r *Replica) dismissedBy() *seampb.Descriptor {
 		return nil
 	case newer.Id == r.rangeID && newer.Replica(r.ID()) == nil, newer.OnStore(r.env.Store) == nil:
 		return newer
-	case newer.Id != r.rangeID && r.state == Uninitialized:
+	case newer.Id != r.rangeID && r.gate.State() == lifecycle.Uninitialized:
 		// It holds nothing to subsume, so it goes once its keys' owner is here.
 		if owner := r.host.Local(newer.Id); owner != nil {
 			if v := owner.View(); v.State.HasData() && v.RangeState.Range.Generation >= newer.Generation {
@@ -61,7 +62,7 @@ func (r *Replica) dismissedBy() *seampb.Descriptor {
 }
 
 func (r *Replica) collectIfObsolete() {
-	if r.state != Installing && r.state < Destroyed && r.Obsolete() != nil {
+	if r.gate.State() != lifecycle.Installing && r.gate.State() < lifecycle.Destroyed && r.Obsolete() != nil {
 		r.host.Collect(r)
 	}
 }
@@ -70,7 +71,7 @@ func (r *Replica) collectIfObsolete() {
 // Call it exclusively, and commit the batch.
 func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err error) {
 	r.assert(proof.of == r, "removed on another replica's dismissal (R7)")
-	if r.state == Installing || r.state >= Destroyed || r.PinnedBy() != nil {
+	if r.gate.State() == lifecycle.Installing || r.gate.State() >= lifecycle.Destroyed || r.PinnedBy() != nil {
 		return false, nil
 	}
 	since := cmp.Or(r.custody.dismissedAt, r.host.Now())
@@ -87,7 +88,7 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 // Its data is the caller's to clear, replace or take over.
 func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
 	r.raft.Destroy()
-	r.become(Destroyed)
+	r.become(lifecycle.Destroyed)
 	r.restrict()
 
 	tombstone := &wire.ReplicaTombstone{Replica: r.ID(), Proof: proof}
@@ -106,7 +107,7 @@ func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
 }
 
 func (r *Replica) clearData(b *mvcc.Batch) error {
-	r.assert(r.View().State == Destroyed, "data cleared while readers can reach it (R5)")
+	r.assert(r.View().State == lifecycle.Destroyed, "data cleared while readers can reach it (R5)")
 	if !r.rangeState.Initialized() {
 		return nil
 	}
@@ -115,7 +116,7 @@ func (r *Replica) clearData(b *mvcc.Batch) error {
 
 // Clear drops the log of a replica whose tombstone is durable (R18). Call it on the worker.
 func (r *Replica) Clear() {
-	r.become(Cleared)
+	r.become(lifecycle.Cleared)
 	r.raft.DropLog()
 	r.publish()
 }

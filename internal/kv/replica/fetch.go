@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -29,27 +30,27 @@ func (r *Replica) FetchFor(c Call) Fetch {
 	if c.Fetched || c.Request.Write == nil || !r.env.Engine.Cold() {
 		return nil
 	}
-	if v := r.View(); v.serving {
+	if v := r.View(); v.Serving {
 		return r.env.fetchFor(v, c.Request.Write, func(w *seampb.Write) *seampb.Write { return w })
 	}
 	return nil
 }
 
 // fetchFor probes for a write. If it must be fetched, keep returns one that will last.
-func (e *Env) fetchFor(v *View, w *seampb.Write, keep func(*seampb.Write) *seampb.Write) Fetch {
-	err := e.Engine.Probe(w.Key, func(b *mvcc.Batch) error { return eval.Preread(b, v.tombstones, v.Span(), w) })
+func (e *Env) fetchFor(v *lifecycle.View, w *seampb.Write, keep func(*seampb.Write) *seampb.Write) Fetch {
+	err := e.Engine.Probe(w.Key, func(b *mvcc.Batch) error { return eval.Preread(b, v.Tombstones, v.Span, w) })
 	if err == nil {
 		return nil
 	}
 	kept := keep(w) // any other error is met again
 	return func() error {
-		return e.Engine.Fetch(func(b *mvcc.Batch) error { return eval.Preread(b, v.tombstones, v.Span(), kept) })
+		return e.Engine.Fetch(func(b *mvcc.Batch) error { return eval.Preread(b, v.Tombstones, v.Span, kept) })
 	}
 }
 
 // get completes a read of one key, or leaves it with a Fetch. Call it inside the gate.
 func (g *Reading) get(e *mvcc.Engine) (err error) {
-	key, at, tombstones := g.Call.Request.Read.Key, g.Response.Timestamp, g.View.tombstones
+	key, at, tombstones := g.Call.Request.Read.Key, g.Response.Timestamp, g.View.Tombstones
 	if g.Call.Fetched {
 		g.Response.Item, err = e.Get(key, at, tombstones)
 	} else if g.Response.Item, err = e.TryGet(key, at, tombstones); errors.Is(err, mvcc.ErrWouldWait) {
@@ -120,7 +121,7 @@ func (l *lookahead) start(r *Replica, index uint64, fetch Fetch) {
 // BeforeClearing calls then on the worker, once the replica's data can be cleared
 // without waiting for the disk. By then anything may have become of the replica.
 func (r *Replica) BeforeClearing(then func()) {
-	if !r.env.Engine.Cold() || !r.state.HasData() {
+	if !r.env.Engine.Cold() || !r.gate.State().HasData() {
 		then()
 		return
 	}

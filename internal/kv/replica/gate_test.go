@@ -3,8 +3,6 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,24 +99,20 @@ func TestRestrictionWaitsForAReaderInTheGate(t *testing.T) {
 	for name, restrict := range restrictions {
 		t.Run(name, func(t *testing.T) {
 			r, host := liveReplica(t)
-			var over atomic.Bool
 			done := make(chan struct{})
 			// A read this near to last asks for an advance, between the check and the pin.
 			host.onPost = func() {
 				go func() {
 					defer close(done)
 					restrict(r)
-					over.Store(true)
 				}()
-				for !over.Load() && r.gate.mu.TryRLock() { // until a writer waits
-					r.gate.mu.RUnlock()
-					runtime.Gosched()
-				}
-				if over.Load() {
+				select {
+				case <-done:
 					t.Error("the disk could change under a read that has been checked")
+				case <-time.After(100 * time.Millisecond):
 				}
 			}
-			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed+int64(time.Second)); wait || err != nil || !r.gate.advancing.Load() {
+			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed+int64(time.Second)); wait || err != nil || !r.advancing.Load() {
 				t.Fatalf("the read did not pass: %v", err)
 			}
 			<-done
@@ -141,10 +135,10 @@ func TestGateStopsAReadOfWhatTheReplicaHasLost(t *testing.T) {
 func TestBackgroundWriteStopsAtARestriction(t *testing.T) {
 	for name, restrict := range restrictions {
 		r, _ := liveReplica(t)
-		epoch := r.View().epoch
+		epoch := r.View().Epoch
 		restrict(r)
 		// What was garbage at a lower GC threshold still is.
-		if wrote, _ := r.gate.whileUnchanged(epoch, func() error { return nil }); wrote != (name == "GC threshold") {
+		if wrote, _ := r.gate.WhileUnchanged(epoch, func() error { return nil }); wrote != (name == "GC threshold") {
 			t.Errorf("%s: a collection could still delete: %t", name, wrote)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -36,21 +37,21 @@ func (c *collector) sizeStale() bool { return c.replica.data.SizeStale || c.coun
 func (c *collector) consider() {
 	r := c.replica
 	d := &r.data
-	if c.queued || !r.state.HasData() {
+	if c.queued || !r.gate.State().HasData() {
 		return
 	}
 	since := d.OldestGarbage()
 	expired := since != 0 && since <= d.GCThreshold && c.collectedTo < d.GCThreshold || d.HasExpiredRequests()
-	urgency := Idle
+	urgency := storeenv.Idle
 	switch {
 	case d.Divided, d.SizeStale && r.clock.Due(c.recountAt):
-		urgency = Urgent
+		urgency = storeenv.Urgent
 	case !expired:
 		return
 	case d.Vacant():
-		urgency = Urgent // it takes no time
+		urgency = storeenv.Urgent // it takes no time
 	case d.WorthReclaiming(d.GCThreshold):
-		urgency = Reclaiming
+		urgency = storeenv.Reclaiming
 	}
 	c.queued = true
 	if r.data.Vacant() {
@@ -64,7 +65,7 @@ func (c *collector) consider() {
 // collection that follows finds nothing, and puts the sizes right.
 func (c *collector) vacate() error {
 	r := c.replica
-	if !r.state.HasData() || !r.data.Vacant() {
+	if !r.gate.State().HasData() || !r.data.Vacant() {
 		return nil
 	}
 	b := r.env.Engine.NewBatch()
@@ -74,7 +75,7 @@ func (c *collector) vacate() error {
 	return b.Commit()
 }
 
-func (c *collector) start() Job {
+func (c *collector) start() storeenv.Job {
 	r := c.replica
 	if err := c.vacate(); err != nil {
 		r.host.Fail(err)
@@ -89,7 +90,7 @@ func (c *collector) start() Job {
 	c.counting, d.SizeStale = d.SizeStale, false
 	options := d.Thresholds()
 	options.MaxKeys = gcStepKeys
-	return &gcJob{View: data, replica: r, epoch: r.View().epoch, began: r.host.Now(), before: *d, options: options}
+	return &gcJob{View: data, replica: r, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
 }
 
 type gcJob struct {
@@ -108,7 +109,7 @@ func (j *gcJob) Step() (bool, error) {
 	if err != nil {
 		return true, err
 	}
-	current, err := r.gate.whileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage) })
+	current, err := r.gate.WhileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage) })
 	if err != nil || current && !done {
 		return err != nil, err
 	}
@@ -123,7 +124,7 @@ func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
 	d := &r.data
 	counting := c.counting
 	c.queued, c.counting = false, false
-	if r.View().epoch != j.epoch {
+	if r.View().Epoch != j.epoch {
 		d.SizeStale = d.SizeStale || counting
 		c.consider()
 		return

@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
 // A key that a transaction holds for writing may yet get a version beneath the closed
@@ -28,7 +29,7 @@ func legOf(read *seampb.Read) *seampb.Leg {
 }
 
 // avoidHolds is timestampFor for a read that could be answered at a timestamp if nothing were held.
-func (v *View) avoidHolds(c *Call, at, now int64) (int64, bool) {
+func avoidHolds(v *lifecycle.View, c *Call, at, now int64) (int64, bool) {
 	read := c.Request.Read
 	doubt := v.Holds.Doubt(legOf(read))
 	switch {
@@ -37,7 +38,7 @@ func (v *View) avoidHolds(c *Call, at, now int64) (int64, bool) {
 	case read.Mode == seampb.Read_AT:
 		return at, at <= doubt
 	case read.Mode == seampb.Read_RECENT:
-		return doubt, doubt >= v.gcThreshold && now-doubt <= recentAge
+		return doubt, doubt >= v.GCThreshold && now-doubt <= recentAge
 	}
 	// Any of the transactions may have been acknowledged. Only a snapshot can do without the later ones.
 	w := c.waiting

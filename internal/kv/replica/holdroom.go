@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/seamkv/seam/internal/base/memory"
+import (
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+)
 
 // Holds have a limit in each range, and one for the whole store. Beyond either, a step is taken only
 // from its caller's own ration, so whoever has used up the room does not keep the others out.
@@ -13,7 +16,7 @@ type rationed interface{ Ration(bytes int) bool }
 // countHolds brings the replica's part of the store's total up to date.
 func (r *Replica) countHolds() {
 	var bytes int64
-	if r.state < Destroyed {
+	if r.gate.State() < lifecycle.Destroyed {
 		bytes = r.data.Holds.Bytes()
 	}
 	if bytes != r.countedHolds {

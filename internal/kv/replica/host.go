@@ -7,13 +7,11 @@ import (
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // Env is what all the replicas of a store share. It is safe for concurrent use.
 type Env struct {
 	storeenv.Env
-	Engine    *mvcc.Engine
 	Pacing    *controller.Pacing
 	Keep      Keeper
 	Recoverer Recoverer
@@ -55,9 +53,9 @@ type Host interface {
 
 	// Background queues a scan of the replica's data. When its turn comes, start
 	// pins the data and returns the job, or nil.
-	Background(urgency Urgency, start func() Job)
+	Background(urgency storeenv.Urgency, start func() storeenv.Job)
 	// Digest queues a job that has pinned its data already. If too many wait, it closes the job and reports false.
-	Digest(Urgency, Job) bool
+	Digest(storeenv.Urgency, storeenv.Job) bool
 	// OfferSnapshot queues a snapshot for a follower. When its turn comes the
 	// store calls PinSnapshot, and in the end SnapshotEnded.
 	OfferSnapshot(r *Replica, store uint64)
@@ -70,27 +68,4 @@ type Scratch struct {
 	decoder wire.WritesDecoder
 	record  []byte
 	holds   [512]byte
-}
-
-// Urgency says who is waiting for a job.
-type Urgency int
-
-const (
-	// Idle jobs keep nobody waiting.
-	Idle Urgency = iota
-	// Checking jobs are digests, which keep their data pinned while they wait.
-	Checking
-	// Vouching jobs are the digests that a range's other changes wait for.
-	Vouching
-	// Reclaiming jobs give back the room of deleted data.
-	Reclaiming
-	// Urgent jobs hold up a split or a merge.
-	Urgent
-)
-
-// Job is blocking work, done off the worker one bounded step at a time.
-type Job interface {
-	Step() (done bool, err error)
-	// Close is called once, also if the job is abandoned.
-	Close()
 }

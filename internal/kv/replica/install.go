@@ -6,6 +6,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -36,7 +37,7 @@ func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
 // beginInstall stops Raft and closes the gate, and then writes the new state's records.
 func (r *Replica) beginInstall(w metaWriter, in installation) {
 	r.raft.BeginInstall(in.at, in.leaderTerm)
-	r.become(Installing)
+	r.become(lifecycle.Installing)
 	r.setRangeState(in.state)
 	r.data, r.gc.collectedTo = in.data, 0
 	r.meter.NoteMarks(r.env.Peers.Witnessed())

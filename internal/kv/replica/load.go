@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -63,7 +64,9 @@ func loadInitialized(env *Env, host Host, state *wire.RangeState) (*Replica, err
 	); err != nil {
 		return nil, err
 	}
-	r.data, r.state = dataFrom(&progress, Attachment{r.spanDeletes.saved, r.holdRecords.saved}), r.settledState()
+	r.data = dataFrom(&progress, Attachment{r.spanDeletes.saved, r.holdRecords.saved})
+	r.become(lifecycle.Installing)
+	r.become(r.settledState())
 	if err := r.raft.Load(rangestate.Position{Index: progress.Index, Term: progress.Term}); err != nil {
 		return nil, err
 	}

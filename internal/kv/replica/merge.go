@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -27,16 +28,16 @@ func (r *Replica) syncFreeze() {
 }
 
 func (r *Replica) reportFrozen(store uint64) {
-	if v := r.View(); v.frozenDurably {
+	if v := r.View(); v.FrozenDurably {
 		attempt := v.RangeState.Frozen.Attempt
 		r.tell(store, attempt.Left, &wire.Control{Frozen: attempt})
 	}
 }
 
 // frozenRight returns the view of this store's right range, if that is durably frozen for the attempt.
-func (r *Replica) frozenRight(a *wire.Attempt) *View {
+func (r *Replica) frozenRight(a *wire.Attempt) *lifecycle.View {
 	if right := r.host.Local(a.GetRight()); right != nil {
-		if v := right.View(); v.frozenDurably && v.RangeState.FrozenFor(a) {
+		if v := right.View(); v.FrozenDurably && v.RangeState.FrozenFor(a) {
 			return v
 		}
 	}
@@ -63,7 +64,7 @@ func (r *Replica) PinnedBy() *Replica {
 // installing a snapshot of its own.
 func (r *Replica) awaitsRight(c *wire.Commit) bool {
 	right := r.host.Local(c.GetRight().GetId())
-	if right == nil || right.state != Installing {
+	if right == nil || right.gate.State() != lifecycle.Installing {
 		return false
 	}
 	r.clock.WakeIn(installPoll)
@@ -73,7 +74,7 @@ func (r *Replica) awaitsRight(c *wire.Commit) bool {
 // holdsRight reports whether this store has the right range, frozen just as a Commit says.
 func (r *Replica) holdsRight(c *wire.Commit) bool {
 	right := r.host.Local(c.Right.Id)
-	return right != nil && right.state == Frozen && right.rangeState.Frozen.EqualVT(c.Freeze) && right.desc().EqualVT(c.Right)
+	return right != nil && right.gate.State() == lifecycle.Frozen && right.rangeState.Frozen.EqualVT(c.Freeze) && right.desc().EqualVT(c.Right)
 }
 
 // applyCommit widens the replica and retires the right one, in one write. No data moves.

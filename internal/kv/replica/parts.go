@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -118,5 +119,5 @@ func (c forController) HasCommitted(rangeID uint64) bool {
 }
 
 func (c forController) FindSplit(halveLive func() bool, report func(*wire.Split, uint64)) {
-	c.r.host.Background(Urgent, func() Job { return c.r.startSplitSearch(halveLive(), report) })
+	c.r.host.Background(storeenv.Urgent, func() storeenv.Job { return c.r.startSplitSearch(halveLive(), report) })
 }

@@ -33,8 +33,8 @@ func (r *Replica) PrefetchForRead(depth int) {
 		prefetch.Value(r.View())
 	case 2:
 		v := r.View()
-		prefetch.Slice(v.span.Start)
-		prefetch.Slice(v.span.End)
+		prefetch.Slice(v.Span.Start)
+		prefetch.Slice(v.Span.End)
 		prefetch.Value(v.Members)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -24,7 +25,7 @@ type Reading struct {
 	Call     Call
 	Response *seampb.Response
 	Replica  *Replica
-	View     *View
+	View     *lifecycle.View
 	// Fetch takes the place of the response if the read would wait for the disk.
 	Fetch  Fetch
 	pinned *mvcc.View
@@ -38,14 +39,14 @@ type Reading struct {
 // If no other leader has been elected by then, none had been when it was read.
 func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error) {
 	read := c.Request.Read
-	r.gate.mu.RLock()
-	defer r.gate.mu.RUnlock()
+	r.gate.Enter()
+	defer r.gate.Leave()
 	committed := r.raft.Committed()
 	v := r.View()
 	if c.ofRange == r.rangeID && c.term == v.Term {
 		committed, now = c.index, c.arrival(now)
 	}
-	if read.Fix != nil && !v.sealed(read) || v.RangeState.GetDisputed() && !answersInDispute(read) {
+	if read.Fix != nil && !sealed(v, read) || v.RangeState.GetDisputed() && !answersInDispute(read) {
 		return Reading{}, true, nil
 	}
 	if code, why := r.check(v, read, now); why != "" {
@@ -60,7 +61,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	}
 	reading = Reading{
 		Call:     c,
-		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.serving}, Replica: r, View: v,
+		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.Serving}, Replica: r, View: v,
 	}
 	if !c.Fetched {
 		r.count(v, read, at, now)
@@ -69,19 +70,19 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	case read.Shape == seampb.Read_GET && !read.IfUnchanged:
 		err = reading.get(r.env.Engine)
 	case read.Shape == seampb.Read_BOUNDS:
-		err = eval.Scan(nil, v.Span(), at, read, reading.Response)
+		err = eval.Scan(nil, v.Span, at, read, reading.Response)
 		if read.Describe {
 			reading.Response.Replica = r.info(v)
 		}
 	default:
-		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span()), v.tombstones)
+		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span), v.Tombstones)
 	}
 	return reading, false, err
 }
 
 // check says why waiting would not help a read, or "".
-func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
-	if read.Mode != seampb.Read_AT && !read.IfUnchanged || !v.State.HasData() || !v.Span().Contains(read.Key) {
+func (r *Replica) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
+	if read.Mode != seampb.Read_AT && !read.IfUnchanged || !v.State.HasData() || !v.Span.Contains(read.Key) {
 		return 0, ""
 	}
 	keep, wait := r.env.Settings().HistoryKeep, int64(0)
@@ -89,7 +90,7 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
-	case at < v.gcThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
+	case at < v.GCThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
 	case at > max(v.Closed, now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
@@ -98,18 +99,18 @@ func (r *Replica) check(v *View, read *seampb.Read, now int64) (seampb.Error_Cod
 }
 
 // timestampFor returns the moment at which the view can answer a read, if any.
-func (r *Replica) timestampFor(v *View, c *Call, committed uint64, now int64) (int64, bool) {
+func (r *Replica) timestampFor(v *lifecycle.View, c *Call, committed uint64, now int64) (int64, bool) {
 	at, ok := r.closedFor(v, c.Request.Read, committed, now)
 	if ok && v.Holds != nil {
-		return v.avoidHolds(c, at, now)
+		return avoidHolds(v, c, at, now)
 	}
 	return at, ok
 }
 
 // closedFor is timestampFor if no key is held. The data is then exact at every timestamp from
 // the GC threshold up to the closed timestamp (R1).
-func (r *Replica) closedFor(v *View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
-	if !v.State.HasData() || !v.trusted || !v.Span().Contains(read.Key) {
+func (r *Replica) closedFor(v *lifecycle.View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
+	if !v.State.HasData() || !v.Trusted || !v.Span.Contains(read.Key) {
 		return 0, false
 	}
 	switch read.Mode {
@@ -117,9 +118,9 @@ func (r *Replica) closedFor(v *View, read *seampb.Read, committed uint64, now in
 		return read.Timestamp, read.Timestamp <= v.Closed
 	case seampb.Read_RECENT:
 		now, sure := r.env.Peers.Time()
-		return v.Closed, sure && max(now-v.fresh, v.fresh-now) <= recentAge
+		return v.Closed, sure && max(now-v.Fresh, v.Fresh-now) <= recentAge
 	}
-	return v.Closed, v.State == Live && v.serving && v.Applied >= committed && v.Closed >= r.earliestFor(read, now)
+	return v.Closed, v.State == lifecycle.Live && v.Serving && v.Applied >= committed && v.Closed >= r.earliestFor(read, now)
 }
 
 // oldestCurrent keeps the timestamp of a current read well inside the history,
@@ -139,23 +140,23 @@ func (r *Replica) earliestFor(read *seampb.Read, now int64) int64 {
 	return max(r.oldestCurrent(read, now), read.NotBefore)
 }
 
-func (r *Replica) count(v *View, read *seampb.Read, at, now int64) {
+func (r *Replica) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
 	r.meter.Count(read.Key)
 	r.env.Counters.Reads.Add(1)
 	if read.Mode == seampb.Read_CURRENT {
 		return
 	}
-	if !v.serving {
+	if !v.Serving {
 		r.env.Counters.FollowerReads.Add(1)
 	}
 	closed := v.Closed
 	if read.Mode == seampb.Read_RECENT {
-		at, closed = now-recentAge, v.fresh
+		at, closed = now-recentAge, v.Fresh
 	}
 	nearClosed := closed-at < headroom && now-closed > headroom
-	if nearClosed && !read.Confirmed && r.gate.advancing.CompareAndSwap(false, true) {
+	if nearClosed && !read.Confirmed && r.advancing.CompareAndSwap(false, true) {
 		r.host.Post(func() {
-			r.gate.advancing.Store(false)
+			r.advancing.Store(false)
 			r.requests.seekAdvance(v.Closed + 1)
 		})
 	}
@@ -177,7 +178,7 @@ func (g *Reading) Finish() error {
 		return nil
 	}
 	defer g.pinned.Close()
-	return eval.Scan(g.pinned, g.View.Span(), g.Response.Timestamp, g.Call.Request.Read, g.Response)
+	return eval.Scan(g.pinned, g.View.Span, g.Response.Timestamp, g.Call.Request.Read, g.Response)
 }
 
 // Discard takes the place of Finish for a slow read that will not be answered.

@@ -10,9 +10,9 @@ import (
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -27,7 +27,6 @@ type Replica struct {
 	// leading is valid only while the replica leads.
 	leading *leadership
 
-	state State
 	// rangeState and data are the replicated state, as of the entry last applied.
 	rangeState  rangestate.State
 	data        eval.State
@@ -43,10 +42,7 @@ type Replica struct {
 	holdRecords holdRecords
 	custody     custody
 	witness     witness
-	// These are set while it counts in Env.outrun and Env.alone.
-	outrun, alone bool
-	// fellows is its part of Env.fellows, or nil.
-	fellows *quorum.Config
+	counted     counted
 	// countedHolds is its part of Env.holdBytes.
 	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
@@ -68,8 +64,10 @@ type front struct {
 	host    Host
 	rangeID uint64
 
-	gate  gate
-	meter controller.Meter
+	gate lifecycle.Gate
+	// advancing is set while a request to raise the closed timestamp is on its way to the worker.
+	advancing atomic.Bool
+	meter     controller.Meter
 	// timeouts counts what NoteTimeout is told of.
 	timeouts atomic.Uint64
 	// noCopy is set while the replica owes a copy of its data that it cannot keep.
@@ -120,7 +118,7 @@ func (r *Replica) Load() float64 { return r.meter.Load() }
 // Step takes a message from a store. Call it on the worker.
 func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 	switch c := m.Control; {
-	case r.state >= Destroyed:
+	case r.gate.State() >= lifecycle.Destroyed:
 	case c == nil:
 		r.raft.Step(from, m)
 	case c.News != nil: // the store has put it in the directory
@@ -139,7 +137,7 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.answerValues(c.Origin, c.ValuesQuestion)
 	case c.ValuesAnswer != nil:
 		r.takeValues(c.ValuesAnswer)
-	case c.Objection != nil && r.state.HasData() && r.rangeState.HasHeard(c.Origin, c.Objection.Generation):
+	case c.Objection != nil && r.gate.State().HasData() && r.rangeState.HasHeard(c.Origin, c.Objection.Generation):
 		r.tell(c.Origin, c.Objection.Range, &wire.Control{ObjectionHeard: c.Objection.CloneVT()})
 	case c.ObjectionHeard != nil:
 		r.takeObjectionHeard(c.ObjectionHeard)
@@ -187,7 +185,7 @@ func (r *Replica) PeerChanged(c peers.Change) {
 
 // Tick has every part do what is due. Call it on the worker.
 func (r *Replica) Tick() {
-	if r.state >= Destroyed {
+	if r.gate.State() >= lifecycle.Destroyed {
 		return
 	}
 	r.meter.Sample(r.host.Now(), &r.env.Env)
@@ -227,10 +225,10 @@ func (r *Replica) logger() *slog.Logger { return r.env.Logger.With("range", r.ra
 // Info describes the replica as last published. It may be called from anywhere.
 func (r *Replica) Info() *seampb.ReplicaInfo { return r.info(r.View()) }
 
-func (r *Replica) info(v *View) *seampb.ReplicaInfo {
+func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
-		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.gcThreshold,
-		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.snapshots,
+		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.GCThreshold,
+		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.Snapshots,
 		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
 	}
 	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.noCopy.Load()

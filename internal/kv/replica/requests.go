@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
 const (
@@ -67,7 +68,7 @@ func (q *requests) handle(c Call) {
 	request, v := c.Request, r.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	switch {
-	case r.state >= Destroyed, r.state.HasData() && !r.span.Contains(request.Key()):
+	case r.gate.State() >= lifecycle.Destroyed, r.gate.State().HasData() && !r.span.Contains(request.Key()):
 		r.host.Resubmit(c)
 	case r.raft.Halted() != "":
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.raft.Halted())
@@ -79,7 +80,7 @@ func (q *requests) handle(c Call) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 	case followerRead:
 		q.handleFollowerRead(c)
-	case !r.state.HasData() || !r.raft.Running():
+	case !r.gate.State().HasData() || !r.raft.Running():
 		q.park(c, "this replica is being installed")
 	case !r.raft.Leads():
 		q.redirect(c)
@@ -89,7 +90,7 @@ func (q *requests) handle(c Call) {
 		q.park(c, "no majority is reachable")
 	case r.diverged():
 		q.park(c, "this replica's data is wrong, and another is to lead")
-	case r.state == Frozen:
+	case r.gate.State() == lifecycle.Frozen:
 		q.park(c, "it is being merged")
 	case request.Read.GetFix() != nil:
 		q.handleFix(c)
@@ -130,7 +131,7 @@ func (q *requests) park(c Call, why string) {
 		limit = followerTimeout
 	} else if r.raft.CutOff() {
 		limit = cutOffTimeout
-	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.state == Live {
+	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.gate.State() == lifecycle.Live {
 		limit = q.entryTimeout() // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {

@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -18,7 +19,7 @@ import (
 
 // sealed reports whether a step is a seal with no fence to lift, nothing to raise and
 // plainly no write to find. It is then a current read like any other.
-func (v *View) sealed(read *seampb.Read) bool {
+func sealed(v *lifecycle.View, read *seampb.Read) bool {
 	fix := read.Fix
 	return fix.Step == seampb.Fix_SEAL && fix.Fence == 0 && fix.Since == v.Closed && read.Timestamp <= v.Closed
 }

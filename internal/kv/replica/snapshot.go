@@ -55,7 +55,7 @@ func (a Attachment) Comparison(h *wire.SnapshotHeader) *mvcc.Comparison {
 
 // CompareWith includes the replica's data in a snapshot's comparison, if the snapshot must follow from it. Call it exclusively.
 func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
-	if !r.state.HasData() || r.diverged() || r.data.GCThreshold > h.Progress.GcThreshold {
+	if !r.gate.State().HasData() || r.diverged() || r.data.GCThreshold > h.Progress.GcThreshold {
 		return
 	}
 	desc := h.RangeState.Range

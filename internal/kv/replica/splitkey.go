@@ -7,12 +7,13 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // startSplitSearch returns the job that looks for the key which halves the range, or nil.
-func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, generation uint64)) Job {
+func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, generation uint64)) storeenv.Job {
 	data, ok := r.pin()
 	if !ok {
 		report(nil, 0)

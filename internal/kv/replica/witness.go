@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -83,7 +84,7 @@ func (r *Replica) DroppedUnheard(later *seampb.Descriptor) bool {
 // HasTestified reports whether the replica's keys from one on have shown all that they can. If not it
 // sets about that, so a later call will succeed. Call it exclusively.
 func (r *Replica) HasTestified(from []byte) bool {
-	if !r.state.HasData() || r.doubted() { // the log has its opinion
+	if !r.gate.State().HasData() || r.doubted() { // the log has its opinion
 		return true
 	}
 	span := r.desc().Span().Intersect(keys.Span{Start: from})
@@ -108,7 +109,7 @@ func (r *Replica) HasTestified(from []byte) bool {
 
 // testimony returns nil unless one is under way for the present data.
 func (r *Replica) testimony() *testimony {
-	if t := r.witness.testimony; t != nil && r.state.HasData() && t.applied == r.raft.Applied().Index {
+	if t := r.witness.testimony; t != nil && r.gate.State().HasData() && t.applied == r.raft.Applied().Index {
 		return t
 	}
 	return nil
@@ -153,7 +154,7 @@ func (t *testimony) hasTwoOpinions(owned keys.Span) bool {
 
 // SourcesFor returns nil unless the replica has all the keys in question, and its sources go back to the asker's time. Call it on the worker.
 func (r *Replica) SourcesFor(q *wire.Custody) []uint64 {
-	if !r.state.HasData() || !r.span.Covers(keys.Span{Start: q.Start, End: q.End}) || r.desc().Unheard > q.Generation {
+	if !r.gate.State().HasData() || !r.span.Covers(keys.Span{Start: q.Start, End: q.End}) || r.desc().Unheard > q.Generation {
 		return nil
 	}
 	return r.checker.lineage.from(r.env.Store)
@@ -204,7 +205,7 @@ func (r *Replica) testify(t *testimony) {
 // answerValues ignores a question that it cannot answer now, as it will be repeated.
 func (r *Replica) answerValues(store uint64, q *wire.Values) {
 	able := func() bool {
-		return r.Supersedes(r.View(), q.Generation) && r.state.HasData() && r.span.Contains(q.Start) && r.data.Closed >= q.WrittenBy
+		return r.Supersedes(r.View(), q.Generation) && r.gate.State().HasData() && r.span.Contains(q.Start) && r.data.Closed >= q.WrittenBy
 	}
 	from := asker{store, q.Range}
 	if r.witness.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
@@ -215,7 +216,7 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 	}
 	r.witness.answering[from] = true
 	answer := q.CloneVT()
-	r.host.Background(Vouching, func() Job {
+	r.host.Background(storeenv.Vouching, func() storeenv.Job {
 		if !able() {
 			delete(r.witness.answering, from)
 			return nil
@@ -257,7 +258,7 @@ func (r *Replica) takeValues(a *wire.Values) {
 	}
 	q, a := t.question, a.CloneVT()
 	t.comparing = true
-	r.host.Background(Vouching, func() Job {
+	r.host.Background(storeenv.Vouching, func() storeenv.Job {
 		if r.testimony() != t {
 			return nil
 		}
@@ -309,7 +310,7 @@ func hashValue(item *seampb.Item) uint64 {
 }
 
 // scanValues returns a job that visits some of the replica's values. It then tells the worker whether they could be read.
-func (r *Replica) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) Job {
+func (r *Replica) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) storeenv.Job {
 	data, err := r.env.Engine.Pin(span, r.data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)

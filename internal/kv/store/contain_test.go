@@ -226,8 +226,8 @@ func TestPausedReplicaFollowsItsRangesDescriptor(t *testing.T) {
 	c.run(5 * time.Second)
 	c.ask(split("x"))
 	c.run(time.Second)
-	if v := c.stores[1].index.holder([]byte("m")).View(); string(v.Latest.End) != "x" || len(v.Span().End) > 0 {
-		t.Errorf("it holds %v, and takes its range for %v", v.Span(), v.Latest.Span())
+	if v := c.stores[1].index.holder([]byte("m")).View(); string(v.Latest.End) != "x" || len(v.Span.End) > 0 {
+		t.Errorf("it holds %v, and takes its range for %v", v.Span, v.Latest.Span())
 	}
 }
 

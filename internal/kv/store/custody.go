@@ -29,13 +29,13 @@ func (s *Store) supersedes(span keys.Span, generation uint64) bool {
 			return false
 		}
 		v := r.View()
-		if !r.Supersedes(v, generation) || !v.Span().Contains(span.Start) {
+		if !r.Supersedes(v, generation) || !v.Span.Contains(span.Start) {
 			return false
 		}
-		if v.Span().Covers(span) {
+		if v.Span.Covers(span) {
 			return true
 		}
-		span.Start = v.Span().End
+		span.Start = v.Span.End
 	}
 	return false
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -86,7 +86,7 @@ func (s *Store) Space() storeenv.Space { return s.env.Space() }
 func (s *Store) Replicas() []*seampb.ReplicaInfo {
 	var infos []*seampb.ReplicaInfo
 	for _, r := range s.index.all() {
-		if r.View().State < replica.Destroyed {
+		if r.View().State < lifecycle.Destroyed {
 			infos = append(infos, r.Info())
 		}
 	}
@@ -152,7 +152,7 @@ func (s *Store) Stats() Stats {
 	}
 	for _, r := range s.index.unordered() {
 		v := r.View()
-		if v.State >= replica.Destroyed {
+		if v.State >= lifecycle.Destroyed {
 			continue
 		}
 		stats.Replicas++
@@ -184,7 +184,7 @@ func (s *Store) Stats() Stats {
 
 func (s *Store) unrecordedReplicas() (n int) {
 	for _, r := range s.index.unordered() {
-		if v := r.View(); v.Unrecorded && v.State != replica.Cleared { // until then a restart would bring it back
+		if v := r.View(); v.Unrecorded && v.State != lifecycle.Cleared { // until then a restart would bring it back
 			n++
 		}
 	}

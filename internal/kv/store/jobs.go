@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // jobQueue runs a few background jobs at a time. But for a digest, a job pins its data only when
@@ -15,15 +15,15 @@ type jobQueue struct {
 	slots   int
 	waiting []queuedJob
 	// resting jobs are between steps or before the first, and keep their data pinned.
-	resting []replica.Job
+	resting []storeenv.Job
 }
 
 type queuedJob struct {
 	worker *worker
-	start  func() replica.Job
+	start  func() storeenv.Job
 }
 
-func (w *worker) Background(urgency replica.Urgency, start func() replica.Job) {
+func (w *worker) Background(urgency storeenv.Urgency, start func() storeenv.Job) {
 	q := &w.store.jobs[urgency]
 	q.mu.Lock()
 	q.waiting = append(q.waiting, queuedJob{w, start})
@@ -32,9 +32,9 @@ func (w *worker) Background(urgency replica.Urgency, start func() replica.Job) {
 }
 
 // maxDigests bounds the digests that wait, and so what they pin. The urgent ones follow snapshots, and come as many at once.
-var maxDigests = [...]int{replica.Checking: 16, replica.Vouching: 128}
+var maxDigests = [...]int{storeenv.Checking: 16, storeenv.Vouching: 128}
 
-func (w *worker) Digest(urgency replica.Urgency, job replica.Job) bool {
+func (w *worker) Digest(urgency storeenv.Urgency, job storeenv.Job) bool {
 	q := &w.store.jobs[urgency]
 	q.mu.Lock()
 	fits := len(q.resting) < maxDigests[urgency]
@@ -46,15 +46,15 @@ func (w *worker) Digest(urgency replica.Urgency, job replica.Job) bool {
 		job.Close()
 		return false
 	}
-	w.Background(urgency, func() replica.Job { return q.wake(job) })
+	w.Background(urgency, func() storeenv.Job { return q.wake(job) })
 	return true
 }
 
 // wake takes a job out of those that rest.
-func (q *jobQueue) wake(job replica.Job) replica.Job {
+func (q *jobQueue) wake(job storeenv.Job) storeenv.Job {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.resting = slices.DeleteFunc(q.resting, func(other replica.Job) bool { return other == job })
+	q.resting = slices.DeleteFunc(q.resting, func(other storeenv.Job) bool { return other == job })
 	return job
 }
 
@@ -79,7 +79,7 @@ func (q *jobQueue) startNext(freed int) {
 }
 
 // run takes a step. The job keeps its slot through the rest that follows, even the last.
-func (q *jobQueue) run(s *Store, job replica.Job) {
+func (q *jobQueue) run(s *Store, job storeenv.Job) {
 	var done bool
 	s.control.paced(TaskGC, q.pace, func() {
 		var err error

@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -33,7 +34,7 @@ func (s owners) Taken(desc *seampb.Descriptor) (bool, error) {
 func (s owners) RightHalf(desc *seampb.Descriptor) (*replica.Replica, error) {
 	member := desc.OnStore(s.env.Store)
 	if r := s.index.get(desc.Id); r != nil {
-		if r.ID() != member.Replica || r.View().State != replica.Uninitialized {
+		if r.ID() != member.Replica || r.View().State != lifecycle.Uninitialized {
 			return nil, nil
 		}
 		return r, nil
@@ -48,15 +49,15 @@ func (s owners) RightHalf(desc *seampb.Descriptor) (*replica.Replica, error) {
 }
 
 func (s owners) Divide(left, right *replica.Replica) {
-	holdings := []holding{{Span: left.View().Span(), Value: left}}
+	holdings := []holding{{Span: left.View().Span, Value: left}}
 	if right != nil {
-		holdings = append(holdings, holding{Span: right.View().Span(), Value: right})
+		holdings = append(holdings, holding{Span: right.View().Span, Value: right})
 	}
 	s.index.assign(nil, holdings...)
 }
 
 func (s owners) Absorb(left, right *replica.Replica) {
-	s.index.assign([]*replica.Replica{right}, holding{Span: left.View().Span(), Value: left})
+	s.index.assign([]*replica.Replica{right}, holding{Span: left.View().Span, Value: left})
 }
 
 func (s owners) ClearAfterSync(r *replica.Replica) {

@@ -66,7 +66,7 @@ type Store struct {
 	syncer                      syncer
 	ids                         idPool
 	// Scans of whole ranges are queued by their urgency.
-	jobs [replica.Urgent + 1]jobQueue
+	jobs [storeenv.Urgent + 1]jobQueue
 
 	logSyncs syncTimes
 	reads    pagecache.Watch
@@ -93,8 +93,8 @@ func Open(cfg Config) (*Store, error) {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
 	s.jobs = [...]jobQueue{
-		replica.Idle: {pace: idlePace, slots: 1}, replica.Checking: {pace: idlePace, slots: 1},
-		replica.Vouching: {pace: urgentPace, slots: 2}, replica.Reclaiming: {pace: reclaimPace, slots: 1}, replica.Urgent: {pace: urgentPace, slots: 2},
+		storeenv.Idle: {pace: idlePace, slots: 1}, storeenv.Checking: {pace: idlePace, slots: 1},
+		storeenv.Vouching: {pace: urgentPace, slots: 2}, storeenv.Reclaiming: {pace: reclaimPace, slots: 1}, storeenv.Urgent: {pace: urgentPace, slots: 2},
 	}
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))
 	s.env.Boot = random.Uint64() | 1
@@ -236,10 +236,10 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 		}
 		s.index.add(r)
 		if v := r.View(); v.State.HasData() {
-			if len(s.index.overlapping(v.Span())) > 0 {
+			if len(s.index.overlapping(v.Span)) > 0 {
 				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
 			}
-			s.index.assign(nil, holding{Span: v.Span(), Value: r})
+			s.index.assign(nil, holding{Span: v.Span, Value: r})
 		}
 		w := s.workerOf(r.RangeID())
 		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)

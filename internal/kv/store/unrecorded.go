@@ -38,8 +38,8 @@ func (u *unrecordedKeys) count(settled func(key []byte) (end []byte, ok bool)) i
 // no use for the store, and where that range ends.
 func (s *Store) recordedAt(key []byte) (end []byte, ok bool) {
 	if r := s.index.holder(key); r != nil {
-		if v := r.View(); v.State.HasData() && v.Span().Contains(key) {
-			return v.Span().End, !v.Unrecorded
+		if v := r.View(); v.State.HasData() && v.Span.Contains(key) {
+			return v.Span.End, !v.Unrecorded
 		}
 	}
 	desc := s.env.Directory.Lookup(key).GetRange()

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -32,6 +33,7 @@ type Env struct {
 	// Rebuilt is that of its wire.Identity.
 	Rebuilt int64
 
+	Engine    *mvcc.Engine
 	Log       *raftlog.Log
 	Peers     *peers.Table
 	Directory *directory.Table

@@ -38,7 +38,7 @@ var (
 	longFetchAim    = aim{[]string{"store/fetch.go:runFetch"}, 30, 300 * time.Millisecond}
 	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/sync.go"}, 100, 20 * time.Millisecond}
 	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "replica/holdread.go", "replica/holdrecords.go", "replica/contention.go",
-		"replica/gate.go"}, 100, 50 * time.Millisecond}
+		"replica/lifecycle/gate.go"}, 100, 50 * time.Millisecond}
 )
 
 // sitePattern matches the names of the sites in any of some packages, files and functions.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
@@ -165,7 +165,7 @@ func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
 		switch {
 		case m.Learner || m.Joining || m.Leaving || s.gone || s.node.identity != s || s.node.Leaving:
 			return fmt.Errorf("%d should not be the member that it is", m.Store)
-		case info.GetState() != replica.Live.String() || len(info.WaitingFor) > 0:
+		case info.GetState() != lifecycle.Live.String() || len(info.WaitingFor) > 0:
 			return fmt.Errorf("%d does not serve it", m.Store)
 		case info.Route.Range.Generation != d.Generation || info.Applied != first.Applied:
 			return fmt.Errorf("%d is behind or ahead", m.Store)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
 const watchInterval = 20 * time.Millisecond
@@ -120,7 +120,7 @@ func (c *Cluster) checkStores() {
 }
 
 func holdsData(info *seampb.ReplicaInfo) bool {
-	return info.State == replica.Live.String() || info.State == replica.Frozen.String()
+	return info.State == lifecycle.Live.String() || info.State == lifecycle.Frozen.String()
 }
 
 func (c *Cluster) checkStore(n *Node) error {

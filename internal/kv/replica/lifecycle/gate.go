@@ -1,0 +1,134 @@
+package lifecycle
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// Gate is the one way to a replica's data (R4).
+//
+// A reader checks the view and pins the data within one hold of the read lock.
+// The worker publishes a restriction under the write lock before it changes the
+// disk, and a permission, with no lock, after (R5). So whatever a reader pins
+// holds everything that its view promised.
+type Gate struct {
+	mu   sync.RWMutex
+	view atomic.Pointer[View]
+
+	// state is the worker's. The view's follows it.
+	state State
+}
+
+// View is a replica as its worker last published it. It is immutable.
+type View struct {
+	State State
+	// RangeState is zero until the replica is initialized; Start is always known.
+	RangeState rangestate.State
+	Start      []byte
+	Applied    uint64
+	Closed     int64
+	LiveBytes  int64
+	// StoredBytes is the most that a snapshot would carry, and DataBytes the part that is not history.
+	StoredBytes, DataBytes, HistoryBytes int64
+	// Leader is a store, or 0.
+	Leader, Term uint64
+	// Members is the configuration by which the replica counts words.
+	Members *quorum.Config
+	// Unrecorded is set on a voter whose range has yet to record its incarnation (R19).
+	Unrecorded bool
+	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
+	LoggedMemberChanges uint32
+	// LoggedOutgoing is the store that the last of them takes out of the voters, or 0.
+	LoggedOutgoing uint64
+	// Halted says why the replica has stopped, if it has.
+	Halted string
+	// Latest is the descriptor as of all that is committed, if the replica is paused. Otherwise it is RangeState's.
+	Latest *seampb.Descriptor
+	// Followed is the index as of which Latest is. SplitOff are the ranges that it has shed since Applied.
+	Followed uint64
+	SplitOff []*seampb.Descriptor
+	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
+	Holds     *holds.Set
+	Decisions int
+
+	// Span is the keys that the replica owns, if it is initialized.
+	Span keys.Span
+	// Fresh is Closed, but no later than the clock was when it got there. One that
+	// was pushed ahead says nothing of how long ago the replica had news.
+	Fresh       int64
+	GCThreshold int64
+	Tombstones  mvcc.Tombstones
+	// Trusted is false until the replica has all that it may have forgotten,
+	// and once it has diverged.
+	Trusted bool
+	// Serving is set on a leader that has applied an entry of its own term.
+	Serving bool
+	// FrozenDurably is set once the freeze would survive a power cut.
+	FrozenDurably bool
+	// Epoch counts changes of state and bounds, so a background job can tell that
+	// its pinned data is no longer the replica's.
+	Epoch     uint64
+	Snapshots uint32
+}
+
+// Route returns what the view says about the range's whereabouts, or nil.
+func (v *View) Route() *seampb.Route {
+	if !v.RangeState.Initialized() {
+		return nil
+	}
+	return &seampb.Route{Range: v.RangeState.Range, Leader: v.Leader, Term: v.Term}
+}
+
+// WhileUnchanged runs a background job's write, unless the job's epoch has ended.
+func (g *Gate) WhileUnchanged(epoch uint64, write func() error) (bool, error) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if g.view.Load().Epoch != epoch {
+		return false, nil
+	}
+	return true, write()
+}
+
+// View returns what was last published. It may be called from anywhere.
+func (g *Gate) View() *View { return g.view.Load() }
+
+// Enter keeps restrictions out until Leave. It may be called from anywhere.
+func (g *Gate) Enter() { g.mu.RLock() }
+
+// Leave follows Enter, once the data is pinned.
+func (g *Gate) Leave() { g.mu.RUnlock() }
+
+// Permit publishes a view that allows no less than the last. All that it describes must be committed to the engine.
+func (g *Gate) Permit(v *View) {
+	v.Epoch = g.View().Epoch
+	g.view.Store(v)
+}
+
+// Restrict publishes the first view, or one that allows less. When it returns, no reader
+// is between checking the old view and pinning the data.
+func (g *Gate) Restrict(v *View) {
+	if old := g.View(); old != nil {
+		v.Epoch = old.Epoch + 1
+	}
+	g.storeAlone(v)
+}
+
+// RestrictHistory is Restrict for a higher GC threshold alone. It does not end
+// background jobs, which may well take longer than the threshold takes to rise again.
+func (g *Gate) RestrictHistory(v *View) {
+	v.Epoch = g.View().Epoch
+	g.storeAlone(v)
+}
+
+func (g *Gate) storeAlone(v *View) {
+	g.mu.Lock()
+	g.view.Store(v)
+	g.mu.Unlock()
+}

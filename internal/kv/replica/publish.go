@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// View may be called from anywhere.
+func (r *Replica) View() *lifecycle.View { return r.gate.View() }
+
+// publish makes the worker's state visible. All that it describes must be committed to the engine.
+func (r *Replica) publish() {
+	old, v := r.View(), r.newView()
+	r.gate.Permit(v)
+	r.announce(v, old.State == lifecycle.Installing || old.RangeState != v.RangeState || old.Leader != v.Leader)
+}
+
+// restrict is publish for a view that allows less, and comes before the disk changes (R5).
+func (r *Replica) restrict() {
+	r.gate.Restrict(r.newView())
+	r.announce(r.View(), true)
+}
+
+// restrictHistory is restrict for a higher GC threshold alone.
+func (r *Replica) restrictHistory() {
+	r.gate.RestrictHistory(r.newView())
+	r.announce(r.View(), true)
+}
+
+// announce brings the store's directory and counts up to date with a view.
+func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
+	r.countHolds()
+	if v.State.HasData() && rerouted {
+		r.env.Directory.Learn(v.Route())
+	}
+	r.counted.update(r.env, v)
+}
+
+func (r *Replica) newView() *lifecycle.View {
+	v := &lifecycle.View{
+		State: r.gate.State(), RangeState: r.rangeState, Start: r.raft.StartKey(), Applied: r.raft.Applied().Index, Term: r.raft.Term(),
+		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, GCThreshold: r.data.GCThreshold, Tombstones: r.data.Tombstones,
+		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.rangeState.Frozen.At.Index,
+		Snapshots:     r.snapshots, Span: r.span,
+		StoredBytes: r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(), HistoryBytes: r.data.GarbageBytes,
+		Holds: r.data.Holds.View(), Decisions: r.data.Holds.Decisions(),
+	}
+	r.env.Peers.MayClose(v.Closed)
+	if old := r.View(); old != nil && old.Closed == v.Closed {
+		v.Fresh = old.Fresh
+	} else if now := r.env.Peers.Committed(v.Closed); old != nil || v.Closed <= now {
+		v.Fresh = min(v.Closed, now)
+	}
+	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
+	v.Followed, v.SplitOff = r.raft.Followed()
+	v.Unrecorded = r.raft.Unrecorded()
+	v.LoggedMemberChanges, v.LoggedOutgoing = r.raft.LoggedMemberChanges()
+	if r.raft.Running() {
+		v.Leader = r.raft.LeaderStore()
+		v.Trusted = r.raft.Recorded() && !r.diverged()
+		v.Serving = r.raft.Serving()
+	}
+	return v
+}
+
+// pin opens the replica's data for a background job. The worker is the only one
+// to restrict the gate, so here the check and the pin are one step by themselves.
+func (r *Replica) pin() (*mvcc.View, bool) { return r.pinSpan(keys.Span{}) }
+
+func (r *Replica) pinSpan(span keys.Span) (*mvcc.View, bool) {
+	if !r.gate.State().HasData() {
+		return nil, false
+	}
+	data, err := r.env.Engine.Pin(r.span.Intersect(span), r.data.Tombstones)
+	if err != nil {
+		r.host.Fail(err)
+	}
+	return data, err == nil
+}
