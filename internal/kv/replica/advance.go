@@ -21,7 +21,7 @@ func (q *requests) handleCurrentRead(c Call) {
 		q.passHolds(c, now)
 		return
 	}
-	if oldest := r.earliestFor(c.Request.Read, now); r.data.Closed < oldest {
+	if oldest := r.earliestFor(c.Request.Read, now); r.machine.Data.Closed < oldest {
 		c.blameless = c.blameless || oldest > r.env.Peers.Limit()
 		q.advanceTo(oldest)
 	}
@@ -46,7 +46,7 @@ func (q *requests) handleFollowerRead(c Call) {
 			q.awaitTime(c)
 			return
 		}
-		need = max(now-recentAge/2, r.data.Closed+1)
+		need = max(now-recentAge/2, r.machine.Data.Closed+1)
 	}
 	q.seekAdvance(need)
 	q.park(c, "this replica has not reached the timestamp")
@@ -64,7 +64,7 @@ func (q *requests) seekAdvance(to int64) {
 	case !r.raft.HasLeader() || r.gate.State() != lifecycle.Live:
 	case r.raft.Leads():
 		q.advanceTo(to)
-	case q.advanceAsked <= r.data.Closed || r.host.Now() >= q.advanceAskedAt+followerTimeout:
+	case q.advanceAsked <= r.machine.Data.Closed || r.host.Now() >= q.advanceAskedAt+followerTimeout:
 		q.advanceAsked, q.advanceAskedAt = to, r.host.Now()
 		r.raft.AskToAdvance(to)
 	case to > q.advanceAsked:
@@ -81,14 +81,14 @@ func (q *requests) advanceTo(to int64) {
 		return
 	}
 	q.hurry() // a follower may be waiting for a Resolve
-	if limit := max(r.env.Peers.Limit(), r.data.Closed+1); to > limit {
+	if limit := max(r.env.Peers.Limit(), r.machine.Data.Closed+1); to > limit {
 		r.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
 		return
 	}
 	// An entry comes to nothing if a split or a Freeze gets in before it, so only
 	// one that is yet to be applied can be counted on.
 	coming := to <= l.newestProposed && r.raft.Applied().Index < l.newestIndex
-	if to > r.data.Closed && !coming {
+	if to > r.machine.Data.Closed && !coming {
 		q.proposeWrites(&wire.Writes{Proposed: max(now, to)})
 	}
 	r.raft.HurryNotices()

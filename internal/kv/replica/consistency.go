@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -28,25 +29,36 @@ type checker struct {
 	keeping   keeping
 }
 
+// save writes the sources of the replica's data.
+func (c *checker) save(w apply.MetaWriter) {
+	apply.SaveSources(w, c.replica.rangeID, c.lineage.sources)
+}
+
+// load reads them.
+func (c *checker) load() (err error) {
+	c.lineage.sources, err = apply.LoadSources(c.replica.env.Engine, c.replica.rangeID)
+	return err
+}
+
 // takeAgreement need not be durable: a replica that forgets it only counts for less.
 func (c *checker) takeAgreement(agreed *wire.Digest) {
 	r := c.replica
 	if r.gate.State().HasData() && c.lineage.reset(agreed) {
 		b := r.env.Engine.NewBatch()
-		c.lineage.save(b, r.rangeID)
+		c.save(b)
 		_ = b.Commit() // an error has failed the store
 	}
 }
 
 // noteDamagedEntry is called before such an entry is applied. A log passes it on to others, so it
 // counts as a source. A check finds whether it has made any difference.
-func (c *checker) noteDamagedEntry(w metaWriter, index uint64) {
+func (c *checker) noteDamagedEntry(w apply.MetaWriter, index uint64) {
 	r := c.replica
 	if !slices.Contains(c.lineage.sources, damagedEntry) {
 		r.logger().Error("an entry of the log is not as it was proposed", "index", index)
 	}
 	c.lineage = descendsFrom(c.lineage.sources, []uint64{damagedEntry})
-	c.lineage.save(w, r.rangeID)
+	c.save(w)
 }
 
 // takeDigest pins the state at a check's entry, and hashes it in the background. It passes over
@@ -57,7 +69,7 @@ func (c *checker) takeDigest() {
 	if c.due.Urgent {
 		urgency = storeenv.Vouching
 	}
-	if c.due = nil; c.digesting >= urgency || applied.Term != r.raft.Term() || r.desc().Replica(r.ID()).GetLearner() {
+	if c.due = nil; c.digesting >= urgency || applied.Term != r.raft.Term() || r.machine.Desc().Replica(r.ID()).GetLearner() {
 		return
 	}
 	data, ok := r.pin()
@@ -65,8 +77,8 @@ func (c *checker) takeDigest() {
 		return
 	}
 	digest := &wire.Digest{Index: applied.Index, Sources: c.lineage.from(r.env.Store)}
-	rest := r.data.Digest() + xxhash.Sum64(wire.Encode(r.rangeState.RangeState))
-	queued := r.host.Digest(urgency, &digestJob{View: data, thresholds: r.data.Thresholds(), report: func(sum uint64) {
+	rest := r.machine.Data.Digest() + xxhash.Sum64(wire.Encode(r.machine.State.RangeState))
+	queued := r.host.Digest(urgency, &digestJob{View: data, thresholds: r.machine.Data.Thresholds(), report: func(sum uint64) {
 		r.host.Post(func() {
 			if c.digest != digest { // an urgent one has overtaken it
 				return
@@ -117,7 +129,7 @@ func (c *checker) takeVerdict(before rangestate.State) {
 			r.env.Counters.Diverged.Add(1)
 			r.logger().Error("this replica's data is wrong, and will be rebuilt from its peers")
 		})
-	case r.rangeState.Disputed && !before.GetDisputed():
+	case r.machine.State.Disputed && !before.GetDisputed():
 		r.host.AfterSync(func() { r.logger().Error("this range's replicas differ, and it answers nothing until that is settled") })
 	case !r.doubted() && before.GetDisputed():
 		c.keeping.done = false
@@ -132,7 +144,7 @@ func answersInDispute(read *seampb.Read) bool {
 
 // disputes reports whether a dispute keeps the range from serving a request.
 func (r *Replica) disputes(request *seampb.Request) bool {
-	return r.rangeState.GetDisputed() &&
+	return r.machine.State.GetDisputed() &&
 		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
 }
 
@@ -175,7 +187,7 @@ func (c *checker) keep(k *keeping, span keys.Span, then func()) {
 		if k.busy = ok; !ok {
 			return nil
 		}
-		desc, at, kept := r.desc().CloneVT(), r.data.Closed, r.span.Intersect(span)
+		desc, at, kept := r.machine.Desc().CloneVT(), r.machine.Data.Closed, r.machine.Span().Intersect(span)
 		desc.Start, desc.End = kept.Start, kept.End
 		return &keepJob{data, func() {
 			path, err := r.env.Keep(desc, r.ID(), data, at)

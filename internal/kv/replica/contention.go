@@ -102,7 +102,7 @@ func (q *requests) recallAge(c *Call) {
 // handled like any write.
 func (q *requests) admitStep(c Call) bool {
 	r, w := q.replica, c.Request.Write
-	step, limit := w.Txn, max(r.env.Peers.Limit(), r.data.Closed)
+	step, limit := w.Txn, max(r.env.Peers.Limit(), r.machine.Data.Closed)
 	latest := step.LatestNamed()
 	if step.Kind == seampb.TxnCommand_INQUIRE { // its bar is kept until the GC threshold has passed its birth
 		latest = max(latest, w.Born)
@@ -147,7 +147,7 @@ func (q *requests) admitStep(c Call) bool {
 func (q *requests) homeIsLost(prepare *seampb.TxnCommand) bool {
 	r := q.replica
 	overdue := r.leading.contention.overdue
-	if len(overdue) == 0 || r.data.Holds.Holds() == nil {
+	if len(overdue) == 0 || r.machine.Data.Holds.Holds() == nil {
 		return false
 	}
 	return overdue[q.rangeOf(prepare.Home)]*max(len(overdue), lostHomes) >= lostHolds*lostHomes
@@ -257,22 +257,22 @@ func (q *requests) applied(request *seampb.Request, response *seampb.Response) {
 		r.env.Counters.Transactions.Add(1)
 	}
 	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.
-	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return !l.Within(r.desc().Span()) }) {
+	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return !l.Within(r.machine.Span()) }) {
 		response.Replica = &seampb.ReplicaInfo{Route: r.View().Route()}
 	}
 }
 
 // blocked takes a write that met a hold when it was applied.
-func (q *requests) blocked(c Call) {
+func (q *requests) blocked(c Call, alone bool) {
 	q.noteConflict(&c)
-	c.waiting.alone = c.waiting.alone || !eval.Blocked(q.replica.data.Holds.Holds(), c.Request.Write, false)
+	c.waiting.alone = c.waiting.alone || alone
 	q.retries = append(q.retries, c)
 }
 
 // awaitHolds parks a write that would be blocked, and reports whether it did.
 // A named piece of a span delete first goes to the log once, where it may be found to be a repeat.
 func (q *requests) awaitHolds(c Call) bool {
-	set, w, alone := q.replica.data.Holds.Holds(), c.Request.Write, c.waiting != nil && c.waiting.alone
+	set, w, alone := q.replica.machine.Data.Holds.Holds(), c.Request.Write, c.waiting != nil && c.waiting.alone
 	if c.waiting == nil && eval.NamesPiece(w) || !eval.Blocked(set, w, alone) {
 		return false
 	}
@@ -295,7 +295,7 @@ func (q *requests) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
 		legs = []*seampb.Leg{eval.LegOf(w)}
 	}
 	if len(q.replica.leading.contention.overdue) > 0 {
-		eval.Blockers(q.replica.data.Holds.Holds(), w, alone, func(h holds.Hold) bool {
+		eval.Blockers(q.replica.machine.Data.Holds.Holds(), w, alone, func(h holds.Hold) bool {
 			if q.isOverdue(h) {
 				stuck = appendShared(stuck, legs, h.Leg)
 			}
@@ -382,9 +382,9 @@ func (q *requests) isOverdue(h holds.Hold) bool {
 func (q *requests) watchHolds() {
 	switch r := q.replica; {
 	case !r.raft.Serving():
-	case r.data.Holds.Holds() != nil:
+	case r.machine.Data.Holds.Holds() != nil:
 		r.clock.WakeIn(usualPatience)
-	case r.data.Holds.Decisions() > 0:
+	case r.machine.Data.Holds.Decisions() > 0:
 		r.clock.WakeIn(closePatience)
 	}
 }
@@ -392,7 +392,7 @@ func (q *requests) watchHolds() {
 // sweepHolds recovers the transactions whose coordinators seem to be gone.
 func (q *requests) sweepHolds() {
 	r := q.replica
-	table := r.data.Holds
+	table := r.machine.Data.Holds
 	if !r.raft.Serving() {
 		return
 	}

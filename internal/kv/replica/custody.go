@@ -44,7 +44,7 @@ func (r *Replica) MayClear(from []byte, since time.Duration) bool {
 	if !r.gate.State().HasData() {
 		return true
 	}
-	span := r.desc().Span().Intersect(keys.Span{Start: from})
+	span := r.machine.Span().Intersect(keys.Span{Start: from})
 	if span.Empty() {
 		return true
 	}
@@ -71,7 +71,7 @@ type doubt struct {
 // It also reports whether the newer range of every key is known.
 func (r *Replica) doubts(span keys.Span, since time.Duration) (doubts []doubt, known bool) {
 	for key := span.Start; ; {
-		owner := r.env.Superseded(key, r.desc().Generation)
+		owner := r.env.Superseded(key, r.machine.Desc().Generation)
 		if owner == nil {
 			return doubts, false
 		}
@@ -91,7 +91,7 @@ func (r *Replica) askForCustody(doubts []doubt) {
 	k := &r.custody
 	k.askedAt, k.slack = r.host.Now(), 0
 	for _, d := range doubts {
-		question := &wire.Custody{Range: r.rangeID, Generation: r.desc().Generation, AskedAt: int64(k.askedAt), Start: d.span.Start, End: d.span.End}
+		question := &wire.Custody{Range: r.rangeID, Generation: r.machine.Desc().Generation, AskedAt: int64(k.askedAt), Start: d.span.Start, End: d.span.End}
 		for _, store := range d.voters {
 			if store != r.env.Store {
 				k.slack = max(k.slack, r.env.Peers.Slack(store))
@@ -104,7 +104,7 @@ func (r *Replica) askForCustody(doubts []doubt) {
 // TakeCustody takes another voter's answer. Call it on the worker.
 func (r *Replica) TakeCustody(answer *wire.Custody) {
 	k, askedAt, start := &r.custody, time.Duration(answer.AskedAt), string(answer.Start)
-	if !r.gate.State().HasData() || answer.Generation != r.desc().Generation {
+	if !r.gate.State().HasData() || answer.Generation != r.machine.Desc().Generation {
 		return
 	}
 	if r.takeSources(answer); k.answers[start].askedAt >= askedAt {

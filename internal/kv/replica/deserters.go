@@ -72,7 +72,7 @@ func (q *requests) noteResolve(w *seampb.Write) {
 		return
 	}
 	id, now := holds.IDOf(w), r.env.Peers.Now()
-	for h := range r.data.Holds.Holds().All() {
+	for h := range r.machine.Data.Holds.Holds().All() {
 		if !h.Of(id) {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -42,7 +43,7 @@ func (r *Replica) Succeeded(m *wire.Message) *Dismissal {
 // when that merge is applied here, or when a snapshot subsumes it.
 func (r *Replica) dismissedBy() *seampb.Descriptor {
 	if r.raft.Removed() {
-		return r.desc()
+		return r.machine.Desc()
 	}
 	newer := r.env.Superseded(r.raft.StartKey(), r.raft.Generation())
 	switch {
@@ -86,7 +87,7 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 
 // destroy closes the gate for good, and swaps the replica's records for a tombstone.
 // Its data is the caller's to clear, replace or take over.
-func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
+func (r *Replica) destroy(w apply.MetaWriter, proof *seampb.Descriptor) {
 	r.raft.Destroy()
 	r.become(lifecycle.Destroyed)
 	r.restrict()
@@ -95,23 +96,16 @@ func (r *Replica) destroy(w metaWriter, proof *seampb.Descriptor) {
 	if proof != nil && proof.Id != r.rangeID {
 		tombstone.Replica = math.MaxUint64 // the range itself is gone
 	}
-	w.SetMeta(recordKey(replicaTombstoneRecord, r.rangeID), wire.Encode(tombstone))
-	if r.rangeState.Initialized() {
-		for _, kind := range []byte{rangeStateRecord, lineageRecord, progressRecord} {
-			w.DeleteMeta(recordKey(kind, r.rangeID))
-		}
-		r.spanDeletes.replace(w, r.rangeID, mvcc.Tombstones{})
-		r.saveHolds(w, nil)
-	}
+	r.machine.Erase(w, r.host.Scratch(), tombstone)
 	r.requests.release()
 }
 
 func (r *Replica) clearData(b *mvcc.Batch) error {
 	r.assert(r.View().State == lifecycle.Destroyed, "data cleared while readers can reach it (R5)")
-	if !r.rangeState.Initialized() {
+	if !r.machine.State.Initialized() {
 		return nil
 	}
-	return b.Clear(r.desc().Span())
+	return b.Clear(r.machine.Span())
 }
 
 // Clear drops the log of a replica whose tombstone is durable (R18). Call it on the worker.

@@ -125,6 +125,6 @@ func (r *Replica) BeforeClearing(then func()) {
 		then()
 		return
 	}
-	span := r.desc().Span()
+	span := r.machine.Span()
 	r.host.Fetch(func() error { return r.env.Engine.FetchClear(span) }, then)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -37,7 +38,7 @@ func (h *idleHost) Rand() *rand.Rand                      { return rand.New(rand
 func (h *idleHost) LogBatch() *raftlog.Batch              { return h.batch }
 func (h *idleHost) Post(func())                           { h.onPost() }
 func (h *idleHost) AfterLog(fn func())                    { fn() }
-func (*idleHost) Scratch() *Scratch                       { return new(Scratch) }
+func (*idleHost) Scratch() *apply.Scratch                 { return new(apply.Scratch) }
 func (*idleHost) Answer(raftgroup.Sender, *wire.Message)  {}
 func (*idleHost) AfterSync(func())                        {}
 func (*idleHost) Checkpoint(*Replica)                     {}
@@ -76,16 +77,16 @@ func (noOwners) RightHalf(*seampb.Descriptor) (*Replica, error) { return nil, ni
 func (noOwners) Divide(_, _ *Replica)                           {}
 
 var restrictions = map[string]func(*Replica){
-	"destroyed": func(r *Replica) { r.destroy(&metaList{}, nil) },
+	"destroyed": func(r *Replica) { r.destroy(&apply.MetaList{}, nil) },
 	"installing": func(r *Replica) {
-		r.beginInstall(&metaList{}, installation{state: r.rangeState, data: r.data, at: r.raft.Applied()})
+		r.beginInstall(&apply.MetaList{}, installation{state: r.machine.State, data: r.machine.Data, at: r.raft.Applied()})
 	},
 	"narrower": func(r *Replica) {
-		left := r.rangeState.Apply(&wire.Change{Generation: 1, Split: &wire.Split{Key: []byte("g"), Right: 2}}, r.raft.Applied())
+		left := r.machine.State.Apply(&wire.Change{Generation: 1, Split: &wire.Split{Key: []byte("g"), Right: 2}}, r.raft.Applied())
 		_ = r.applySplit(r.env.Engine.NewBatch(), left, 0, noOwners{})
 	},
 	"GC threshold": func(r *Replica) {
-		r.data.GCThreshold, r.changed = r.data.Closed, true
+		r.machine.Data.GCThreshold, r.changed = r.machine.Data.Closed, true
 		r.Publish()
 	},
 }

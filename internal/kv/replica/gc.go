@@ -23,20 +23,16 @@ const (
 type collector struct {
 	replica *Replica
 	queued  bool
-	// counting is set while a collection has taken over data.SizeStale.
-	counting bool
 	// collectedTo is the GC threshold of the last whole collection.
 	collectedTo int64
 	// recountAt is when a span delete may next cause one.
 	recountAt time.Duration
 }
 
-func (c *collector) sizeStale() bool { return c.replica.data.SizeStale || c.counting }
-
 // consider queues a collection if there is something to count or to remove.
 func (c *collector) consider() {
 	r := c.replica
-	d := &r.data
+	d := &r.machine.Data
 	if c.queued || !r.gate.State().HasData() {
 		return
 	}
@@ -54,7 +50,7 @@ func (c *collector) consider() {
 		urgency = storeenv.Reclaiming
 	}
 	c.queued = true
-	if r.data.Vacant() {
+	if r.machine.Data.Vacant() {
 		r.BeforeClearing(func() { r.host.Background(urgency, c.start) })
 	} else {
 		r.host.Background(urgency, c.start)
@@ -65,11 +61,11 @@ func (c *collector) consider() {
 // collection that follows finds nothing, and puts the sizes right.
 func (c *collector) vacate() error {
 	r := c.replica
-	if !r.gate.State().HasData() || !r.data.Vacant() {
+	if !r.gate.State().HasData() || !r.machine.Data.Vacant() {
 		return nil
 	}
 	b := r.env.Engine.NewBatch()
-	if err := b.Clear(r.desc().Span()); err != nil {
+	if err := b.Clear(r.machine.Span()); err != nil {
 		return err
 	}
 	return b.Commit()
@@ -86,8 +82,8 @@ func (c *collector) start() storeenv.Job {
 		c.queued = false
 		return nil
 	}
-	d := &r.data
-	c.counting, d.SizeStale = d.SizeStale, false
+	d := &r.machine.Data
+	r.machine.Counting, d.SizeStale = d.SizeStale, false
 	options := d.Thresholds()
 	options.MaxKeys = gcStepKeys
 	return &gcJob{View: data, replica: r, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
@@ -121,9 +117,9 @@ func (j *gcJob) Step() (bool, error) {
 // finish takes the collection's counts, plus whatever was written meanwhile.
 func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
 	r := c.replica
-	d := &r.data
-	counting := c.counting
-	c.queued, c.counting = false, false
+	d := &r.machine.Data
+	counting := r.machine.Counting
+	c.queued, r.machine.Counting = false, false
 	if r.View().Epoch != j.epoch {
 		d.SizeStale = d.SizeStale || counting
 		c.consider()
@@ -136,8 +132,7 @@ func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
 	}
 
 	b := r.env.Engine.NewBatch()
-	r.saveProgress(b)
-	r.spanDeletes.update(b, r.rangeID, d.Tombstones)
+	r.machine.SaveCollected(b, r.host.Scratch(), r.raft.Applied())
 	if err := b.Commit(); err != nil {
 		r.host.Fail(err)
 		return

@@ -8,7 +8,7 @@ import (
 // raiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
 // It must be given a range's entries in order, and each before any other store has it.
 func (r *Replica) raiseHighWater(entry *wire.Writes) {
-	latest := max(r.data.Closed, entry.Proposed)
+	latest := max(r.machine.Data.Closed, entry.Proposed)
 	for _, w := range entry.Writes {
 		if w.Txn == nil {
 			latest = max(latest, w.Born)
@@ -30,9 +30,9 @@ func (r *Replica) RecallHighWater() error {
 	entries, err := r.raft.Unapplied()
 	var decoder wire.WritesDecoder
 	for _, e := range entries {
-		if r.rangeState.Legacy != nil {
+		if r.machine.State.Legacy != nil {
 			latest, writes := legacy.Reach(e.Writes)
-			r.env.Peers.MayClose(max(r.data.Closed, latest))
+			r.env.Peers.MayClose(max(r.machine.Data.Closed, latest))
 			r.env.Peers.MayWrite(writes)
 		}
 		if writes, malformed := decoder.Decode(e.Writes); malformed == nil { // or the replica will halt there

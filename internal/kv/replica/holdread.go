@@ -78,7 +78,7 @@ func (q *requests) seekResolve() {
 	if r := q.replica; r.raft.Leads() {
 		q.hurry()
 	} else if r.clock.Due(q.advanceAskedAt + askForNewsEvery) {
-		q.seekAdvance(r.data.Closed)
+		q.seekAdvance(r.machine.Data.Closed)
 		r.clock.WakeIn(askForNewsEvery)
 	}
 }
@@ -89,11 +89,11 @@ func (q *requests) listHolds(c Call, op *seampb.RangeOp) {
 		q.refuse(c, seampb.Error_OVERLOADED, "its holds have just been listed")
 		return
 	}
-	response, copied := &seampb.Response{Timestamp: r.data.Closed}, 0
-	if end := r.desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
+	response, copied := &seampb.Response{Timestamp: r.machine.Data.Closed}, 0
+	if end := r.machine.Desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
 		response.Resume = end
 	}
-	for h := range r.data.Holds.Holds().On(&seampb.Leg{Key: op.Key, End: append([]byte{}, op.Boundary...)}) {
+	for h := range r.machine.Data.Holds.Holds().On(&seampb.Leg{Key: op.Key, End: append([]byte{}, op.Boundary...)}) {
 		if response.More = len(response.Holds) == maxListed; response.More {
 			break
 		}

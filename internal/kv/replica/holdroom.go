@@ -17,7 +17,7 @@ type rationed interface{ Ration(bytes int) bool }
 func (r *Replica) countHolds() {
 	var bytes int64
 	if r.gate.State() < lifecycle.Destroyed {
-		bytes = r.data.Holds.Bytes()
+		bytes = r.machine.Data.Holds.Bytes()
 	}
 	if bytes != r.countedHolds {
 		r.env.holdBytes.Add(bytes - r.countedHolds)
@@ -27,7 +27,7 @@ func (r *Replica) countHolds() {
 
 // holdsReach reports whether the holds have come to so many times one of their limits.
 func (r *Replica) holdsReach(times int64) bool {
-	table, total := r.data.Holds, r.env.Settings().NodeMemory
+	table, total := r.machine.Data.Holds, r.env.Settings().NodeMemory
 	return int64(table.Holds().Len()) >= times*maxHolds || table.Bytes() >= times*memory.Holds(total) ||
 		r.env.holdBytes.Load() >= times*memory.PlanFor(total).Holds
 }

@@ -72,7 +72,7 @@ func (w *workAhead) add(set *holds.Set, c *Call) {
 
 // admitWork counts a read or a write that may meet holds, once however often it is handled, or refuses it and returns false.
 func (q *requests) admitWork(c *Call) bool {
-	r, set, step := q.replica, q.replica.data.Holds.Holds(), c.Request.Write.GetTxn()
+	r, set, step := q.replica, q.replica.machine.Data.Holds.Holds(), c.Request.Write.GetTxn()
 	if c.counted || step.Finishes() || step == nil && set == nil {
 		return true
 	}
@@ -106,7 +106,7 @@ func (q *requests) recountWork() {
 	for _, calls := range lists {
 		for i := range calls {
 			if calls[i].counted {
-				q.work.count(r.data.Holds.Holds(), &calls[i])
+				q.work.count(r.machine.Data.Holds.Holds(), &calls[i])
 			}
 		}
 	}

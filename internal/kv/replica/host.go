@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -35,7 +36,7 @@ type Host interface {
 
 	// Schedule asks for Advance, Apply and Publish.
 	Schedule(*Replica)
-	Scratch() *Scratch
+	Scratch() *apply.Scratch
 	// AfterSync waits until all that is committed to the engine is durable.
 	// Checkpoint is the same, but in no hurry, and ends by calling Checkpointed.
 	AfterSync(func())
@@ -61,11 +62,4 @@ type Host interface {
 	OfferSnapshot(r *Replica, store uint64)
 	// GrantIDs delivers a block of range IDs to the store that asked.
 	GrantIDs(store uint64, grant *wire.IDGrant)
-}
-
-// Scratch is memory that a worker's replicas use in turn.
-type Scratch struct {
-	decoder wire.WritesDecoder
-	record  []byte
-	holds   [512]byte
 }

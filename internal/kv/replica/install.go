@@ -6,6 +6,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -35,11 +36,12 @@ func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
 }
 
 // beginInstall stops Raft and closes the gate, and then writes the new state's records.
-func (r *Replica) beginInstall(w metaWriter, in installation) {
+func (r *Replica) beginInstall(w apply.MetaWriter, in installation) {
 	r.raft.BeginInstall(in.at, in.leaderTerm)
 	r.become(lifecycle.Installing)
-	r.setRangeState(in.state)
-	r.data, r.gc.collectedTo = in.data, 0
+	r.machine.Install(in.state, in.data)
+	r.raft.SetState(in.state)
+	r.gc.collectedTo = 0
 	r.meter.NoteMarks(r.env.Peers.Witnessed())
 	r.restrict()
 	r.saveAll(w)
@@ -51,11 +53,16 @@ func (r *Replica) finishInstall(campaignDelay time.Duration) {
 	r.raft.FinishInstall()
 	r.host.AfterLog(func() {
 		r.become(r.settledState())
-		r.meter.Weigh(r.host.Now(), r.data.LiveBytes, r.env.Settings())
+		r.meter.Weigh(r.host.Now(), r.machine.Data.LiveBytes, r.env.Settings())
 		r.raft.Resume(campaignDelay)
 		r.reportFrozen(r.env.Store)
 		if campaignDelay > 0 {
 			r.raft.FindLeader()
 		}
 	})
+}
+
+func (r *Replica) saveAll(w apply.MetaWriter) {
+	r.machine.SaveAll(w, r.host.Scratch(), r.raft.Applied())
+	r.checker.save(w)
 }

@@ -12,7 +12,7 @@ func (r *Replica) become(next lifecycle.State) {
 
 // settledState is the state that the replicated state calls for.
 func (r *Replica) settledState() lifecycle.State {
-	if r.rangeState.Frozen != nil {
+	if r.machine.State.Frozen != nil {
 		return lifecycle.Frozen
 	}
 	return lifecycle.Live

@@ -6,9 +6,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// lineageRecord is stored beside a replica's other records, but is not replicated.
-const lineageRecord = 'c'
-
 // damagedEntry is the source that all replicas share which have applied one. It is no store's ID.
 const damagedEntry = 0
 
@@ -38,19 +35,4 @@ func (l *lineage) reset(agreed *wire.Digest) bool {
 	}
 	l.sources = nil
 	return true
-}
-
-func (l *lineage) save(w metaWriter, rangeID uint64) {
-	if key := recordKey(lineageRecord, rangeID); len(l.sources) == 0 {
-		w.DeleteMeta(key)
-	} else {
-		w.SetMeta(key, wire.Encode(&wire.Lineage{Sources: l.sources}))
-	}
-}
-
-func (l *lineage) load(env *Env, rangeID uint64) error {
-	var record wire.Lineage
-	err := env.readRecord(lineageRecord, rangeID, record.UnmarshalVT)
-	l.sources = record.Sources
-	return err
 }

@@ -2,11 +2,10 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -16,15 +15,7 @@ import (
 // The engine is the authority: a log is reset or dropped only after the state
 // that replaces it is durable (R18), and this finishes what a crash interrupted.
 func LoadAll(env *Env, hostOf func(rangeID uint64) Host) ([]*Replica, error) {
-	var states []*wire.RangeState
-	err := env.Engine.ScanMeta([]byte{rangeStateRecord}, func(_, value []byte) error {
-		state := &wire.RangeState{}
-		if state.UnmarshalVT(value) != nil || state.Range == nil {
-			return fmt.Errorf("%w: a range's state", ErrUndecodable)
-		}
-		states = append(states, state)
-		return nil
-	})
+	states, err := apply.LoadStates(env.Engine)
 	if err != nil {
 		return nil, err
 	}
@@ -52,32 +43,26 @@ func LoadAll(env *Env, hostOf func(rangeID uint64) Host) ([]*Replica, error) {
 	return all, nil
 }
 
-func loadInitialized(env *Env, host Host, state *wire.RangeState) (*Replica, error) {
+func loadInitialized(env *Env, host Host, state rangestate.State) (*Replica, error) {
 	r := newReplica(env, host, state.Range.Id)
-	r.setRangeState(rangestate.State{RangeState: state})
-	var progress wire.Progress
-	if err := errors.Join(
-		r.checker.lineage.load(env, r.rangeID),
-		r.spanDeletes.load(env, r.rangeID),
-		r.holdRecords.load(env, r.rangeID, host.Now()),
-		env.readRecord(progressRecord, r.rangeID, progress.UnmarshalVT),
-	); err != nil {
+	applied, err := r.machine.Load(env.Engine, state, host.Now())
+	if err := errors.Join(err, r.checker.load()); err != nil {
 		return nil, err
 	}
-	r.data = dataFrom(&progress, Attachment{r.spanDeletes.saved, r.holdRecords.saved})
+	r.raft.SetState(state)
 	r.become(lifecycle.Installing)
 	r.become(r.settledState())
-	if err := r.raft.Load(rangestate.Position{Index: progress.Index, Term: progress.Term}); err != nil {
+	if err := r.raft.Load(applied); err != nil {
 		return nil, err
 	}
-	r.meter.Weigh(host.Now(), r.data.LiveBytes, env.Settings())
+	r.meter.Weigh(host.Now(), r.machine.Data.LiveBytes, env.Settings())
 	r.restrict()
 	return r, nil
 }
 
 // loadUninitialized returns nil for the log of a replica that was destroyed.
 func loadUninitialized(env *Env, host Host, log *raftlog.Range) (*Replica, error) {
-	tombstone, err := env.ReplicaTombstone(log.ID())
+	tombstone, err := apply.ReplicaTombstone(env.Engine, log.ID())
 	if err != nil {
 		return nil, err
 	}

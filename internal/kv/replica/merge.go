@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -21,7 +20,7 @@ func (r *Replica) syncFreeze() {
 	index := r.raft.Applied().Index
 	r.host.AfterSync(func() {
 		r.madeDurable(index)
-		for _, store := range r.desc().Voters() {
+		for _, store := range r.machine.Desc().Voters() {
 			r.reportFrozen(store)
 		}
 	})
@@ -47,7 +46,7 @@ func (r *Replica) frozenRight(a *wire.Attempt) *lifecycle.View {
 // PinnedBy returns the local replica whose log holds an unapplied Commit that
 // needs this one, or nil (R9). Call it exclusively.
 func (r *Replica) PinnedBy() *Replica {
-	attempt := r.rangeState.GetFrozen().GetAttempt()
+	attempt := r.machine.State.GetFrozen().GetAttempt()
 	left := r.host.Local(attempt.GetLeft())
 	if left == nil {
 		return nil
@@ -74,26 +73,25 @@ func (r *Replica) awaitsRight(c *wire.Commit) bool {
 // holdsRight reports whether this store has the right range, frozen just as a Commit says.
 func (r *Replica) holdsRight(c *wire.Commit) bool {
 	right := r.host.Local(c.Right.Id)
-	return right != nil && right.gate.State() == lifecycle.Frozen && right.rangeState.Frozen.EqualVT(c.Freeze) && right.desc().EqualVT(c.Right)
+	return right != nil && right.gate.State() == lifecycle.Frozen && right.machine.State.Frozen.EqualVT(c.Freeze) && right.machine.Desc().EqualVT(c.Right)
 }
 
 // applyCommit widens the replica and retires the right one, in one write. No data moves.
 func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Commit, owners Owners) error {
 	right := r.host.Local(c.Right.Id)
-	before := r.lastWrites()
-	merged, err := legacy.Join(merged, r.rangeState, right.rangeState, &r.data, &right.data)
-	if err != nil {
+	if err := r.machine.Merge(merged, &right.machine); err != nil {
 		return err
 	}
-	r.setRangeState(merged)
-	r.join(right)
-	r.keepLastWrites(before, right.lastWrites())
-	if right.data.Closed != c.Closed {
+	r.raft.SetState(r.machine.State)
+	r.gc.collectedTo = min(r.gc.collectedTo, right.gc.collectedTo)
+	r.checker.lineage = descendsFrom(r.checker.lineage.sources, right.checker.lineage.sources)
+	r.meter.NoteMerge(&right.meter)
+	if right.machine.Data.Closed != c.Closed {
 		// Unlike the rest, this depends on the data, so the leader's or this one's is wrong.
 		// A healthy replica must survive that, to vote on which.
-		r.logger().Error("the merged range had another closed timestamp on its leader", "here", right.data.Closed, "there", c.Closed)
+		r.logger().Error("the merged range had another closed timestamp on its leader", "here", right.machine.Data.Closed, "there", c.Closed)
 		r.env.Counters.Disagreements.Add(1)
-		r.data.Closed = max(r.data.Closed, c.Closed)
+		r.machine.Data.Closed = max(r.machine.Data.Closed, c.Closed)
 	}
 
 	right.destroy(b, merged.Range)
@@ -109,12 +107,4 @@ func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Co
 		r.logger().Info("merged", "right", right.rangeID)
 	}
 	return nil
-}
-
-func (r *Replica) join(right *Replica) {
-	r.data.Join(&right.data)
-	r.data.SizeStale = r.gc.sizeStale() || right.gc.sizeStale()
-	r.gc.collectedTo = min(r.gc.collectedTo, right.gc.collectedTo)
-	r.checker.lineage = descendsFrom(r.checker.lineage.sources, right.checker.lineage.sources)
-	r.meter.NoteMerge(&right.meter)
 }

@@ -85,10 +85,10 @@ func (o forRaft) MaySendSnapshot(replica uint64) bool {
 // forController is the replica as controller.Range, which documents the methods.
 type forController struct{ r *Replica }
 
-func (c forController) State() rangestate.State { return c.r.rangeState }
+func (c forController) State() rangestate.State { return c.r.machine.State }
 func (c forController) Route() *seampb.Route    { return c.r.View().Route() }
-func (c forController) Data() *eval.State       { return &c.r.data }
-func (c forController) SizeStale() bool         { return c.r.gc.sizeStale() }
+func (c forController) Data() *eval.State       { return &c.r.machine.Data }
+func (c forController) SizeStale() bool         { return c.r.machine.SizeStale() }
 func (c forController) SplitsAsked() [][]byte   { return c.r.requests.splitsAsked() }
 func (c forController) RetryCalls()             { c.r.requests.unpark() }
 func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }

@@ -14,10 +14,10 @@ func (r *Replica) Prefetch(depth int) {
 		return
 	case 1:
 		prefetch.Value(r.View())
-		prefetch.Value(r.rangeState.RangeState)
+		prefetch.Value(r.machine.State.RangeState)
 		prefetch.Value(r.leading)
-		prefetch.Slice(r.span.Start)
-		prefetch.Slice(r.span.End)
+		prefetch.Slice(r.machine.Span().Start)
+		prefetch.Slice(r.machine.Span().End)
 		prefetch.Slice(r.requests.proposed)
 	}
 	r.raft.Prefetch(depth)

@@ -39,12 +39,12 @@ func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
 
 func (r *Replica) newView() *lifecycle.View {
 	v := &lifecycle.View{
-		State: r.gate.State(), RangeState: r.rangeState, Start: r.raft.StartKey(), Applied: r.raft.Applied().Index, Term: r.raft.Term(),
-		Closed: r.data.Closed, LiveBytes: r.data.LiveBytes, GCThreshold: r.data.GCThreshold, Tombstones: r.data.Tombstones,
-		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.rangeState.Frozen.At.Index,
-		Snapshots:     r.snapshots, Span: r.span,
-		StoredBytes: r.data.SnapshotBytes(), DataBytes: r.data.DataBytes(), HistoryBytes: r.data.GarbageBytes,
-		Holds: r.data.Holds.View(), Decisions: r.data.Holds.Decisions(),
+		State: r.gate.State(), RangeState: r.machine.State, Start: r.raft.StartKey(), Applied: r.raft.Applied().Index, Term: r.raft.Term(),
+		Closed: r.machine.Data.Closed, LiveBytes: r.machine.Data.LiveBytes, GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
+		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.machine.State.Frozen.At.Index,
+		Snapshots:     r.snapshots, Span: r.machine.Span(),
+		StoredBytes: r.machine.Data.SnapshotBytes(), DataBytes: r.machine.Data.DataBytes(), HistoryBytes: r.machine.Data.GarbageBytes,
+		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(),
 	}
 	r.env.Peers.MayClose(v.Closed)
 	if old := r.View(); old != nil && old.Closed == v.Closed {
@@ -72,7 +72,7 @@ func (r *Replica) pinSpan(span keys.Span) (*mvcc.View, bool) {
 	if !r.gate.State().HasData() {
 		return nil, false
 	}
-	data, err := r.env.Engine.Pin(r.span.Intersect(span), r.data.Tombstones)
+	data, err := r.env.Engine.Pin(r.machine.Span().Intersect(span), r.machine.Data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)
 	}

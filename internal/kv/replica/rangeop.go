@@ -12,7 +12,7 @@ func (q *requests) handleRangeOp(c Call) {
 	r := q.replica
 	switch op := c.Request.RangeOp; op.Kind {
 	case seampb.RangeOp_SPLIT:
-		if bytes.Equal(op.Key, r.desc().Start) {
+		if bytes.Equal(op.Key, r.machine.Desc().Start) {
 			q.describe(c)
 			return
 		}
@@ -27,9 +27,9 @@ func (q *requests) handleRangeOp(c Call) {
 	case seampb.RangeOp_MERGE:
 		q.requestMerge(c, op)
 	case seampb.RangeOp_KEEP:
-		q.keepReplica(c, r.desc().OnStore(op.Store))
+		q.keepReplica(c, r.machine.Desc().OnStore(op.Store))
 	case seampb.RangeOp_TRANSFER:
-		switch m := r.desc().OnStore(op.Store); {
+		switch m := r.machine.Desc().OnStore(op.Store); {
 		case m == nil || m.Learner:
 			q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
 		case m.Replica == r.ID():
@@ -54,9 +54,9 @@ func (q *requests) keepReplica(c Call, m *seampb.Member) {
 	switch r := q.replica; {
 	case m == nil || m.Learner:
 		q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
-	case r.rangeState.HasDiverged(m.Replica):
+	case r.machine.State.HasDiverged(m.Replica):
 		q.refuse(c, seampb.Error_REFUSED, "that replica has been ruled out, and is being rebuilt")
-	case !r.rangeState.Disputed:
+	case !r.machine.State.Disputed:
 		q.describe(c)
 	default:
 		if why := r.leading.Keep(m); why != "" {
@@ -70,7 +70,7 @@ func (q *requests) keepReplica(c Call, m *seampb.Member) {
 // requestMerge starts or keeps up a caller's merge.
 func (q *requests) requestMerge(c Call, op *seampb.RangeOp) {
 	r := q.replica
-	desc := r.desc()
+	desc := r.machine.Desc()
 	switch {
 	case desc.Span().Contains(op.Boundary) && !bytes.Equal(op.Boundary, desc.Start):
 		q.describe(c)
@@ -87,7 +87,7 @@ func (q *requests) requestMerge(c Call, op *seampb.RangeOp) {
 // splitsAsked returns the keys at which callers are waiting for splits.
 func (q *requests) splitsAsked() (keys [][]byte) {
 	for _, c := range q.parked {
-		if op := c.Request.RangeOp; op.GetKind() == seampb.RangeOp_SPLIT && !bytes.Equal(op.Key, q.replica.desc().Start) {
+		if op := c.Request.RangeOp; op.GetKind() == seampb.RangeOp_SPLIT && !bytes.Equal(op.Key, q.replica.machine.Desc().Start) {
 			keys = append(keys, op.Key)
 		}
 	}

@@ -6,12 +6,10 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/controller"
-	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
-	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -27,22 +25,14 @@ type Replica struct {
 	// leading is valid only while the replica leads.
 	leading *leadership
 
-	// rangeState and data are the replicated state, as of the entry last applied.
-	rangeState  rangestate.State
-	data        eval.State
-	lastWritten lastWriteCache
-	// span is the descriptor's, without the pointers to follow.
-	span keys.Span
+	machine apply.Machine
 	// changed is set from applying a change until it is published.
 	changed bool
 	// backlogged is set if applying stopped for lack of time.
 	backlogged bool
-	// spanDeletes is how much of data.Tombstones the engine has.
-	spanDeletes spanDeleteRecords
-	holdRecords holdRecords
-	custody     custody
-	witness     witness
-	counted     counted
+	custody    custody
+	witness    witness
+	counted    counted
 	// countedHolds is its part of Env.holdBytes.
 	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
@@ -94,7 +84,7 @@ func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Rep
 }
 
 func newReplica(env *Env, host Host, rangeID uint64) *Replica {
-	r := &Replica{front: front{env: env, host: host, rangeID: rangeID}}
+	r := &Replica{front: front{env: env, host: host, rangeID: rangeID}, machine: apply.New(rangeID)}
 	r.clock = storeenv.NewAlarm(host, r)
 	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
 	r.meter.Begin(host.Now(), r.env.Peers.Witnessed())
@@ -137,7 +127,7 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.answerValues(c.Origin, c.ValuesQuestion)
 	case c.ValuesAnswer != nil:
 		r.takeValues(c.ValuesAnswer)
-	case c.Objection != nil && r.gate.State().HasData() && r.rangeState.HasHeard(c.Origin, c.Objection.Generation):
+	case c.Objection != nil && r.gate.State().HasData() && r.machine.State.HasHeard(c.Origin, c.Objection.Generation):
 		r.tell(c.Origin, c.Objection.Range, &wire.Control{ObjectionHeard: c.Objection.CloneVT()})
 	case c.ObjectionHeard != nil:
 		r.takeObjectionHeard(c.ObjectionHeard)
@@ -200,20 +190,11 @@ func (r *Replica) Tick() {
 	}
 }
 
-func (r *Replica) desc() *seampb.Descriptor { return r.rangeState.GetRange() }
-
-func (r *Replica) setRangeState(s rangestate.State) {
-	if r.rangeState = s; s.Initialized() {
-		r.span = s.Range.Span()
-	}
-	r.raft.SetState(s)
-}
-
 // diverged reports whether the log names this replica's data as wrong (R22).
-func (r *Replica) diverged() bool { return r.rangeState.HasDiverged(r.ID()) }
+func (r *Replica) diverged() bool { return r.machine.State.HasDiverged(r.ID()) }
 
 // doubted reports whether the replica's data is wrong, or may be.
-func (r *Replica) doubted() bool { return r.rangeState.Doubts(r.ID()) }
+func (r *Replica) doubted() bool { return r.machine.State.Doubts(r.ID()) }
 
 // tell sends a control message to a store's replica of a range.
 func (r *Replica) tell(store, rangeID uint64, c *wire.Control) {

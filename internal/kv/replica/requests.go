@@ -68,7 +68,7 @@ func (q *requests) handle(c Call) {
 	request, v := c.Request, r.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	switch {
-	case r.gate.State() >= lifecycle.Destroyed, r.gate.State().HasData() && !r.span.Contains(request.Key()):
+	case r.gate.State() >= lifecycle.Destroyed, r.gate.State().HasData() && !r.machine.Span().Contains(request.Key()):
 		r.host.Resubmit(c)
 	case r.raft.Halted() != "":
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.raft.Halted())
@@ -131,7 +131,7 @@ func (q *requests) park(c Call, why string) {
 		limit = followerTimeout
 	} else if r.raft.CutOff() {
 		limit = cutOffTimeout
-	} else if c.arrived != 0 && r.data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.gate.State() == lifecycle.Live {
+	} else if c.arrived != 0 && r.machine.Data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.gate.State() == lifecycle.Live {
 		limit = q.entryTimeout() // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {

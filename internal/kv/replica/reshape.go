@@ -36,8 +36,8 @@ func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
 	if !ok || !reshapes(e) || r.awaitsRight(e.Change.Commit) {
 		return nil
 	}
-	next := r.rangeState.Apply(e.Change, e.Position)
-	takesEffect := next != r.rangeState
+	next := r.machine.State.Apply(e.Change, e.Position)
+	takesEffect := next != r.machine.State
 	if commit := e.Change.Commit; takesEffect && commit != nil && !r.holdsRight(commit) {
 		r.raft.Halt(e.Index, fmt.Errorf("it merges with range %d, which is not frozen here", commit.Right.Id))
 		return nil
@@ -64,7 +64,7 @@ func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
 	r.host.Schedule(r)
 	switch {
 	case !takesEffect:
-		r.saveProgress(b)
+		r.machine.Save(b, r.host.Scratch(), r.raft.Applied())
 		return b.Commit()
 	case e.Change.Split != nil:
 		return r.applySplit(b, next, e.Change.Split.LeftBytes, owners)

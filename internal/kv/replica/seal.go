@@ -39,7 +39,7 @@ func (q *requests) handleFix(c Call) {
 func (q *requests) handleLook(c Call) {
 	r := q.replica
 	f := &r.leading.fences
-	if oldest := r.earliestFor(c.Request.Read, c.arrival(r.env.Peers.Now())); r.data.Closed < oldest {
+	if oldest := r.earliestFor(c.Request.Read, c.arrival(r.env.Peers.Now())); r.machine.Data.Closed < oldest {
 		q.advanceTo(oldest)
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
@@ -50,7 +50,7 @@ func (q *requests) handleLook(c Call) {
 		// Its attempt would fail here, and make the fences of its other ranges brief for the next.
 		q.park(c, "its fences are brief for now")
 	} else {
-		c.Respond(q.bounded(c, &seampb.Response{Written: r.written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
+		c.Respond(q.bounded(c, &seampb.Response{Written: r.machine.Written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
 	}
 }
 
@@ -68,13 +68,13 @@ func (q *requests) handleFence(c Call) {
 	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))
 	first := f.put(fix.Fence, c.unlimited(), c.since, hold, r.host.Now())
 	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
-	changing := r.raft.HasLoggedChanges() || r.rangeState.Merge != nil || r.leading.Transferring()
+	changing := r.raft.HasLoggedChanges() || r.machine.State.Merge != nil || r.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case r.data.Holds.Holds() != nil && !r.clock.Due(patientUntil):
-		for h := range r.data.Holds.Holds().All() {
+	case r.machine.Data.Holds.Holds() != nil && !r.clock.Due(patientUntil):
+		for h := range r.machine.Data.Holds.Holds().All() {
 			if q.givesWay(h, c.Request.Read) { // its Commit may be behind another of the scan's fences
 				q.recoverHold(h)
 			}
@@ -107,7 +107,7 @@ func (q *requests) handleSeal(c Call) {
 		return
 	}
 	r.host.Schedule(r)
-	if read.Timestamp > max(r.env.Peers.Limit(), r.data.Closed) {
+	if read.Timestamp > max(r.env.Peers.Limit(), r.machine.Data.Closed) {
 		r.clock.WakeIn(followerTimeout)
 		q.park(c, "the timestamp is ahead of the clock")
 		return
@@ -119,6 +119,20 @@ func (q *requests) handleSeal(c Call) {
 		return
 	}
 	q.await(index, entry, []Call{c})
+}
+
+// sealApplied follows the entry that was proposed for a seal.
+func (q *requests) sealApplied(c Call) {
+	r := q.replica
+	if !r.machine.Span().Contains(c.Request.Key()) { // a split came first
+		q.retries = append(q.retries, c)
+		return
+	}
+	// A transaction that holds a key may have committed at any moment (R28).
+	read := c.Request.Read
+	responses := []seampb.Response{{Changed: r.machine.Written(read) > read.Fix.Since || r.machine.Data.Holds.Holds().Doubt(legOf(read)) != 0}}
+	q.bounded(c, &responses[0])
+	q.answers = append(q.answers, answers{[]Call{c}, responses})
 }
 
 // flushSeals logs the seals that were put off. Neither a write nor a change may overtake them: after
@@ -157,6 +171,6 @@ func (q *requests) fenced() bool {
 
 // bounded adds to a response the range's timestamp, and how far the range reaches.
 func (q *requests) bounded(c Call, response *seampb.Response) *seampb.Response {
-	_ = eval.Scan(nil, q.replica.desc().Span(), q.replica.data.Closed, c.Request.Read, response) // it reads no data
+	_ = eval.Scan(nil, q.replica.machine.Desc().Span(), q.replica.machine.Data.Closed, c.Request.Read, response) // it reads no data
 	return response
 }

@@ -1,36 +1,12 @@
 package replica
 
 import (
-	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
-
-// Attachment is what a snapshot carries of a range besides the entries under its keys.
-type Attachment struct {
-	tombstones mvcc.Tombstones
-	holds      *holds.Table
-}
-
-// encode returns the holds, each after its length, then a zero, and then the tombstones. An
-// empty attachment has no bytes.
-func (a Attachment) encode() []byte {
-	data := a.holds.Encode(nil)
-	if a.tombstones.Len() > 0 {
-		data = append(append(data, 0), a.tombstones.Encode()...)
-	}
-	return data
-}
-
-// DecodeAttachment takes a snapshot's, and does not keep data.
-func DecodeAttachment(data []byte) (a Attachment, err error) {
-	if a.holds, data, err = holds.Decode(data); err == nil && len(data) > 0 {
-		a.tombstones, err = mvcc.DecodeTombstones(data[1:])
-	}
-	return a, err
-}
 
 // PinSnapshot returns a snapshot for a store's replica, or nils if it no longer
 // needs one. The data is exactly that of the header's index. Call it on the worker.
@@ -43,40 +19,27 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	if !ok {
 		return nil, nil
 	}
-	h.RangeState, h.Progress, h.Attachment = r.rangeState.RangeState, new(r.progress()), Attachment{r.data.Tombstones, r.data.Holds}.encode()
+	r.machine.Describe(h, r.raft.Applied())
 	h.Sources, h.Compare = r.checker.lineage.from(r.env.Store), r.leading.NeedsWitness(store)
 	return h, data
 }
 
-// Comparison returns one for the snapshot that has the attachment, with nothing in it yet.
-func (a Attachment) Comparison(h *wire.SnapshotHeader) *mvcc.Comparison {
-	return mvcc.NewComparison(a.tombstones, h.Progress.GcThreshold)
-}
-
 // CompareWith includes the replica's data in a snapshot's comparison, if the snapshot must follow from it. Call it exclusively.
 func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
-	if !r.gate.State().HasData() || r.diverged() || r.data.GCThreshold > h.Progress.GcThreshold {
+	if !r.gate.State().HasData() || r.diverged() || r.machine.Data.GCThreshold > h.Progress.GcThreshold {
 		return
 	}
 	desc := h.RangeState.Range
-	earlier := r.desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
+	earlier := r.machine.Desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
 	if !earlier {
 		return
 	}
-	data, err := r.env.Engine.Pin(r.span.Intersect(desc.Span()), r.data.Tombstones)
+	data, err := r.env.Engine.Pin(r.machine.Span().Intersect(desc.Span()), r.machine.Data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)
 		return
 	}
-	c.Include(data, r.complete())
-}
-
-// complete returns the time up to which the replica has every write (R28).
-func (r *Replica) complete() int64 {
-	if unstored := r.data.Holds.Holds().Unstored(); unstored != 0 {
-		return min(r.data.Closed, unstored-1)
-	}
-	return r.data.Closed
+	c.Include(data, r.machine.Complete())
 }
 
 // SnapshotContradicted is told that a store has refused a snapshot, as its own data differs. Call it on the worker.
@@ -89,18 +52,19 @@ func (r *Replica) SnapshotContradicted(store uint64) {
 // BeginSnapshot stops the replica, destroys those that the snapshot subsumes, and returns
 // the records to write with the data, in one atomic step (R16). Call it exclusively, for a
 // snapshot that the group wants, and FinishSnapshot when that step is durable.
-func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment Attachment, subsumed []*Replica) []mvcc.MetaWrite {
-	var records metaList
+func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment apply.Attachment, subsumed []*Replica) []mvcc.MetaWrite {
+	var records apply.MetaList
 	for _, old := range subsumed {
 		old.destroy(&records, h.RangeState.Range)
 	}
 	r.snapshots++
-	attachment.holds.Arrived(r.host.Now())
+	data := attachment.Data(h.Progress)
+	data.Holds.Arrived(r.host.Now())
 	r.checker.lineage = descendsFrom(h.Sources)
 	r.checker.keeping.done = false // any copy is of other data
 	r.noCopy.Store(false)
 	r.beginInstall(&records, installation{
-		state: rangestate.State{RangeState: h.RangeState}, data: dataFrom(h.Progress, attachment),
+		state: rangestate.State{RangeState: h.RangeState}, data: data,
 		at: rangestate.Position{Index: h.Progress.Index, Term: h.Progress.Term}, leaderTerm: h.Term,
 	})
 	return records

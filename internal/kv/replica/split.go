@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"errors"
-
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -13,16 +10,12 @@ import (
 // applySplit hands part of the replica's keys to the right half. No data moves.
 // rangestate/split.go has the protocol.
 func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int64, owners Owners) error {
-	state := left.RightHalf()
-	desc := state.Range
-	r.setRangeState(left)
-	r.data.SizeStale = r.gc.sizeStale()
-	held := r.data.Holds
-	data := r.data.Divide(r.desc().Span(), desc.Span(), leftBytes)
-	state, err := legacy.Divide(state, &data, held)
-	if err := errors.Join(err, r.takeLegacy(legacy.Divide(left, &r.data, held))); err != nil {
+	state, data, err := r.machine.Split(left, leftBytes)
+	if err != nil {
 		return err
 	}
+	desc := state.Range
+	r.raft.SetState(r.machine.State)
 
 	right, err := owners.RightHalf(desc)
 	if err != nil {
@@ -61,6 +54,6 @@ func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int
 // lost. If a store installed this range while only a minority knew that the split
 // is committed, it would for ever refuse the rest's wider left half (R12).
 func (r *Replica) splitSettled() bool {
-	parent := r.host.Local(r.rangeState.Parent)
+	parent := r.host.Local(r.machine.State.Parent)
 	return r.raft.Applied().Index > rangestate.Origin.Index || parent == nil || !parent.View().RangeState.Unsettled(r.rangeID)
 }

@@ -19,9 +19,9 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 		report(nil, 0)
 		return nil
 	}
-	generation := r.desc().Generation
-	job := &searchJob{View: data, span: r.desc().Span(), data: r.data, byLive: byLive, settings: r.env.Settings()}
-	job.snapshotBytes, job.data.Holds = r.data.SnapshotBytes(), nil
+	generation := r.machine.Desc().Generation
+	job := &searchJob{View: data, span: r.machine.Span(), data: r.machine.Data, byLive: byLive, settings: r.env.Settings()}
+	job.snapshotBytes, job.data.Holds = r.machine.Data.SnapshotBytes(), nil
 	job.report = func(found *wire.Split) {
 		r.host.Post(func() {
 			if report(found, generation); r.raft.Leads() {

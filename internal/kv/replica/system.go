@@ -10,7 +10,7 @@ import (
 // The answer is committed state. A leader that has just been deposed may not have the latest.
 func (q *requests) handleSystemOp(c Call, op *seampb.SystemOp) {
 	r := q.replica
-	records := system.Records(r.rangeState.System)
+	records := system.Records(r.machine.State.System)
 	if _, changes := records.Apply(op.Update); !changes {
 		c.Respond(&seampb.Response{System: records.Under(op.Prefixes...)})
 		return

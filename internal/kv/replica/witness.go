@@ -71,9 +71,9 @@ type testimony struct {
 // generation is the last in which the replica was a member.
 func (r *Replica) generation() uint64 {
 	if r.raft.Removed() {
-		return r.desc().Generation - 1
+		return r.machine.Desc().Generation - 1
 	}
-	return r.desc().Generation
+	return r.machine.Desc().Generation
 }
 
 // DroppedUnheard reports whether the replica may be a voter that a later range has lost uncompared. Call it exclusively.
@@ -87,7 +87,7 @@ func (r *Replica) HasTestified(from []byte) bool {
 	if !r.gate.State().HasData() || r.doubted() { // the log has its opinion
 		return true
 	}
-	span := r.desc().Span().Intersect(keys.Span{Start: from})
+	span := r.machine.Span().Intersect(keys.Span{Start: from})
 	if span.Empty() {
 		return true
 	}
@@ -154,7 +154,7 @@ func (t *testimony) hasTwoOpinions(owned keys.Span) bool {
 
 // SourcesFor returns nil unless the replica has all the keys in question, and its sources go back to the asker's time. Call it on the worker.
 func (r *Replica) SourcesFor(q *wire.Custody) []uint64 {
-	if !r.gate.State().HasData() || !r.span.Covers(keys.Span{Start: q.Start, End: q.End}) || r.desc().Unheard > q.Generation {
+	if !r.gate.State().HasData() || !r.machine.Span().Covers(keys.Span{Start: q.Start, End: q.End}) || r.machine.Desc().Unheard > q.Generation {
 		return nil
 	}
 	return r.checker.lineage.from(r.env.Store)
@@ -187,7 +187,7 @@ func (r *Replica) testify(t *testimony) {
 	if t.question == nil {
 		t.question = &wire.Values{
 			Range: r.rangeID, Generation: r.generation(), Start: t.rest.Start, End: t.rest.End,
-			WrittenBy: r.complete(), ReadAt: max(r.complete(), r.data.GCThreshold),
+			WrittenBy: r.machine.Complete(), ReadAt: max(r.machine.Complete(), r.machine.Data.GCThreshold),
 		}
 	}
 	voters := slices.DeleteFunc(owner.Range.Voters(), func(store uint64) bool {
@@ -205,7 +205,7 @@ func (r *Replica) testify(t *testimony) {
 // answerValues ignores a question that it cannot answer now, as it will be repeated.
 func (r *Replica) answerValues(store uint64, q *wire.Values) {
 	able := func() bool {
-		return r.Supersedes(r.View(), q.Generation) && r.gate.State().HasData() && r.span.Contains(q.Start) && r.data.Closed >= q.WrittenBy
+		return r.Supersedes(r.View(), q.Generation) && r.gate.State().HasData() && r.machine.Span().Contains(q.Start) && r.machine.Data.Closed >= q.WrittenBy
 	}
 	from := asker{store, q.Range}
 	if r.witness.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
@@ -221,8 +221,8 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 			delete(r.witness.answering, from)
 			return nil
 		}
-		span := r.span.Intersect(keys.Span{Start: answer.Start, End: answer.End})
-		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, r.data.GCThreshold)
+		span := r.machine.Span().Intersect(keys.Span{Start: answer.Start, End: answer.End})
+		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, r.machine.Data.GCThreshold)
 		var read int
 		return r.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
 			if len(answer.Hashes) == pageHashes || read >= pageBytes {
@@ -263,7 +263,7 @@ func (r *Replica) takeValues(a *wire.Values) {
 			return nil
 		}
 		theirs, missing := a.Hashes, false
-		return r.scanValues(r.span.Intersect(keys.Span{Start: a.Start, End: a.End}), q.ReadAt, func(item *seampb.Item) bool {
+		return r.scanValues(r.machine.Span().Intersect(keys.Span{Start: a.Start, End: a.End}), q.ReadAt, func(item *seampb.Item) bool {
 			if len(theirs) > 0 && theirs[0] == hashValue(item) {
 				theirs = theirs[1:]
 			} else if a.ReadAt == a.WrittenBy {
@@ -311,7 +311,7 @@ func hashValue(item *seampb.Item) uint64 {
 
 // scanValues returns a job that visits some of the replica's values. It then tells the worker whether they could be read.
 func (r *Replica) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) storeenv.Job {
-	data, err := r.env.Engine.Pin(span, r.data.Tombstones)
+	data, err := r.env.Engine.Pin(span, r.machine.Data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)
 		return nil

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 const (
@@ -46,19 +49,19 @@ func (q *requests) handleWrite(c Call) {
 	switch now, sure := r.env.Peers.Time(); {
 	case !sure && !r.env.Peers.Vote():
 		q.awaitTime(c)
-	case w.Replay && w.Born > max(now+peers.Margin, r.data.Closed) && !r.env.Peers.Future(w.Born):
+	case w.Replay && w.Born > max(now+peers.Margin, r.machine.Data.Closed) && !r.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
 	case !q.admitWork(&c), w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case w.DeletesSpan() && tooManyTombstones(r.data.Tombstones, r.env.Settings().NodeMemory):
+	case w.DeletesSpan() && tooManyTombstones(r.machine.Data.Tombstones, r.env.Settings().NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
 	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
 	case r.leading.Transferring():
 		q.park(c, "leadership is being transferred")
-	case r.data.Holds.Holds() != nil && q.awaitHolds(c):
+	case r.machine.Data.Holds.Holds() != nil && q.awaitHolds(c):
 	default:
 		q.writes, q.lazyUntil = append(q.writes, c), 0
 		r.host.Schedule(r)
@@ -75,13 +78,13 @@ func (q *requests) proposeWaitingWrites() {
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 			return true
 		}
-		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, r.data.Closed) && c.Request.Write.Txn == nil
+		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, r.machine.Data.Closed) && c.Request.Write.Txn == nil
 		if early {
 			q.refuse(c, seampb.Error_BAD_BIRTH, "the write's birth or date is ahead of the clock")
 		}
 		return early
 	})
-	if r.data.Holds != nil {
+	if r.machine.Data.Holds != nil {
 		holdLast(calls)
 	}
 	for calls = q.rationScans(calls); len(calls) > 0; {
@@ -97,8 +100,8 @@ func (q *requests) proposeWaitingWrites() {
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {
-			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), &r.data)
-			writes.Spills = controller.Spills(r.env.Settings(), r.desc().Span(), &r.data)
+			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), &r.machine.Data)
+			writes.Spills = controller.Spills(r.env.Settings(), r.machine.Span(), &r.machine.Data)
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)
@@ -187,18 +190,52 @@ func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
 	return found
 }
 
-// putOff takes writes that their entry had no time for, on any replica.
-func (q *requests) putOff(calls []Call) {
-	for _, c := range calls {
-		switch {
-		case q.replica.host.Now() >= c.since+parkTimeout:
-			q.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
-		case c.TakesTurns(): // it needs another, or its like would be first in every entry
-			c.counted = false
-			q.replica.host.Resubmit(c)
+// takeResult is told what became of the calls that takeProposal returned.
+func (q *requests) takeResult(calls []Call, result apply.Result) {
+	r := q.replica
+	switch {
+	case r.machine.State.Frozen != nil:
+		q.retries = append(q.retries, calls...)
+	case calls[0].Request.Read != nil:
+		q.sealApplied(calls[0])
+	case r.doubted(): // they were proposed before the verdict, and the right replica may answer otherwise
+		q.giveUp(calls)
+	default:
+		q.takeFates(calls, result)
+	}
+}
+
+func (q *requests) takeFates(calls []Call, result apply.Result) {
+	answered := calls[:0]
+	for i, fate := range result.Fates {
+		switch c := &calls[i]; fate {
+		case apply.Done:
+			if c.Request.Write.Txn != nil {
+				q.applied(c.Request, &result.Responses[len(answered)])
+			}
+			answered = append(answered, *c)
+		case apply.Overtaken:
+			q.retries = append(q.retries, *c)
+		case apply.PutOff:
+			q.putOff(*c)
 		default:
-			q.retries = append(q.retries, c)
+			q.blocked(*c, fate == apply.NeedsKeyAlone)
 		}
+	}
+	q.answers = append(q.answers, answers{answered, result.Responses})
+	q.replica.env.Counters.Writes.Add(uint64(len(calls)))
+}
+
+// putOff takes a write that its entry had no time for, on any replica.
+func (q *requests) putOff(c Call) {
+	switch {
+	case q.replica.host.Now() >= c.since+parkTimeout:
+		q.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
+	case c.TakesTurns(): // it needs another, or its like would be first in every entry
+		c.counted = false
+		q.replica.host.Resubmit(c)
+	default:
+		q.retries = append(q.retries, c)
 	}
 }
 
@@ -219,4 +256,10 @@ func (q *requests) giveUp(calls []Call) {
 	for _, c := range calls {
 		q.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
 	}
+}
+
+// tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.
+func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
+	const each = 512 // besides its keys
+	return t.Bytes()+each*int64(t.Len()) >= memory.SpanDeletes(nodeMemory)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -102,7 +103,7 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 				return err
 			}
 		}
-		return s.env.EachReplicaTombstone(v.AddTombstone)
+		return apply.EachReplicaTombstone(s.env.Engine, v.AddTombstone)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -29,9 +30,9 @@ func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
 }
 
-func (w *worker) AfterLog(fn func())        { w.afterLog = append(w.afterLog, fn) }
-func (w *worker) Scratch() *replica.Scratch { return &w.scratch }
-func (w *worker) LogBatch() *raftlog.Batch  { return w.logBatch }
+func (w *worker) AfterLog(fn func())       { w.afterLog = append(w.afterLog, fn) }
+func (w *worker) Scratch() *apply.Scratch  { return &w.scratch }
+func (w *worker) LogBatch() *raftlog.Batch { return w.logBatch }
 
 func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
 func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays, g) }

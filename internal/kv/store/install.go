@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/snapshot/transfer"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -35,7 +36,7 @@ type installPlan struct {
 	target     *replica.Replica
 	subsumed   []*replica.Replica
 	clear      keys.Span
-	attachment replica.Attachment
+	attachment apply.Attachment
 	// retryUntil is set in a plan that has failed only for want of an answer.
 	retryUntil time.Duration
 }
@@ -63,7 +64,7 @@ func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)
 	w := s.workerOf(h.RangeState.Range.Id)
 	w.Post(func() {
 		w.exclusively(func() error {
-			attachment, err := replica.DecodeAttachment(h.Attachment)
+			attachment, err := apply.DecodeAttachment(h.Attachment)
 			found := witness{attachment.Comparison(h), s.Store}
 			if err == nil { // or it will not be installed
 				for _, held := range s.index.overlapping(h.RangeState.Range.Span()) {
@@ -152,7 +153,7 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 		plan.retryUntil = witness.AnswersDueBy(since)
 		return plan, fmt.Errorf("range %d has keys that are yet to be compared", witness.RangeID())
 	}
-	plan.attachment, err = replica.DecodeAttachment(h.Attachment)
+	plan.attachment, err = apply.DecodeAttachment(h.Attachment)
 	return plan, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -157,7 +158,7 @@ func (w *worker) stepAbsent(from raftgroup.Sender, m *wire.Message) {
 	if m.Control != nil {
 		return
 	}
-	tombstone, err := s.env.ReplicaTombstone(m.Range)
+	tombstone, err := apply.ReplicaTombstone(s.env.Engine, m.Range)
 	switch {
 	case err != nil:
 		s.fail(err)
@@ -175,7 +176,7 @@ func (w *worker) stepAbsent(from raftgroup.Sender, m *wire.Message) {
 
 func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 	s := w.store
-	tombstone, err := s.env.ReplicaTombstone(rangeID)
+	tombstone, err := apply.ReplicaTombstone(s.env.Engine, rangeID)
 	if err != nil {
 		s.fail(err)
 		return

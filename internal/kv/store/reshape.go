@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -21,7 +22,7 @@ func (s owners) Taken(desc *seampb.Descriptor) (bool, error) {
 	if r := s.index.get(desc.Id); r != nil && !bytes.Equal(r.View().Start, desc.Start) {
 		return true, nil
 	}
-	tombstone, err := s.env.ReplicaTombstone(desc.Id)
+	tombstone, err := apply.ReplicaTombstone(s.env.Engine, desc.Id)
 	if err != nil || tombstone.Proof == nil {
 		return false, err
 	}
@@ -39,7 +40,7 @@ func (s owners) RightHalf(desc *seampb.Descriptor) (*replica.Replica, error) {
 		}
 		return r, nil
 	}
-	tombstone, err := s.env.ReplicaTombstone(desc.Id)
+	tombstone, err := apply.ReplicaTombstone(s.env.Engine, desc.Id)
 	if err != nil || member.Replica <= tombstone.Replica {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -255,7 +256,7 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", ErrOtherFormat, err)
 	case pebble.IsCorruptionError(err), errors.Is(err, mvcc.ErrDamaged), errors.Is(err, raftlog.ErrCorrupt), errors.Is(err, storeenv.ErrCorrupt):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, mvcc.ErrOutOfOrder), errors.Is(err, replica.ErrUndecodable):
+	case errors.Is(err, mvcc.ErrCorrupt), errors.Is(err, mvcc.ErrOutOfOrder), errors.Is(err, apply.ErrUndecodable):
 		return fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -58,7 +59,7 @@ type worker struct {
 	replayAllowance      int
 	turns                turns
 
-	scratch  replica.Scratch
+	scratch  apply.Scratch
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
 	outbox   outbox

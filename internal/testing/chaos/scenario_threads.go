@@ -37,7 +37,7 @@ var (
 	fetchAim        = aim{[]string{"store/fetch.go:runFetch", "mvcc/get.go:committed", "mvcc/get.go:version"}, 50, 50 * time.Millisecond}
 	longFetchAim    = aim{[]string{"store/fetch.go:runFetch"}, 30, 300 * time.Millisecond}
 	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/sync.go"}, 100, 20 * time.Millisecond}
-	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "replica/holdread.go", "replica/holdrecords.go", "replica/contention.go",
+	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "replica/holdread.go", "replica/apply/holdrecords.go", "replica/contention.go",
 		"replica/lifecycle/gate.go"}, 100, 50 * time.Millisecond}
 )
 

@@ -1,4 +1,4 @@
-package replica
+package apply
 
 import (
 	"slices"
@@ -30,24 +30,24 @@ type lastWrite struct {
 }
 
 // lastWrites tiles the range with what is known of its writes.
-func (r *Replica) lastWrites() []lastWrite {
-	if l := r.lastWritten; l.generation == r.desc().Generation && l.closed == r.data.Closed && l.parts != nil {
+func (m *Machine) lastWrites() []lastWrite {
+	if l := m.lastWritten; l.generation == m.Desc().Generation && l.closed == m.Data.Closed && l.parts != nil {
 		return l.parts
 	}
-	return []lastWrite{{r.desc().Span(), r.data.Closed}}
+	return []lastWrite{{m.Desc().Span(), m.Data.Closed}}
 }
 
 // keepLastWrites carries the parts over an entry that wrote nothing.
-func (r *Replica) keepLastWrites(parts ...[]lastWrite) {
-	r.lastWritten = lastWriteCache{r.desc().Generation, r.data.Closed, slices.Concat(parts...)}
-	if len(r.lastWritten.parts) > maxLastWrites {
-		r.lastWritten = lastWriteCache{}
+func (m *Machine) keepLastWrites(parts ...[]lastWrite) {
+	m.lastWritten = lastWriteCache{m.Desc().Generation, m.Data.Closed, slices.Concat(parts...)}
+	if len(m.lastWritten.parts) > maxLastWrites {
+		m.lastWritten = lastWriteCache{}
 	}
 }
 
-// written returns a timestamp after which the range has written to none of a read's keys.
-func (r *Replica) written(read *seampb.Read) (latest int64) {
-	for _, p := range r.lastWrites() {
+// Written returns a timestamp after which the range has written to none of a read's keys.
+func (m *Machine) Written(read *seampb.Read) (latest int64) {
+	for _, p := range m.lastWrites() {
 		if p.Overlaps(eval.SpanOf(read)) {
 			latest = max(latest, p.written)
 		}

@@ -1,10 +1,9 @@
-package replica
+package apply
 
 import (
 	"fmt"
 	"testing"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -15,7 +14,7 @@ func TestEachSpanDeleteWritesOneRecord(t *testing.T) {
 	saved := map[string]bool{}
 	save := func(wantWrites int) {
 		t.Helper()
-		var writes metaList
+		var writes MetaList
 		records.update(&writes, 1, set)
 		for _, w := range writes {
 			if saved[string(w.Key)] = true; w.Value == nil {
@@ -43,7 +42,7 @@ func TestALateSpanDeleteWritesFewRecords(t *testing.T) {
 	for i := range int64(1000) {
 		ts := 10*i + 100 - i%2*25 // every other one is beneath the last
 		set = set.Add(keys.Span{Start: []byte("q"), End: fmt.Append(nil, "q", i)}, ts)
-		var writes metaList
+		var writes MetaList
 		records.add(&writes, 1, set)
 		for _, w := range writes {
 			saved[string(w.Key)] = w.Value != nil
@@ -51,14 +50,5 @@ func TestALateSpanDeleteWritesFewRecords(t *testing.T) {
 		if len(writes) > 4 || len(saved) != set.Len() {
 			t.Fatalf("%d writes left %d records of %d tombstones", len(writes), len(saved), set.Len())
 		}
-	}
-}
-
-func TestATransactionsSpanDeleteIsOne(t *testing.T) {
-	span := &seampb.Leg{End: []byte("z")}
-	w := &seampb.Write{Mutation: new(seampb.Mutation), Txn: &seampb.TxnCommand{Legs: []*seampb.Leg{span}}}
-	reads := w.DeletesSpan()
-	if span.Writes = []*seampb.LegWrite{{Kind: seampb.Step_DELETE}}; reads || !w.DeletesSpan() {
-		t.Fatalf("a leg that reads a span counts: %v; one that deletes it: %v", reads, w.DeletesSpan())
 	}
 }

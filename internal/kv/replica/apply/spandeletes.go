@@ -1,9 +1,8 @@
-package replica
+package apply
 
 import (
 	"math"
 
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -11,8 +10,8 @@ import (
 // of its own, so that one more costs the same however many there are.
 type spanDeleteRecords struct{ saved mvcc.Tombstones }
 
-func (t *spanDeleteRecords) load(env *Env, rangeID uint64) error {
-	return env.readRecord(spanDeleteRecord, rangeID, func(value []byte) error {
+func (t *spanDeleteRecords) load(engine *mvcc.Engine, rangeID uint64) error {
+	return readRecord(engine, spanDeleteRecord, rangeID, func(value []byte) error {
 		one, err := mvcc.DecodeTombstones(value)
 		t.saved = t.saved.Join(one)
 		return err
@@ -21,7 +20,7 @@ func (t *spanDeleteRecords) load(env *Env, rangeID uint64) error {
 
 // update takes a set that differs from the saved one only in having newer
 // tombstones, or in lacking the oldest.
-func (t *spanDeleteRecords) update(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
+func (t *spanDeleteRecords) update(w MetaWriter, rangeID uint64, now mvcc.Tombstones) {
 	dropped := int64(math.MaxInt64)
 	if now.Len() > 0 {
 		dropped = now.Oldest() - 1
@@ -32,7 +31,7 @@ func (t *spanDeleteRecords) update(w metaWriter, rangeID uint64, now mvcc.Tombst
 
 // add takes a set that has all the saved tombstones, and more. A Resolve may have put one
 // beneath the newest, so it goes back in time until it has passed all that are new.
-func (t *spanDeleteRecords) add(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
+func (t *spanDeleteRecords) add(w MetaWriter, rangeID uint64, now mvcc.Tombstones) {
 	after, added := t.saved.Newest(), now.Len()-t.saved.Len()
 	for back := int64(1); after > 0 && now.LenAfter(after)-t.saved.LenAfter(after) < added; back *= 2 {
 		after = max(after-back, 0)
@@ -40,7 +39,7 @@ func (t *spanDeleteRecords) add(w metaWriter, rangeID uint64, now mvcc.Tombstone
 	t.saveAfter(w, rangeID, now, after)
 }
 
-func (t *spanDeleteRecords) saveAfter(w metaWriter, rangeID uint64, now mvcc.Tombstones, after int64) {
+func (t *spanDeleteRecords) saveAfter(w MetaWriter, rangeID uint64, now mvcc.Tombstones, after int64) {
 	now.EncodeEach(after, math.MaxInt64, func(name, data []byte) { w.SetMeta(spanDeleteKey(rangeID, name), data) })
 	t.saved = now
 }
@@ -50,13 +49,7 @@ func spanDeleteKey(rangeID uint64, name []byte) []byte {
 }
 
 // replace takes any set.
-func (t *spanDeleteRecords) replace(w metaWriter, rangeID uint64, now mvcc.Tombstones) {
+func (t *spanDeleteRecords) replace(w MetaWriter, rangeID uint64, now mvcc.Tombstones) {
 	t.update(w, rangeID, mvcc.Tombstones{})
 	t.update(w, rangeID, now)
-}
-
-// tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.
-func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
-	const each = 512 // besides its keys
-	return t.Bytes()+each*int64(t.Len()) >= memory.SpanDeletes(nodeMemory)
 }

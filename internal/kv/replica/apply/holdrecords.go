@@ -1,17 +1,18 @@
-package replica
+package apply
 
 import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // holdRecords keeps a replica's holds and decisions in the engine, in the same batch as its
 // progress (R31). A split, a merge or a snapshot makes a new table, and all else changes the old.
 type holdRecords struct{ saved *holds.Table }
 
-func (h *holdRecords) load(env *Env, rangeID uint64, now time.Duration) error {
-	err := env.readRecord(holdRecord, rangeID, func(record []byte) error {
+func (h *holdRecords) load(engine *mvcc.Engine, rangeID uint64, now time.Duration) error {
+	err := readRecord(engine, holdRecord, rangeID, func(record []byte) error {
 		if h.saved == nil {
 			h.saved = new(holds.Table)
 		}
@@ -21,8 +22,8 @@ func (h *holdRecords) load(env *Env, rangeID uint64, now time.Duration) error {
 	return err
 }
 
-func (r *Replica) saveHolds(w metaWriter, now *holds.Table) {
-	h, prefix := &r.holdRecords, appendRecordKey(r.host.Scratch().holds[:0], holdRecord, r.rangeID)
+func (m *Machine) saveHolds(w MetaWriter, s *Scratch, now *holds.Table) {
+	h, prefix := &m.holdRecords, appendRecordKey(s.holds[:0], holdRecord, m.rangeID)
 	if now != h.saved {
 		h.saved.Erase(w, prefix)
 		now.SaveAll(w, prefix)

@@ -1,0 +1,155 @@
+package apply
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// MaxHandled is how many bytes of stored values an entry may copy or examine before it
+// takes no more writes, and a round before it takes no more entries. Without it, a few
+// kilobytes of log could ask every replica for gigabytes, at each start. Replicas must agree on it.
+const MaxHandled = 4 << 20
+
+// Entry is a committed entry of the log.
+type Entry struct {
+	rangestate.Position
+	Change *wire.Change
+	// Writes is what Decode makes of Encoded.
+	Encoded []byte
+	Writes  *wire.Writes
+	// Now is the replica's monotonic clock, which only dates its holds.
+	Now time.Duration
+	// Awaited asks for responses.
+	Awaited bool
+}
+
+// Result is what an entry did.
+type Result struct {
+	// Changed is set if its change took effect on the machine's State.
+	Changed bool
+	// Fates has one for each of its writes, and lasts until the Scratch is next used.
+	Fates []Fate
+	// Responses has one for each write that is Done, if they were awaited.
+	Responses []seampb.Response
+}
+
+// Fate is what became of a write. Any but Done has changed nothing on any replica, and may be tried again.
+type Fate uint8
+
+const (
+	// Done writes were evaluated.
+	Done Fate = iota
+	// Overtaken writes came after a Freeze, or after a split that took their key.
+	Overtaken
+	// PutOff writes came after their entry had reached MaxHandled.
+	PutOff
+	// Blocked writes met a hold (R27).
+	Blocked
+	// NeedsKeyAlone is Blocked for an awaited add that could not be reserved beside the others (R29).
+	NeedsKeyAlone
+)
+
+// Decode returns the writes in an entry, or nil. They last until it is next called
+// with that Scratch. It changes nothing, so an entry that it refuses is not half applied.
+func (m *Machine) Decode(s *Scratch, encoded []byte) (*wire.Writes, error) {
+	if encoded == nil || m.State.Legacy != nil {
+		return nil, nil
+	}
+	writes, err := s.decoder.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range writes.Writes {
+		if invalid := eval.ValidateWrite(w); invalid != nil {
+			return nil, errors.New(invalid.Message)
+		}
+	}
+	return writes, nil
+}
+
+// Apply puts the next entry in the batch. A split and a Commit are for Split and Merge instead.
+// After an error the batch and the machine must be dropped.
+func (m *Machine) Apply(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
+	switch {
+	case e.Change != nil:
+		return Result{Changed: m.applyChange(e.Change, e.Position)}, nil
+	case m.State.Frozen != nil:
+		return Result{Fates: slices.Repeat([]Fate{Overtaken}, len(e.Writes.GetWrites()))}, nil
+	case m.State.Legacy != nil:
+		return Result{}, m.applyLegacy(b, e)
+	case e.Writes == nil:
+	case len(e.Writes.Writes) == 0:
+		m.advance(e.Writes.Proposed)
+	default:
+		return m.applyWrites(b, s, e)
+	}
+	return Result{}, nil
+}
+
+func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
+	proposed := eval.Proposal{At: e.Writes.Proposed, Latest: e.Writes.Latest, Spills: e.Writes.Spills, NamesFull: e.Writes.NamesFull, Applied: e.Now}
+	result, handled, done := Result{Fates: s.fates[:0]}, m.Data.Handled, 0
+	if e.Awaited {
+		result.Responses = make([]seampb.Response, len(e.Writes.Writes))
+	}
+	for _, w := range e.Writes.Writes {
+		fate := Overtaken
+		switch {
+		case !m.span.Contains(w.Key):
+		case m.Data.Handled-handled > MaxHandled:
+			fate = PutOff
+		default:
+			var response *seampb.Response
+			if e.Awaited {
+				response = &result.Responses[done]
+			}
+			switch blocked, err := eval.Write(b, &m.Data, m.span, proposed, w, response); {
+			case err != nil:
+				return Result{}, err
+			case !blocked:
+				fate, done = Done, done+1
+			case e.Awaited && !eval.Blocked(m.Data.Holds.Holds(), w, false):
+				fate = NeedsKeyAlone
+			default:
+				fate = Blocked
+			}
+		}
+		result.Fates = append(result.Fates, fate)
+	}
+	s.fates = result.Fates
+	return result, nil
+}
+
+// advance applies an entry that only raises the closed timestamp.
+func (m *Machine) advance(to int64) {
+	parts := m.lastWrites()
+	m.Data.Closed = max(m.Data.Closed, to)
+	m.keepLastWrites(parts)
+}
+
+// applyChange reports whether the State has changed. Package rangestate says how.
+func (m *Machine) applyChange(c *wire.Change, at rangestate.Position) bool {
+	old := m.State
+	if c.Thresholds != nil && old.Frozen == nil {
+		m.raiseThresholds(c.Thresholds)
+	}
+	m.setState(old.Apply(c, at))
+	return m.State != old
+}
+
+func (m *Machine) raiseThresholds(t *wire.Thresholds) {
+	d := &m.Data
+	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
+	d.DatedThreshold, d.CallThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated), max(d.CallThreshold, t.Calls)
+	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold, d.CallThreshold)
+	if d.RaiseDoubt(t.Doubt); t.ClearDoubt {
+		d.ClearDoubt()
+	}
+}
