@@ -15,7 +15,7 @@ import (
 // check does not wait for its turn. It has done its work once such a voter vouches for the leader.
 //
 // If no such voter is at hand, the one that is refilled may be the last. It then compares what it can as the snapshot arrives.
-// One that is dropped meanwhile compares before it clears its keys, which is in replica/witness.go.
+// One that is dropped meanwhile compares before it clears its keys, which is in replica/consistency/compare.go.
 
 // vouching is how far the leader has got with that.
 type vouching struct {

@@ -42,13 +42,13 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			break
 		}
 		if e.Writes != nil && r.requests.proposedAt(e.Position) == nil && !wire.Intact(e.Writes) {
-			r.checker.noteDamagedEntry(b, e.Index)
+			r.checker.NoteDamagedEntry(b, e.Index)
 		}
 		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
 		}
 		if e.Change.GetCheck() {
-			r.checker.due = e.Change
+			r.checker.NoteCheck(e.Change)
 			break
 		}
 		scanned = slices.ContainsFunc(writes.GetWrites(), eval.Scans)
@@ -154,11 +154,9 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 	r.changed = false
 	r.raft.ReleaseApplied()
 	r.checkpoint()
-	if r.checker.due != nil {
-		r.checker.takeDigest()
-	}
+	r.checker.TakeDigest()
 	if changed {
-		r.checker.takeVerdict(before.RangeState)
+		r.checker.TakeVerdict(before.RangeState)
 	}
 	r.meter.Weigh(r.host.Now(), r.machine.Data.LiveBytes, r.env.Settings())
 	r.gc.consider()

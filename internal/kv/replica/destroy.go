@@ -75,10 +75,10 @@ func (r *Replica) Remove(b *mvcc.Batch, proof *Dismissal) (removed bool, err err
 	if r.gate.State() == lifecycle.Installing || r.gate.State() >= lifecycle.Destroyed || r.PinnedBy() != nil {
 		return false, nil
 	}
-	since := cmp.Or(r.custody.dismissedAt, r.host.Now())
-	r.custody.dismissedAt = since
-	heard := r.HasTestified(nil)
-	if by := proof.by; by == nil && !r.MayClear(nil, since) || len(by.GetEnd()) > 0 && !r.MayClear(by.End, since) || !heard {
+	since := cmp.Or(r.dismissedAt, r.host.Now())
+	r.dismissedAt = since
+	heard := r.handover.HasTestified(nil)
+	if by := proof.by; by == nil && !r.handover.MayClear(nil, since) || len(by.GetEnd()) > 0 && !r.handover.MayClear(by.End, since) || !heard {
 		return false, nil
 	}
 	r.destroy(b, proof.by)

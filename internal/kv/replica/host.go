@@ -6,6 +6,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
+	"github.com/seamkv/seam/internal/kv/replica/consistency"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -14,7 +15,7 @@ import (
 type Env struct {
 	storeenv.Env
 	Pacing    *controller.Pacing
-	Keep      Keeper
+	Keep      consistency.Keeper
 	Recoverer Recoverer
 
 	// holdBytes is what the holds and decisions of all the replicas take.

@@ -64,5 +64,5 @@ func (r *Replica) finishInstall(campaignDelay time.Duration) {
 
 func (r *Replica) saveAll(w apply.MetaWriter) {
 	r.machine.SaveAll(w, r.host.Scratch(), r.raft.Applied())
-	r.checker.save(w)
+	r.checker.Save(w)
 }

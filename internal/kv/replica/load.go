@@ -46,7 +46,7 @@ func LoadAll(env *Env, hostOf func(rangeID uint64) Host) ([]*Replica, error) {
 func loadInitialized(env *Env, host Host, state rangestate.State) (*Replica, error) {
 	r := newReplica(env, host, state.Range.Id)
 	applied, err := r.machine.Load(env.Engine, state, host.Now())
-	if err := errors.Join(err, r.checker.load()); err != nil {
+	if err := errors.Join(err, r.checker.Load()); err != nil {
 		return nil, err
 	}
 	r.raft.SetState(state)

@@ -84,7 +84,7 @@ func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Co
 	}
 	r.raft.SetState(r.machine.State)
 	r.gc.collectedTo = min(r.gc.collectedTo, right.gc.collectedTo)
-	r.checker.lineage = descendsFrom(r.checker.lineage.sources, right.checker.lineage.sources)
+	r.checker.DescendFrom(r.checker, right.checker)
 	r.meter.NoteMerge(&right.meter)
 	if right.machine.Data.Closed != c.Closed {
 		// Unlike the rest, this depends on the data, so the leader's or this one's is wrong.

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // forRaft is the replica as raftgroup.Owner, which documents the methods.
@@ -121,3 +123,9 @@ func (c forController) HasCommitted(rangeID uint64) bool {
 func (c forController) FindSplit(halveLive func() bool, report func(*wire.Split, uint64)) {
 	c.r.host.Background(storeenv.Urgent, func() storeenv.Job { return c.r.startSplitSearch(halveLive(), report) })
 }
+
+// forConsistency is the replica as consistency.Owner, which documents the methods.
+type forConsistency struct{ r *Replica }
+
+func (o forConsistency) Pin(span keys.Span) (*mvcc.View, bool) { return o.r.pinSpan(span) }
+func (o forConsistency) CollectIfObsolete()                    { o.r.collectIfObsolete() }

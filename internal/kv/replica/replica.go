@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
+	"github.com/seamkv/seam/internal/kv/replica/consistency"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -30,9 +32,9 @@ type Replica struct {
 	changed bool
 	// backlogged is set if applying stopped for lack of time.
 	backlogged bool
-	custody    custody
-	witness    witness
-	counted    counted
+	// dismissedAt is when it was first to be removed, or 0.
+	dismissedAt time.Duration
+	counted     counted
 	// countedHolds is its part of Env.holdBytes.
 	countedHolds int64
 	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
@@ -42,7 +44,8 @@ type Replica struct {
 	requests requests
 	ahead    lookahead
 	gc       collector
-	checker  checker
+	checker  *consistency.Checker
+	handover *consistency.Handover
 
 	// Queued is the worker's mark that the replica is in its list for the round.
 	Queued bool
@@ -60,8 +63,6 @@ type front struct {
 	meter     controller.Meter
 	// timeouts counts what NoteTimeout is told of.
 	timeouts atomic.Uint64
-	// noCopy is set while the replica owes a copy of its data that it cannot keep.
-	noCopy atomic.Bool
 }
 
 // leadership is what a replica has only while it leads, for one term.
@@ -88,7 +89,10 @@ func newReplica(env *Env, host Host, rangeID uint64) *Replica {
 	r.clock = storeenv.NewAlarm(host, r)
 	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
 	r.meter.Begin(host.Now(), r.env.Peers.Witnessed())
-	r.requests.replica, r.gc.replica, r.checker.replica = r, r, r
+	r.requests.replica, r.gc.replica = r, r
+	r.checker, r.handover = consistency.New(consistency.Config{
+		Env: &env.Env, Host: host, Group: &r.raft, Owner: forConsistency{r}, Gate: &r.gate, Machine: &r.machine, Keeper: env.Keep, RangeID: rangeID,
+	})
 	return r
 }
 
@@ -100,6 +104,9 @@ func (r *Replica) ID() uint64 { return r.raft.ID() }
 
 // Raft returns the replica's group, whose methods say where they may be called from.
 func (r *Replica) Raft() *raftgroup.Group { return &r.raft }
+
+// Handover returns the part that says when the replica may lose keys.
+func (r *Replica) Handover() *consistency.Handover { return r.handover }
 
 // Load is the requests a second that the replica has seen lately. It may be
 // called from anywhere.
@@ -117,22 +124,7 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.raft.TakeSurveyAnswer(c.Origin, c.SurveyAnswer)
 	case c.FrozenQuestion != nil:
 		r.reportFrozen(c.Origin)
-	case c.DigestQuestion != nil:
-		r.checker.answerDigest(c.Origin, c.DigestQuestion)
-	case c.SourcesQuestion:
-		r.tell(c.Origin, r.rangeID, &wire.Control{SourcesAnswer: &wire.Digest{Sources: r.checker.lineage.from(r.env.Store)}})
-	case c.DigestAgreed != nil:
-		r.checker.takeAgreement(c.DigestAgreed)
-	case c.ValuesQuestion != nil:
-		r.answerValues(c.Origin, c.ValuesQuestion)
-	case c.ValuesAnswer != nil:
-		r.takeValues(c.ValuesAnswer)
-	case c.Objection != nil && r.gate.State().HasData() && r.machine.State.HasHeard(c.Origin, c.Objection.Generation):
-		r.tell(c.Origin, c.Objection.Range, &wire.Control{ObjectionHeard: c.Objection.CloneVT()})
-	case c.ObjectionHeard != nil:
-		r.takeObjectionHeard(c.ObjectionHeard)
-	case c.KeepCopy != 0:
-		r.checker.keepCopy(c.Origin, c.KeepCopy)
+	case r.checker.Step(c), r.handover.Step(c):
 	case r.raft.Serving(), c.CopyKept != 0 && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot
 		r.leading.Step(c)
 	case c.Frozen != nil && c.Origin == r.env.Store:
@@ -212,7 +204,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.Snapshots,
 		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
 	}
-	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.noCopy.Load()
+	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.checker.NoCopy()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing
 	info.Complete = cmp.Or(v.Holds.Unstored(), v.Closed) // R28

@@ -227,3 +227,16 @@ func (q *requests) release() {
 	q.proposed, q.writes, q.retries = nil, nil, nil
 	q.unpark()
 }
+
+// answersInDispute reports whether a disputed range may serve a read. A digest tells only of its own replica.
+func answersInDispute(read *seampb.Read) bool {
+	return read.Shape == seampb.Read_DIGEST || read.Shape == seampb.Read_BOUNDS && read.Fix == nil
+}
+
+// disputes reports whether a dispute keeps the range from serving a request.
+func (r *Replica) disputes(request *seampb.Request) bool {
+	return r.machine.State.GetDisputed() &&
+		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
+}
+
+const whyDisputed = "its replicas hold different data, and nothing shows which is right"

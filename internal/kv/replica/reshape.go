@@ -54,7 +54,7 @@ func (r *Replica) Reshape(b *mvcc.Batch, owners Owners) error {
 		if err != nil {
 			return err
 		}
-		if right == nil && !r.HasTestified(e.Change.Split.Key) { // its keys would be cleared (R22)
+		if right == nil && !r.handover.HasTestified(e.Change.Split.Key) { // its keys would be cleared (R22)
 			r.clock.WakeIn(peers.Interval)
 			return nil
 		}

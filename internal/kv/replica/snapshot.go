@@ -20,7 +20,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 		return nil, nil
 	}
 	r.machine.Describe(h, r.raft.Applied())
-	h.Sources, h.Compare = r.checker.lineage.from(r.env.Store), r.leading.NeedsWitness(store)
+	h.Sources, h.Compare = r.checker.Sources(), r.leading.NeedsWitness(store)
 	return h, data
 }
 
@@ -60,9 +60,7 @@ func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment apply.Attachm
 	r.snapshots++
 	data := attachment.Data(h.Progress)
 	data.Holds.Arrived(r.host.Now())
-	r.checker.lineage = descendsFrom(h.Sources)
-	r.checker.keeping.done = false // any copy is of other data
-	r.noCopy.Store(false)
+	r.checker.Refill(h.Sources)
 	r.beginInstall(&records, installation{
 		state: rangestate.State{RangeState: h.RangeState}, data: data,
 		at: rangestate.Position{Index: h.Progress.Index, Term: h.Progress.Term}, leaderTerm: h.Term,

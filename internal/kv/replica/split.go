@@ -25,7 +25,7 @@ func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int
 	r.saveAll(b)
 	if right != nil {
 		r.meter.NoteSplit(r.host.Now(), &right.meter)
-		right.checker.lineage = descendsFrom(r.checker.lineage.sources)
+		right.checker.DescendFrom(r.checker)
 		right.beginInstall(b, installation{state: state, data: data, at: rangestate.Origin})
 	} else {
 		r.meter.NoteSplit(r.host.Now(), nil)

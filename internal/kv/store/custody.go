@@ -16,7 +16,7 @@ func (w *worker) answerCustody(from raftgroup.Sender, rangeID uint64, q *wire.Cu
 	if s.supersedes(keys.Span{Start: q.Start, End: q.End}, q.Generation) {
 		answer := q.CloneVT()
 		if r := w.Local(rangeID); r != nil && !s.Damaged() {
-			answer.Sources = r.SourcesFor(q)
+			answer.Sources = r.Handover().SourcesFor(q)
 		}
 		w.Answer(from, s.env.Control(0, &wire.Control{CustodyAnswer: answer})) // it is the store's word, and no range's
 	}
@@ -29,7 +29,7 @@ func (s *Store) supersedes(span keys.Span, generation uint64) bool {
 			return false
 		}
 		v := r.View()
-		if !r.Supersedes(v, generation) || !v.Span.Contains(span.Start) {
+		if !r.Handover().Supersedes(v, generation) || !v.Span.Contains(span.Start) {
 			return false
 		}
 		if v.Span.Covers(span) {
@@ -42,6 +42,6 @@ func (s *Store) supersedes(span keys.Span, generation uint64) bool {
 
 func (s *Store) takeCustody(answer *wire.Custody) {
 	if r := s.index.get(answer.Range); r != nil {
-		s.workerOf(answer.Range).Post(func() { r.TakeCustody(answer) })
+		s.workerOf(answer.Range).Post(func() { r.Handover().TakeCustody(answer) })
 	}
 }

@@ -145,12 +145,12 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 		plan.subsumed = append(plan.subsumed, held.Value)
 	}
 	witness := unheard(desc, plan.subsumed, widest)
-	if widest != nil && !widest.MayClear(desc.End, since) {
-		plan.retryUntil = widest.AnswersDueBy(since)
+	if widest != nil && !widest.Handover().MayClear(desc.End, since) {
+		plan.retryUntil = widest.Handover().AnswersDueBy(since)
 		return plan, fmt.Errorf("range %d may have the last copy of the keys beyond it", widest.RangeID())
 	}
 	if witness != nil {
-		plan.retryUntil = witness.AnswersDueBy(since)
+		plan.retryUntil = witness.Handover().AnswersDueBy(since)
 		return plan, fmt.Errorf("range %d has keys that are yet to be compared", witness.RangeID())
 	}
 	plan.attachment, err = apply.DecodeAttachment(h.Attachment)
@@ -160,11 +160,11 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 // unheard returns a replica that must first compare keys which a snapshot would take from it (R22), or nil. They all set about it.
 func unheard(desc *seampb.Descriptor, subsumed []*replica.Replica, widest *replica.Replica) (witness *replica.Replica) {
 	for _, r := range subsumed {
-		if r.DroppedUnheard(desc) && !r.HasTestified(nil) {
+		if r.Handover().DroppedUnheard(desc) && !r.Handover().HasTestified(nil) {
 			witness = r
 		}
 	}
-	if widest != nil && !widest.HasTestified(desc.End) {
+	if widest != nil && !widest.Handover().HasTestified(desc.End) {
 		witness = widest
 	}
 	return witness

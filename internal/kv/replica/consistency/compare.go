@@ -1,4 +1,4 @@
-package replica
+package consistency
 
 import (
 	"bytes"
@@ -69,63 +69,63 @@ type testimony struct {
 }
 
 // generation is the last in which the replica was a member.
-func (r *Replica) generation() uint64 {
-	if r.raft.Removed() {
-		return r.machine.Desc().Generation - 1
+func (h *Handover) generation() uint64 {
+	if h.raft.Removed() {
+		return h.machine.Desc().Generation - 1
 	}
-	return r.machine.Desc().Generation
+	return h.machine.Desc().Generation
 }
 
 // DroppedUnheard reports whether the replica may be a voter that a later range has lost uncompared. Call it exclusively.
-func (r *Replica) DroppedUnheard(later *seampb.Descriptor) bool {
-	return later.GetUnheard() > r.generation()
+func (h *Handover) DroppedUnheard(later *seampb.Descriptor) bool {
+	return later.GetUnheard() > h.generation()
 }
 
 // HasTestified reports whether the replica's keys from one on have shown all that they can. If not it
 // sets about that, so a later call will succeed. Call it exclusively.
-func (r *Replica) HasTestified(from []byte) bool {
-	if !r.gate.State().HasData() || r.doubted() { // the log has its opinion
+func (h *Handover) HasTestified(from []byte) bool {
+	if !h.gate.State().HasData() || h.machine.State.Doubts(h.raft.ID()) { // the log has its opinion
 		return true
 	}
-	span := r.machine.Span().Intersect(keys.Span{Start: from})
+	span := h.machine.Span().Intersect(keys.Span{Start: from})
 	if span.Empty() {
 		return true
 	}
-	t := r.testimony()
+	t := h.testimony()
 	if t == nil || bytes.Compare(span.Start, t.first) < 0 {
-		t = &testimony{applied: r.raft.Applied().Index, first: span.Start, rest: span, custodians: map[string][]*wire.Custody{}}
-		r.witness.testimony = t
+		t = &testimony{applied: h.raft.Applied().Index, first: span.Start, rest: span, custodians: map[string][]*wire.Custody{}}
+		h.witness.testimony = t
 	}
-	if r.nextToCompare(t); t.done && (t.objected == nil || t.keeping.done) {
+	if h.nextToCompare(t); t.done && (t.objected == nil || t.keeping.done) {
 		return true
 	}
-	r.host.Post(func() {
-		if r.testify(t); r.testimony() == t && t.done && t.objected != nil {
-			r.checker.keep(&t.keeping, *t.objected, r.collectIfObsolete)
+	h.host.Post(func() {
+		if h.testify(t); h.testimony() == t && t.done && t.objected != nil {
+			h.checker.keep(&t.keeping, *t.objected, h.owner.CollectIfObsolete)
 		}
 	})
 	return false
 }
 
 // testimony returns nil unless one is under way for the present data.
-func (r *Replica) testimony() *testimony {
-	if t := r.witness.testimony; t != nil && r.gate.State().HasData() && t.applied == r.raft.Applied().Index {
+func (h *Handover) testimony() *testimony {
+	if t := h.witness.testimony; t != nil && h.gate.State().HasData() && t.applied == h.raft.Applied().Index {
 		return t
 	}
 	return nil
 }
 
 // nextToCompare passes over the keys that need no witness, and returns the range that has the next, if that is known.
-func (r *Replica) nextToCompare(t *testimony) *seampb.Route {
+func (h *Handover) nextToCompare(t *testimony) *seampb.Route {
 	for !t.done {
-		owner := r.env.Directory.Lookup(t.rest.Start)
+		owner := h.env.Directory.Lookup(t.rest.Start)
 		desc := owner.GetRange()
 		switch {
-		case desc.GetGeneration() <= r.generation():
+		case desc.GetGeneration() <= h.generation():
 			return nil
-		case t.contradicted, r.DroppedUnheard(desc):
+		case t.contradicted, h.DroppedUnheard(desc):
 			return owner
-		case slices.Contains(desc.Voters(), r.env.Store) && !t.hasTwoOpinions(desc.Span()):
+		case slices.Contains(desc.Voters(), h.env.Store) && !t.hasTwoOpinions(desc.Span()):
 			return owner
 		}
 		t.passTo(desc.End)
@@ -153,31 +153,31 @@ func (t *testimony) hasTwoOpinions(owned keys.Span) bool {
 }
 
 // SourcesFor returns nil unless the replica has all the keys in question, and its sources go back to the asker's time. Call it on the worker.
-func (r *Replica) SourcesFor(q *wire.Custody) []uint64 {
-	if !r.gate.State().HasData() || !r.machine.Span().Covers(keys.Span{Start: q.Start, End: q.End}) || r.machine.Desc().Unheard > q.Generation {
+func (h *Handover) SourcesFor(q *wire.Custody) []uint64 {
+	if !h.gate.State().HasData() || !h.machine.Span().Covers(keys.Span{Start: q.Start, End: q.End}) || h.machine.Desc().Unheard > q.Generation {
 		return nil
 	}
-	return r.checker.lineage.from(r.env.Store)
+	return h.checker.Sources()
 }
 
-func (r *Replica) takeSources(answer *wire.Custody) {
-	t := r.testimony()
+func (h *Handover) takeSources(answer *wire.Custody) {
+	t := h.testimony()
 	if answer = answer.CloneVT(); t == nil || len(answer.Sources) == 0 {
 		return
 	}
 	start := string(answer.Start)
 	if answer.AskedAt = 0; !slices.ContainsFunc(t.custodians[start], answer.EqualVT) {
 		t.custodians[start] = append(t.custodians[start], answer)
-		r.collectIfObsolete()
+		h.owner.CollectIfObsolete()
 	}
 }
 
 // testify sends the next question or objection, if one is due. A question goes to each voter in turn, and first to the leader.
-func (r *Replica) testify(t *testimony) {
-	if r.testimony() != t {
+func (h *Handover) testify(t *testimony) {
+	if h.testimony() != t {
 		return
 	}
-	owner, now := r.nextToCompare(t), r.host.Now()
+	owner, now := h.nextToCompare(t), h.host.Now()
 	if t.done || t.comparing || t.asked > 0 && now < t.askedAt+voterPatience {
 		return
 	}
@@ -186,45 +186,45 @@ func (r *Replica) testify(t *testimony) {
 	}
 	if t.question == nil {
 		t.question = &wire.Values{
-			Range: r.rangeID, Generation: r.generation(), Start: t.rest.Start, End: t.rest.End,
-			WrittenBy: r.machine.Complete(), ReadAt: max(r.machine.Complete(), r.machine.Data.GCThreshold),
+			Range: h.rangeID, Generation: h.generation(), Start: t.rest.Start, End: t.rest.End,
+			WrittenBy: h.machine.Complete(), ReadAt: max(h.machine.Complete(), h.machine.Data.GCThreshold),
 		}
 	}
 	voters := slices.DeleteFunc(owner.Range.Voters(), func(store uint64) bool {
-		return store == r.env.Store || r.env.Peers.Health(store) == peers.Silent
+		return store == h.env.Store || h.env.Peers.Health(store) == peers.Silent
 	})
 	for i, store := range voters {
 		if t.contradicted {
-			r.tell(store, owner.Range.Id, &wire.Control{Objection: t.question})
+			h.tell(store, owner.Range.Id, &wire.Control{Objection: t.question})
 		} else if i == (max(slices.Index(voters, owner.Leader), 0)+t.asked-1)%len(voters) {
-			r.tell(store, owner.Range.Id, &wire.Control{ValuesQuestion: t.question})
+			h.tell(store, owner.Range.Id, &wire.Control{ValuesQuestion: t.question})
 		}
 	}
 }
 
 // answerValues ignores a question that it cannot answer now, as it will be repeated.
-func (r *Replica) answerValues(store uint64, q *wire.Values) {
+func (h *Handover) answerValues(store uint64, q *wire.Values) {
 	able := func() bool {
-		return r.Supersedes(r.View(), q.Generation) && r.gate.State().HasData() && r.machine.Span().Contains(q.Start) && r.machine.Data.Closed >= q.WrittenBy
+		return h.Supersedes(h.gate.View(), q.Generation) && h.gate.State().HasData() && h.machine.Span().Contains(q.Start) && h.machine.Data.Closed >= q.WrittenBy
 	}
 	from := asker{store, q.Range}
-	if r.witness.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
+	if h.witness.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
 		return
 	}
-	if r.witness.answering == nil {
-		r.witness.answering = map[asker]bool{}
+	if h.witness.answering == nil {
+		h.witness.answering = map[asker]bool{}
 	}
-	r.witness.answering[from] = true
+	h.witness.answering[from] = true
 	answer := q.CloneVT()
-	r.host.Background(storeenv.Vouching, func() storeenv.Job {
+	h.host.Background(storeenv.Vouching, func() storeenv.Job {
 		if !able() {
-			delete(r.witness.answering, from)
+			delete(h.witness.answering, from)
 			return nil
 		}
-		span := r.machine.Span().Intersect(keys.Span{Start: answer.Start, End: answer.End})
-		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, r.machine.Data.GCThreshold)
+		span := h.machine.Span().Intersect(keys.Span{Start: answer.Start, End: answer.End})
+		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, h.machine.Data.GCThreshold)
 		var read int
-		return r.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
+		return h.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
 			if len(answer.Hashes) == pageHashes || read >= pageBytes {
 				answer.End = bytes.Clone(item.Key)
 				return false
@@ -234,8 +234,8 @@ func (r *Replica) answerValues(store uint64, q *wire.Values) {
 			}
 			return true
 		}, func(whole bool) {
-			if delete(r.witness.answering, from); whole {
-				r.tell(store, answer.Range, &wire.Control{ValuesAnswer: answer})
+			if delete(h.witness.answering, from); whole {
+				h.tell(store, answer.Range, &wire.Control{ValuesAnswer: answer})
 			}
 		})
 	})
@@ -251,19 +251,19 @@ func (t *testimony) answers(a *wire.Values) bool {
 }
 
 // takeValues requires the answer's values to be among the replica's. If they are as of its own time, they must be all of them.
-func (r *Replica) takeValues(a *wire.Values) {
-	t := r.testimony()
+func (h *Handover) takeValues(a *wire.Values) {
+	t := h.testimony()
 	if !t.answers(a) || t.comparing || t.contradicted {
 		return
 	}
 	q, a := t.question, a.CloneVT()
 	t.comparing = true
-	r.host.Background(storeenv.Vouching, func() storeenv.Job {
-		if r.testimony() != t {
+	h.host.Background(storeenv.Vouching, func() storeenv.Job {
+		if h.testimony() != t {
 			return nil
 		}
 		theirs, missing := a.Hashes, false
-		return r.scanValues(r.machine.Span().Intersect(keys.Span{Start: a.Start, End: a.End}), q.ReadAt, func(item *seampb.Item) bool {
+		return h.scanValues(h.machine.Span().Intersect(keys.Span{Start: a.Start, End: a.End}), q.ReadAt, func(item *seampb.Item) bool {
 			if len(theirs) > 0 && theirs[0] == hashValue(item) {
 				theirs = theirs[1:]
 			} else if a.ReadAt == a.WrittenBy {
@@ -274,30 +274,30 @@ func (r *Replica) takeValues(a *wire.Values) {
 			switch t.comparing = false; {
 			case t.question != q:
 			case whole && (missing || len(theirs) > 0):
-				r.logger().Error("this replica's data contradicts that of the range which has its keys now", "from", string(a.Start), "to", string(a.End))
+				h.logger().Error("this replica's data contradicts that of the range which has its keys now", "from", string(a.Start), "to", string(a.End))
 				t.contradicted, t.asked = true, 0
-				r.testify(t)
+				h.testify(t)
 			default: // data that cannot be read says nothing
-				r.passTo(t, a.End)
+				h.passTo(t, a.End)
 			}
 		})
 	})
 }
 
 // takeObjectionHeard leaves the other ranges of the replica's keys to be compared.
-func (r *Replica) takeObjectionHeard(a *wire.Values) {
-	if t := r.testimony(); t.answers(a) && t.contradicted {
-		if owner := r.nextToCompare(t); owner != nil {
+func (h *Handover) takeObjectionHeard(a *wire.Values) {
+	if t := h.testimony(); t.answers(a) && t.contradicted {
+		if owner := h.nextToCompare(t); owner != nil {
 			t.objected = cmp.Or(t.objected, new(t.rest))
-			r.passTo(t, owner.Range.End)
+			h.passTo(t, owner.Range.End)
 		}
 	}
 }
 
-func (r *Replica) passTo(t *testimony, end []byte) {
+func (h *Handover) passTo(t *testimony, end []byte) {
 	t.passTo(end)
-	if r.testify(t); t.done {
-		r.collectIfObsolete()
+	if h.testify(t); t.done {
+		h.owner.CollectIfObsolete()
 	}
 }
 
@@ -310,15 +310,14 @@ func hashValue(item *seampb.Item) uint64 {
 }
 
 // scanValues returns a job that visits some of the replica's values. It then tells the worker whether they could be read.
-func (r *Replica) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) storeenv.Job {
-	data, err := r.env.Engine.Pin(span, r.machine.Data.Tombstones)
-	if err != nil {
-		r.host.Fail(err)
+func (h *Handover) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) storeenv.Job {
+	data, ok := h.owner.Pin(span)
+	if !ok {
 		return nil
 	}
 	return &scanJob{data, func() error {
 		err := data.Scan(at, visit)
-		r.host.Post(func() { then(err == nil) })
+		h.host.Post(func() { then(err == nil) })
 		return err
 	}}
 }
