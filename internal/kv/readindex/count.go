@@ -60,7 +60,7 @@ func (out *outcome) giveUp(store uint64, reads []*Read) {
 	for _, read := range reads {
 		before := len(out.refused)
 		if out.count(read, raftgroup.Sender{Store: store}); len(out.refused) > before {
-			read.Replica.NoteTimeout()
+			read.Replica.Requests().NoteTimeout()
 		}
 	}
 }

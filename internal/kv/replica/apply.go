@@ -6,6 +6,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -41,7 +42,7 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			r.raft.Halt(e.Index, err)
 			break
 		}
-		if e.Writes != nil && r.requests.proposedAt(e.Position) == nil && !wire.Intact(e.Writes) {
+		if e.Writes != nil && r.requests.ProposedAt(e.Position) == nil && !wire.Intact(e.Writes) {
 			r.checker.NoteDamagedEntry(b, e.Index)
 		}
 		if err := r.applyEntry(b, e, writes); err != nil {
@@ -65,17 +66,17 @@ func (r *Replica) Backlogged() bool { return r.backlogged }
 
 // writesOf returns the writes in the next entry to apply, or nil. They last until it is next called.
 func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
-	if writes := r.requests.proposedAt(e.Position); writes != nil {
+	if writes := r.requests.ProposedAt(e.Position); writes != nil {
 		return writes, nil
 	}
 	return r.machine.Decode(r.host.Scratch(), e.Writes)
 }
 
 // take makes an entry the applied one, and returns the calls that this replica proposed it for.
-func (r *Replica) take(e raftgroup.Entry) []Call {
+func (r *Replica) take(e raftgroup.Entry) []admission.Call {
 	r.raft.Take(e)
 	r.changed = r.changed || e.Change != nil
-	return r.requests.takeProposal(e.Position).calls
+	return r.requests.TakeProposal(e.Position)
 }
 
 // applyEntry takes an entry from Raft to the machine, and the result to the parts that it concerns.
@@ -87,7 +88,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 		err = r.machine.Convert(r.env.Engine, b, b.Commit, c, entry.Now)
 	}
 	if err != nil {
-		r.requests.giveUp(calls)
+		r.requests.GiveUp(calls)
 		return err
 	}
 	if r.machine.State != before {
@@ -102,7 +103,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 		}
 	}
 	if calls != nil {
-		r.requests.takeResult(calls, result)
+		r.requests.TakeResult(calls, result)
 	}
 	return nil
 }
@@ -143,7 +144,7 @@ func (r *Replica) Publish() {
 		} else {
 			r.publish()
 		}
-		r.requests.answer()
+		r.requests.Answer()
 		r.afterApply(v)
 	}
 }
@@ -166,9 +167,9 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 	if r.raft.Removed() {
 		r.host.Collect(r)
 	}
-	r.requests.unpark()
+	r.requests.Unpark()
 	if r.machine.Data.Holds != nil {
-		r.requests.watchHolds()
+		r.requests.WatchHolds()
 	}
 	r.raft.Settle(changed)
 	if r.raft.Serving() && (changed || !before.Serving || r.leading.WantsSplit()) {

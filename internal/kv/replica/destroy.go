@@ -97,7 +97,7 @@ func (r *Replica) destroy(w apply.MetaWriter, proof *seampb.Descriptor) {
 		tombstone.Replica = math.MaxUint64 // the range itself is gone
 	}
 	r.machine.Erase(w, r.host.Scratch(), tombstone)
-	r.requests.release()
+	r.requests.Release()
 }
 
 func (r *Replica) clearData(b *mvcc.Batch) error {

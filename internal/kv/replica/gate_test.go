@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -91,18 +92,19 @@ var restrictions = map[string]func(*Replica){
 	},
 }
 
-func readAtLast(r *Replica, key string) Call {
+func readAtLast(r *Replica, key string) admission.Call {
 	read := &seampb.Read{Key: []byte(key), Mode: seampb.Read_AT, Timestamp: r.View().Closed}
-	return Call{Request: &seampb.Request{Read: read}}
+	return admission.Call{Request: &seampb.Request{Read: read}}
 }
 
 func TestRestrictionWaitsForAReaderInTheGate(t *testing.T) {
 	for name, restrict := range restrictions {
 		t.Run(name, func(t *testing.T) {
 			r, host := liveReplica(t)
-			done := make(chan struct{})
+			done, posted := make(chan struct{}), false
 			// A read this near to last asks for an advance, between the check and the pin.
 			host.onPost = func() {
+				posted = true
 				go func() {
 					defer close(done)
 					restrict(r)
@@ -113,7 +115,7 @@ func TestRestrictionWaitsForAReaderInTheGate(t *testing.T) {
 				case <-time.After(100 * time.Millisecond):
 				}
 			}
-			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed+int64(time.Second)); wait || err != nil || !r.advancing.Load() {
+			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed+int64(time.Second)); wait || err != nil || !posted {
 				t.Fatalf("the read did not pass: %v", err)
 			}
 			<-done

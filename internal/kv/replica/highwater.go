@@ -5,21 +5,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// raiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
-// It must be given a range's entries in order, and each before any other store has it.
-func (r *Replica) raiseHighWater(entry *wire.Writes) {
-	latest := max(r.machine.Data.Closed, entry.Proposed)
-	for _, w := range entry.Writes {
-		if w.Txn == nil {
-			latest = max(latest, w.Born)
-		}
-		latest = max(latest, w.Txn.LatestNamed())
-	}
-	if r.env.Peers.MayClose(latest); len(entry.Writes) > 0 {
-		r.env.Peers.MayWrite(len(entry.Writes))
-	}
-}
-
 // RecallHighWater raises the store's high-water mark above all that the replica has on disk. Call it
 // once all the replicas have been loaded, since a merge in the log takes on its right range's time.
 func (r *Replica) RecallHighWater() error {
@@ -36,7 +21,7 @@ func (r *Replica) RecallHighWater() error {
 			r.env.Peers.MayWrite(writes)
 		}
 		if writes, malformed := decoder.Decode(e.Writes); malformed == nil { // or the replica will halt there
-			r.raiseHighWater(writes)
+			r.requests.RaiseHighWater(writes)
 		}
 	}
 	return err

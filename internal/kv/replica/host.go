@@ -5,6 +5,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/consistency"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -14,12 +15,10 @@ import (
 // Env is what all the replicas of a store share. It is safe for concurrent use.
 type Env struct {
 	storeenv.Env
-	Pacing    *controller.Pacing
-	Keep      consistency.Keeper
-	Recoverer Recoverer
+	admission.Shared
+	Pacing *controller.Pacing
+	Keep   consistency.Keeper
 
-	// holdBytes is what the holds and decisions of all the replicas take.
-	holdBytes atomic.Int64
 	// outrun counts the replicas whose ranges may have voters that the directory does not show.
 	outrun atomic.Int64
 	// fellows counts the incarnations that the replicas have recorded for other voters.
@@ -47,7 +46,7 @@ type Host interface {
 	// another worker.
 	Local(rangeID uint64) *Replica
 	// Resubmit routes a call again: its key has moved, or its read may now pass.
-	Resubmit(Call)
+	Resubmit(admission.Call)
 	// Reshape asks for the replica's next entry to be applied exclusively.
 	Reshape(*Replica)
 	// Collect asks for the replica to be removed if it is still Obsolete.

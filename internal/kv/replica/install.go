@@ -45,7 +45,7 @@ func (r *Replica) beginInstall(w apply.MetaWriter, in installation) {
 	r.meter.NoteMarks(r.env.Peers.Witnessed())
 	r.restrict()
 	r.saveAll(w)
-	r.requests.release()
+	r.requests.Release()
 }
 
 // finishInstall runs once the state is durable (R18).

@@ -15,10 +15,9 @@ func (r *Replica) Prefetch(depth int) {
 	case 1:
 		prefetch.Value(r.View())
 		prefetch.Value(r.machine.State.RangeState)
-		prefetch.Value(r.leading)
 		prefetch.Slice(r.machine.Span().Start)
 		prefetch.Slice(r.machine.Span().End)
-		prefetch.Slice(r.requests.proposed)
+		r.requests.Prefetch()
 	}
 	r.raft.Prefetch(depth)
 }
@@ -28,6 +27,7 @@ func (r *Replica) PrefetchForRead(depth int) {
 	switch depth {
 	case 0:
 		prefetch.Value(&r.front)
+		prefetch.Value(&r.requests.Reader)
 		r.raft.PrefetchShared()
 	case 1:
 		prefetch.Value(r.View())

@@ -30,7 +30,7 @@ func (r *Replica) restrictHistory() {
 
 // announce brings the store's directory and counts up to date with a view.
 func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
-	r.countHolds()
+	r.requests.CountHolds()
 	if v.State.HasData() && rerouted {
 		r.env.Directory.Learn(v.Route())
 	}

@@ -3,13 +3,12 @@ package replica
 import (
 	"cmp"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/controller"
-	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/consistency"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
@@ -20,29 +19,29 @@ import (
 // Replica is one copy of one range.
 type Replica struct {
 	front
+	requests admission.Queue
 
 	// The rest belongs to the worker.
-	clock storeenv.Alarm
-	raft  raftgroup.Group
-	// leading is valid only while the replica leads.
-	leading *leadership
 
+	clock   storeenv.Alarm
+	raft    raftgroup.Group
 	machine apply.Machine
+	// leading is valid only while the replica leads.
+	leading *controller.Controller
+
 	// changed is set from applying a change until it is published.
 	changed bool
 	// backlogged is set if applying stopped for lack of time.
 	backlogged bool
+	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
+	checkpointing uint64
+	ahead         lookahead
+
+	snapshots uint32
 	// dismissedAt is when it was first to be removed, or 0.
 	dismissedAt time.Duration
 	counted     counted
-	// countedHolds is its part of Env.holdBytes.
-	countedHolds int64
-	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
-	checkpointing uint64
-	snapshots     uint32
 
-	requests requests
-	ahead    lookahead
 	gc       collector
 	checker  *consistency.Checker
 	handover *consistency.Handover
@@ -57,23 +56,8 @@ type front struct {
 	host    Host
 	rangeID uint64
 
-	gate lifecycle.Gate
-	// advancing is set while a request to raise the closed timestamp is on its way to the worker.
-	advancing atomic.Bool
-	meter     controller.Meter
-	// timeouts counts what NoteTimeout is told of.
-	timeouts atomic.Uint64
-}
-
-// leadership is what a replica has only while it leads, for one term.
-type leadership struct {
-	*controller.Controller
-	fences     fences
-	contention contention
-	// The newest entry of writes is at newestIndex, and would raise the closed
-	// timestamp to newestProposed.
-	newestIndex    uint64
-	newestProposed int64
+	gate  lifecycle.Gate
+	meter controller.Meter
 }
 
 // New returns the uninitialized replica that a message introduces. Start its group next.
@@ -89,7 +73,11 @@ func newReplica(env *Env, host Host, rangeID uint64) *Replica {
 	r.clock = storeenv.NewAlarm(host, r)
 	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
 	r.meter.Begin(host.Now(), r.env.Peers.Witnessed())
-	r.requests.replica, r.gc.replica = r, r
+	r.gc.replica = r
+	r.requests.Init(admission.Config{
+		Env: &env.Env, Shared: &env.Shared, Host: host, Clock: &r.clock, Group: &r.raft, Owner: forAdmission{r},
+		Gate: &r.gate, Machine: &r.machine, Meter: &r.meter, RangeID: rangeID,
+	})
 	r.checker, r.handover = consistency.New(consistency.Config{
 		Env: &env.Env, Host: host, Group: &r.raft, Owner: forConsistency{r}, Gate: &r.gate, Machine: &r.machine, Keeper: env.Keep, RangeID: rangeID,
 	})
@@ -105,32 +93,28 @@ func (r *Replica) ID() uint64 { return r.raft.ID() }
 // Raft returns the replica's group, whose methods say where they may be called from.
 func (r *Replica) Raft() *raftgroup.Group { return &r.raft }
 
+// Requests returns the part that takes the replica's calls.
+func (r *Replica) Requests() *admission.Queue { return &r.requests }
+
+// Reading is a read that has passed a replica's gate.
+type Reading struct {
+	admission.Reading
+	Replica *Replica
+}
+
+// Read is [admission.Reader.Read].
+func (r *Replica) Read(c admission.Call, now int64) (reading Reading, wait bool, err error) {
+	reading.Replica = r
+	reading.Reading, wait, err = r.requests.Read(c, now)
+	return reading, wait, err
+}
+
 // Handover returns the part that says when the replica may lose keys.
 func (r *Replica) Handover() *consistency.Handover { return r.handover }
 
 // Load is the requests a second that the replica has seen lately. It may be
 // called from anywhere.
 func (r *Replica) Load() float64 { return r.meter.Load() }
-
-// Step takes a message from a store. Call it on the worker.
-func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
-	switch c := m.Control; {
-	case r.gate.State() >= lifecycle.Destroyed:
-	case c == nil:
-		r.raft.Step(from, m)
-	case c.News != nil: // the store has put it in the directory
-		r.Wake()
-	case c.SurveyAnswer != nil:
-		r.raft.TakeSurveyAnswer(c.Origin, c.SurveyAnswer)
-	case c.FrozenQuestion != nil:
-		r.reportFrozen(c.Origin)
-	case r.checker.Step(c), r.handover.Step(c):
-	case r.raft.Serving(), c.CopyKept != 0 && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot
-		r.leading.Step(c)
-	case c.Frozen != nil && c.Origin == r.env.Store:
-		r.raft.RightFroze()
-	}
-}
 
 // Wake has a quiescent replica find out at once whether its range still has a use for it,
 // because it is in a snapshot's way or there is news of the range. Call it on the worker.
@@ -158,35 +142,8 @@ func (r *Replica) Hurry() {
 	}
 }
 
-// PeerChanged tells the replica of a change in a store's health. Call it on the worker.
-func (r *Replica) PeerChanged(c peers.Change) {
-	if r.raft.PeerChanged(c) {
-		r.Tick()
-	}
-}
-
-// Tick has every part do what is due. Call it on the worker.
-func (r *Replica) Tick() {
-	if r.gate.State() >= lifecycle.Destroyed {
-		return
-	}
-	r.meter.Sample(r.host.Now(), &r.env.Env)
-	r.requests.expire()
-	r.gc.consider()
-	if r.raft.Tick() {
-		r.leading.Tick()
-		r.requests.sweepHolds()
-	}
-	if r.raft.CanApply() || r.raft.Running() && len(r.requests.writes) > 0 {
-		r.host.Schedule(r)
-	}
-}
-
 // diverged reports whether the log names this replica's data as wrong (R22).
 func (r *Replica) diverged() bool { return r.machine.State.HasDiverged(r.ID()) }
-
-// doubted reports whether the replica's data is wrong, or may be.
-func (r *Replica) doubted() bool { return r.machine.State.Doubts(r.ID()) }
 
 // tell sends a control message to a store's replica of a range.
 func (r *Replica) tell(store, rangeID uint64, c *wire.Control) {
@@ -202,7 +159,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied, Closed: v.Closed, GcThreshold: v.GCThreshold,
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.Snapshots,
-		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.timeouts.Load(),
+		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.requests.Timeouts(),
 	}
 	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.checker.NoCopy()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()

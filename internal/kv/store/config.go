@@ -18,7 +18,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quorum"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -53,7 +53,7 @@ type Config struct {
 	Cluster   func() *placement.Cluster
 	Directory *directory.Table
 	// Recoverer finishes the transactions whose coordinators have not.
-	Recoverer replica.Recoverer
+	Recoverer admission.Recoverer
 	// SyncCounter may be nil, or return nil. Every restart then begins a new incarnation.
 	SyncCounter func(store uint64) (SyncCounter, error)
 	Logger      *slog.Logger
@@ -132,4 +132,4 @@ type PeakCounter interface {
 
 // Responder receives the response to a request exactly once, on any goroutine,
 // perhaps before Submit returns. It must not block.
-type Responder = replica.Responder
+type Responder = admission.Responder

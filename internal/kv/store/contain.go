@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // Trouble in one range's data stays there.
@@ -78,7 +79,7 @@ func (s *Store) readFailed(err error) {
 	}
 }
 
-func (s *Store) failCall(c replica.Call, err error) {
+func (s *Store) failCall(c admission.Call, err error) {
 	if r := s.index.holder(c.Request.Key()); r != nil && senseless(err) {
 		s.fail(blame(r, err))
 	} else {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // Reads from the disk run many at a time, each on a thread. Requests have slots of
@@ -26,7 +26,7 @@ type fetchQueue struct {
 }
 
 type fetch struct {
-	read replica.Fetch
+	read admission.Fetch
 	then func()
 	// shed, if it is set, takes the place of both when the disk cannot keep up.
 	shed  func()
@@ -35,11 +35,11 @@ type fetch struct {
 
 // fetchFor routes a call again once its data has been fetched. Nothing that was
 // found out about it is kept, not even its replica (R24).
-func (s *Store) fetchFor(c replica.Call, read replica.Fetch) {
+func (s *Store) fetchFor(c admission.Call, read admission.Fetch) {
 	c.Fetched = true
 	s.fetch(&s.callFetches, fetch{
 		read: read,
-		then: func() { s.route([]replica.Call{c}) },
+		then: func() { s.route([]admission.Call{c}) },
 		shed: func() {
 			s.env.Counters.Refused.Add(1)
 			c.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many requests waiting for its disk")

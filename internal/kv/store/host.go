@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -39,7 +40,7 @@ func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays,
 
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
 func (w *worker) Held() int                             { return w.store.index.len() }
-func (w *worker) Resubmit(c replica.Call)               { w.resubmits = append(w.resubmits, c) }
+func (w *worker) Resubmit(c admission.Call)             { w.resubmits = append(w.resubmits, c) }
 func (w *worker) Fail(err error)                        { w.store.fail(err) }
 
 // exclusively runs a step after the current round.

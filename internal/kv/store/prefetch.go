@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // prefetchGroup is how many replicas are fetched at a time: enough to keep the memory
@@ -34,7 +35,7 @@ func eachPrefetched[T any](inputs []T, replicaOf func(T) *replica.Replica, handl
 
 // eachRead handles the reads among some calls, each with the replica that holds its key. It fetches
 // what their gates will look at just before.
-func (s *Store) eachRead(calls []replica.Call, handle func(replica.Call, *replica.Replica)) {
+func (s *Store) eachRead(calls []admission.Call, handle func(admission.Call, *replica.Replica)) {
 	for len(calls) > 0 {
 		group, holders := calls[:min(len(calls), prefetchGroup)], [prefetchGroup]*replica.Replica{}
 		for i, c := range group {

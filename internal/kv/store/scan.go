@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // A scan's request is tiny, so no budget for requests bounds the memory and the
@@ -71,7 +72,7 @@ func (s *Store) scan(reading replica.Reading) {
 		return
 	}
 	if q.pinned+scan.pinned > maxPinnedBytes || q.waiting >= maxPinnedScans {
-		scan.Reading, scan.pinned = replica.Reading{Call: reading.Call}, 0
+		scan.Reading, scan.pinned = replica.Reading{Reading: admission.Reading{Call: reading.Call}}, 0
 		defer reading.Discard()
 	}
 	excess, full := q.add(scan)
@@ -176,7 +177,7 @@ func (s *Store) runScan(reading replica.Reading) {
 }
 
 // scanAfresh serves a call of which nothing else was kept, not even its replica (R24).
-func (s *Store) scanAfresh(c replica.Call) {
+func (s *Store) scanAfresh(c admission.Call) {
 	r := s.holderFor(c)
 	if r == nil {
 		return

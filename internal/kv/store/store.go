@@ -329,7 +329,7 @@ func (s *Store) Close() error {
 		w.abandon()
 	}
 	for _, r := range s.index.all() {
-		r.Abandon()
+		r.Requests().Abandon()
 	}
 	s.confirmer.Abandon()
 	s.control.close()

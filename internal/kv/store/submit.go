@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/salvage"
 )
 
@@ -20,12 +21,12 @@ const (
 // Submit takes requests from clients. It keeps them, but not the slice. Reads of
 // one key are done on the caller's goroutine, and never wait for a worker or the disk.
 func (s *Store) Submit(requests []*seampb.Request, to Responder) {
-	calls := make([]replica.Call, 0, routeGroup)
+	calls := make([]admission.Call, 0, routeGroup)
 	if len(requests) > routeGroup {
-		calls = make([]replica.Call, 0, len(requests))
+		calls = make([]admission.Call, 0, len(requests))
 	}
 	for _, request := range requests {
-		c := replica.Call{Request: request, To: to}
+		c := admission.Call{Request: request, To: to}
 		if invalid := eval.Validate(request); invalid != nil {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {
@@ -38,7 +39,7 @@ func (s *Store) Submit(requests []*seampb.Request, to Responder) {
 }
 
 // route takes each call to the replica that holds its key.
-func (s *Store) route(calls []replica.Call) {
+func (s *Store) route(calls []admission.Call) {
 	s.visitors.Add(1)
 	defer s.visitors.Add(-1)
 	queued := make([]assignedCall, 0, routeGroup)
@@ -50,7 +51,7 @@ func (s *Store) route(calls []replica.Call) {
 		if r == nil {
 			continue
 		}
-		if fetch := r.FetchFor(c); fetch != nil {
+		if fetch := r.Requests().FetchFor(c); fetch != nil {
 			s.fetchFor(c, fetch)
 		} else {
 			queued = append(queued, assignedCall{c, r})
@@ -62,7 +63,7 @@ func (s *Store) route(calls []replica.Call) {
 	var current []readindex.Read
 	now := s.Now()
 	crowded := false
-	s.eachRead(calls, func(c replica.Call, r *replica.Replica) {
+	s.eachRead(calls, func(c admission.Call, r *replica.Replica) {
 		if crowded { // one caller's large reads would each be copied only to be refused
 			s.refuseLargeRead(c)
 			return
@@ -85,7 +86,7 @@ func (s *Store) route(calls []replica.Call) {
 }
 
 // holderFor returns nil if it has answered the call.
-func (s *Store) holderFor(c replica.Call) *replica.Replica {
+func (s *Store) holderFor(c admission.Call) *replica.Replica {
 	if s.stopped.Load() || s.Hung() {
 		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store has stopped, or waits for its disk")
 		return nil
@@ -110,7 +111,7 @@ func (s *Store) conclude(reading replica.Reading, current []readindex.Read) (_ [
 	return current, crowded
 }
 
-func (s *Store) refuseLargeRead(c replica.Call) {
+func (s *Store) refuseLargeRead(c admission.Call) {
 	s.env.Counters.Refused.Add(1)
 	c.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
 }
@@ -119,7 +120,7 @@ func (s *Store) enqueue(calls []assignedCall) {
 	if len(calls) == 0 {
 		return
 	}
-	var refused []replica.Call
+	var refused []admission.Call
 	for _, w := range s.workers {
 		mine := func(c assignedCall) bool { return s.workerOf(c.replica.RangeID()) == w }
 		first := slices.IndexFunc(calls, mine)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // What a write costs shows only when it is applied, and then all that is behind it in the log, or in the
@@ -76,4 +76,4 @@ func (t *turns) take(now time.Duration, calls []assignedCall) []assignedCall {
 	return calls
 }
 
-func keysOf(c replica.Call) int { return max(len(c.Request.Write.GetTxn().GetLegs()), 1) }
+func keysOf(c admission.Call) int { return max(len(c.Request.Write.GetTxn().GetLegs()), 1) }

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -66,7 +67,7 @@ type worker struct {
 	// promises and afterLog wait for logBatch to be durable.
 	promises  outbox
 	afterLog  []func()
-	resubmits []replica.Call
+	resubmits []admission.Call
 	exclusive []func() error
 	// collecting has the replicas whose removal is about to be tried.
 	collecting map[*replica.Replica]bool
@@ -103,7 +104,7 @@ func (s *Store) visit(replicas []*replica.Replica, do func(*replica.Replica)) {
 }
 
 type assignedCall struct {
-	replica.Call
+	admission.Call
 	replica *replica.Replica
 }
 
@@ -165,7 +166,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	w.flush() // the followers and the disk get to work while this store applies
 	awaited := 0
 	for i, r := range w.active {
-		if r.Awaited() {
+		if r.Requests().Awaited() {
 			w.active[i], w.active[awaited] = w.active[awaited], r
 			awaited++
 		}
@@ -226,7 +227,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.deliver(in.messages)
 	w.turns.add(w.now, in.limited)
 	in.calls = w.turns.take(w.now, in.calls)
-	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Handle(c.Call) })
+	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
 

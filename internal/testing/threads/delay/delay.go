@@ -27,7 +27,7 @@ const Variable = "SEAM_DELAYS"
 
 // A Plan says which sites a process arms, and how.
 type Plan struct {
-	// Sites is a regular expression for their names, which are like "replica/read.go:Read:52".
+	// Sites is a regular expression for their names, which are like "replica/admission/read.go:Read:52".
 	Sites string
 	// PerSecond is how many it arms, on average.
 	PerSecond float64

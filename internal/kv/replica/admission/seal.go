@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"slices"
@@ -24,7 +24,7 @@ func sealed(v *lifecycle.View, read *seampb.Read) bool {
 	return fix.Step == seampb.Fix_SEAL && fix.Fence == 0 && fix.Since == v.Closed && read.Timestamp <= v.Closed
 }
 
-func (q *requests) handleFix(c Call) {
+func (q *Queue) handleFix(c Call) {
 	switch c.Request.Read.Fix.Step {
 	case seampb.Fix_LOOK:
 		q.handleLook(c)
@@ -36,51 +36,50 @@ func (q *requests) handleFix(c Call) {
 }
 
 // handleLook needs no majority to confirm it: if it is out of date, the seal fails.
-func (q *requests) handleLook(c Call) {
-	r := q.replica
-	f := &r.leading.fences
-	if oldest := r.earliestFor(c.Request.Read, c.arrival(r.env.Peers.Now())); r.machine.Data.Closed < oldest {
-		q.advanceTo(oldest)
+func (q *Queue) handleLook(c Call) {
+	f := &q.leading.fences
+	if oldest := q.earliestFor(c.Request.Read, c.arrival(q.env.Peers.Now())); q.machine.Data.Closed < oldest {
+		q.AdvanceTo(oldest)
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
 		q.park(c, "another scan has fenced it")
-	} else if !r.clock.Due(f.allowedAt(c.unlimited())) {
+	} else if !q.clock.Due(f.allowedAt(c.unlimited())) {
 		q.park(c, "its writers have waited long for other fences")
-	} else if !c.unlimited() && time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !r.clock.Due(f.briefUntil) {
+	} else if !c.unlimited() && time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !q.clock.Due(f.briefUntil) {
 		// Its attempt would fail here, and make the fences of its other ranges brief for the next.
 		q.park(c, "its fences are brief for now")
 	} else {
-		c.Respond(q.bounded(c, &seampb.Response{Written: r.machine.Written(c.Request.Read), Rest: int64(f.rest(r.host.Now()))}))
+		c.Respond(q.bounded(c, &seampb.Response{Written: q.machine.Written(c.Request.Read), Rest: int64(f.rest(q.host.Now()))}))
 	}
 }
 
-func (q *requests) handleFence(c Call) {
-	r, fix := q.replica, c.Request.Read.Fix
-	if r.host.Now() < r.leading.fences.allowedAt(c.unlimited()) {
+func (q *Queue) handleFence(c Call) {
+	fix := c.Request.Read.Fix
+	if q.host.Now() < q.leading.fences.allowedAt(c.unlimited()) {
 		// It goes without. If it waited, so would the writers behind its scan's other fences, whose ranges would be barred in turn.
 		c.Respond(q.bounded(c, &seampb.Response{}))
 		return
 	}
-	f := &r.leading.fences
-	f.allowFor(r.raft.MajoritySync(), q.pace)
+	f := &q.leading.fences
+	f.allowFor(q.raft.MajoritySync(), q.pace)
 	// A scan that gives up leaves its fence behind, so it gets no more of a slow disk's time than it has already waited.
-	age := time.Duration(r.env.Peers.Now() - fix.Began)
+	age := time.Duration(q.env.Peers.Now() - fix.Began)
 	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))
-	first := f.put(fix.Fence, c.unlimited(), c.since, hold, r.host.Now())
+	first := f.put(fix.Fence, c.unlimited(), c.since, hold, q.host.Now())
 	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
-	changing := r.raft.HasLoggedChanges() || r.machine.State.Merge != nil || r.leading.Transferring()
+	changing := q.raft.HasLoggedChanges() || q.machine.State.Merge != nil || q.leading.Transferring()
 	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case r.machine.Data.Holds.Holds() != nil && !r.clock.Due(patientUntil):
-		for h := range r.machine.Data.Holds.Holds().All() {
+	case q.machine.Data.Holds.Holds() != nil && !q.clock.Due(patientUntil):
+		for h := range q.machine.Data.Holds.Holds().All() {
 			if q.givesWay(h, c.Request.Read) { // its Commit may be behind another of the scan's fences
 				q.recoverHold(h)
 			}
 		}
 		q.park(c, "transactions hold its keys")
-	case changing && !r.clock.Due(patientUntil): // the fence may not outlive the change
+	case changing && !q.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:
 		c.Respond(q.bounded(c, &seampb.Response{}))
@@ -89,26 +88,25 @@ func (q *requests) handleFence(c Call) {
 
 // givesWay reports whether a fence may have a hold recovered. A transaction that has already had to begin again
 // does so only for an older scan of its own keys (R33). A scan's age is its caller's word, and so has a bound.
-func (q *requests) givesWay(h holds.Hold, scan *seampb.Read) bool {
-	began := max(scan.Fix.Began, q.replica.env.Peers.Now()-int64(maxPatience))
+func (q *Queue) givesWay(h holds.Hold, scan *seampb.Read) bool {
+	began := max(scan.Fix.Began, q.env.Peers.Now()-int64(maxPatience))
 	return h.Since == h.Born || h.Since >= began && h.Leg.Meets(legOf(scan))
 }
 
 // handleSeal lets the writes go at once, since they enter the log behind the seal. If
 // none is waiting it may put off its entry, so that a wide scan's thousands of entries
 // do not delay the lifting of its other fences.
-func (q *requests) handleSeal(c Call) {
-	r := q.replica
-	read, f := c.Request.Read, &r.leading.fences
+func (q *Queue) handleSeal(c Call) {
+	read, f := c.Request.Read, &q.leading.fences
 	f.lift(read.Fix.Fence)
-	if len(q.writes) == 0 && !c.sealDue && !r.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
+	if len(q.writes) == 0 && !c.sealDue && !q.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
 		f.sealParked = true
 		q.park(c, "its seal was put off")
 		return
 	}
-	r.host.Schedule(r)
-	if read.Timestamp > max(r.env.Peers.Limit(), r.machine.Data.Closed) {
-		r.clock.WakeIn(followerTimeout)
+	q.owner.Schedule()
+	if read.Timestamp > max(q.env.Peers.Limit(), q.machine.Data.Closed) {
+		q.clock.WakeIn(followerTimeout)
 		q.park(c, "the timestamp is ahead of the clock")
 		return
 	}
@@ -122,23 +120,22 @@ func (q *requests) handleSeal(c Call) {
 }
 
 // sealApplied follows the entry that was proposed for a seal.
-func (q *requests) sealApplied(c Call) {
-	r := q.replica
-	if !r.machine.Span().Contains(c.Request.Key()) { // a split came first
+func (q *Queue) sealApplied(c Call) {
+	if !q.machine.Span().Contains(c.Request.Key()) { // a split came first
 		q.retries = append(q.retries, c)
 		return
 	}
 	// A transaction that holds a key may have committed at any moment (R28).
 	read := c.Request.Read
-	responses := []seampb.Response{{Changed: r.machine.Written(read) > read.Fix.Since || r.machine.Data.Holds.Holds().Doubt(legOf(read)) != 0}}
+	responses := []seampb.Response{{Changed: q.machine.Written(read) > read.Fix.Since || q.machine.Data.Holds.Holds().Doubt(legOf(read)) != 0}}
 	q.bounded(c, &responses[0])
 	q.answers = append(q.answers, answers{[]Call{c}, responses})
 }
 
-// flushSeals logs the seals that were put off. Neither a write nor a change may overtake them: after
+// FlushSeals logs the seals that were put off. Neither a write nor a change may overtake them: after
 // a split or a merge, a write to another range's keys would spoil them.
-func (q *requests) flushSeals() {
-	f := &q.replica.leading.fences
+func (q *Queue) FlushSeals() {
+	f := &q.leading.fences
 	if !f.sealParked {
 		return
 	}
@@ -153,24 +150,26 @@ func (q *requests) flushSeals() {
 	f.sealParked = false
 	for _, c := range seals {
 		c.sealDue = true
-		q.handle(c)
+		q.Handle(c)
 	}
 }
 
-// fenced reports whether the leader's writes must wait, and sets the timer for them.
-func (q *requests) fenced() bool {
-	r := q.replica
-	f := &r.leading.fences
-	q.flushSeals()
-	until := f.holdUntil(r.host.Now(), q.commits)
+// fencedOff reports whether the leader's writes must wait, and sets the timer for them.
+func (q *Queue) fencedOff() bool {
+	f := &q.leading.fences
+	q.FlushSeals()
+	until := f.holdUntil(q.host.Now(), q.commits)
 	if until != 0 {
-		r.clock.WakeAt(until)
+		q.clock.WakeAt(until)
 	}
 	return until != 0
 }
 
 // bounded adds to a response the range's timestamp, and how far the range reaches.
-func (q *requests) bounded(c Call, response *seampb.Response) *seampb.Response {
-	_ = eval.Scan(nil, q.replica.machine.Desc().Span(), q.replica.machine.Data.Closed, c.Request.Read, response) // it reads no data
+func (q *Queue) bounded(c Call, response *seampb.Response) *seampb.Response {
+	_ = eval.Scan(nil, q.machine.Desc().Span(), q.machine.Data.Closed, c.Request.Read, response) // it reads no data
 	return response
 }
+
+// Fenced reports whether a scan is holding a leader's range still.
+func (q *Queue) Fenced() bool { return q.leading.fences.any(q.host.Now()) }

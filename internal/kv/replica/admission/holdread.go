@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"time"
@@ -46,14 +46,14 @@ func avoidHolds(v *lifecycle.View, c *Call, at, now int64) (int64, bool) {
 }
 
 // passHolds takes a read that only holds can keep from the gate.
-func (q *requests) passHolds(c Call, now int64) {
+func (q *Queue) passHolds(c Call, now int64) {
 	if !q.admitWork(&c) {
 		return
 	}
-	r, read := q.replica, c.Request.Read
-	v := r.View()
-	if _, ok := r.timestampFor(v, &c, c.index, now); ok {
-		r.host.Resubmit(c)
+	read := c.Request.Read
+	v := q.gate.View()
+	if _, ok := q.timestampFor(v, &c, c.index, now); ok {
+		q.host.Resubmit(c)
 		return
 	}
 	q.noteConflict(&c)
@@ -74,39 +74,38 @@ func (q *requests) passHolds(c Call, now int64) {
 
 // seekResolve has the leader propose the Resolves that it is putting off, and say promptly when they
 // have committed. That is all that a request to advance does, if it is for no later timestamp.
-func (q *requests) seekResolve() {
-	if r := q.replica; r.raft.Leads() {
+func (q *Queue) seekResolve() {
+	if q.raft.Leads() {
 		q.hurry()
-	} else if r.clock.Due(q.advanceAskedAt + askForNewsEvery) {
-		q.seekAdvance(r.machine.Data.Closed)
-		r.clock.WakeIn(askForNewsEvery)
+	} else if q.clock.Due(q.advanceAskedAt + askForNewsEvery) {
+		q.seekAdvance(q.machine.Data.Closed)
+		q.clock.WakeIn(askForNewsEvery)
 	}
 }
 
-func (q *requests) listHolds(c Call, op *seampb.RangeOp) {
-	r := q.replica
-	if r.host.Now() < q.listingAllowedAt {
+func (q *Queue) listHolds(c Call, op *seampb.RangeOp) {
+	if q.host.Now() < q.listingAllowedAt {
 		q.refuse(c, seampb.Error_OVERLOADED, "its holds have just been listed")
 		return
 	}
-	response, copied := &seampb.Response{Timestamp: r.machine.Data.Closed}, 0
-	if end := r.machine.Desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
+	response, copied := &seampb.Response{Timestamp: q.machine.Data.Closed}, 0
+	if end := q.machine.Desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
 		response.Resume = end
 	}
-	for h := range r.machine.Data.Holds.Holds().On(&seampb.Leg{Key: op.Key, End: append([]byte{}, op.Boundary...)}) {
+	for h := range q.machine.Data.Holds.Holds().On(&seampb.Leg{Key: op.Key, End: append([]byte{}, op.Boundary...)}) {
 		if response.More = len(response.Holds) == maxListed; response.More {
 			break
 		}
 		listed := h.CloneVT()
 		copied += listed.SizeVT() + (2+len(listed.Leg.Writes))*seampb.PartBytes
-		listed.Age = int64(r.host.Now() - h.At)
+		listed.Age = int64(q.host.Now() - h.At)
 		for _, w := range listed.Leg.Writes {
 			w.Value = nil
 		}
 		response.Holds = append(response.Holds, listed)
 	}
 	if copied > cheapListing {
-		q.listingAllowedAt = r.host.Now() + time.Duration(copied)*restPerListed
+		q.listingAllowedAt = q.host.Now() + time.Duration(copied)*restPerListed
 	}
 	c.Respond(response)
 }

@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"github.com/seamkv/seam/api/seampb"
@@ -8,19 +8,18 @@ import (
 
 // handleSystemOp answers once the update would change nothing, and until then sees that it is in the log.
 // The answer is committed state. A leader that has just been deposed may not have the latest.
-func (q *requests) handleSystemOp(c Call, op *seampb.SystemOp) {
-	r := q.replica
-	records := system.Records(r.machine.State.System)
+func (q *Queue) handleSystemOp(c Call, op *seampb.SystemOp) {
+	records := system.Records(q.machine.State.System)
 	if _, changes := records.Apply(op.Update); !changes {
 		c.Respond(&seampb.Response{System: records.Under(op.Prefixes...)})
 		return
 	}
 	logged := false
-	for change := range r.raft.LoggedChanges() {
+	for change := range q.raft.LoggedChanges() {
 		logged = logged || change.System.EqualVT(op.Update)
 	}
 	if !logged {
-		r.raft.ProposeChange(&wire.Change{System: op.Update})
+		q.raft.ProposeChange(&wire.Change{System: op.Update})
 	}
 	q.park(c, "the system keyspace has not been updated yet")
 }

@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"time"
@@ -65,19 +65,18 @@ func (qs *queues) set(key uint64, k queue, now int64) {
 }
 
 // noteResolve learns from a Resolve how its attempt has used its turn.
-func (q *requests) noteResolve(w *seampb.Write) {
-	r := q.replica
-	n, committed := &r.leading.contention, w.Txn.Outcome != nil
+func (q *Queue) noteResolve(w *seampb.Write) {
+	n, committed := &q.leading.contention, w.Txn.Outcome != nil
 	if committed && len(n.queues) == 0 || !committed && len(n.claims) == 0 {
 		return
 	}
-	id, now := holds.IDOf(w), r.env.Peers.Now()
-	for h := range r.machine.Data.Holds.Holds().All() {
+	id, now := holds.IDOf(w), q.env.Peers.Now()
+	for h := range q.machine.Data.Holds.Holds().All() {
 		if !h.Of(id) {
 			continue
 		}
 		key := xxhash.Sum64(h.Leg.Key)
-		k, waited := n.queues[key], time.Duration(now-h.Since)-(r.host.Now()-h.At)
+		k, waited := n.queues[key], time.Duration(now-h.Since)-(q.host.Now()-h.At)
 		switch {
 		case committed:
 			k.desertions = 0

@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"time"
@@ -71,12 +71,12 @@ func (w *workAhead) add(set *holds.Set, c *Call) {
 }
 
 // admitWork counts a read or a write that may meet holds, once however often it is handled, or refuses it and returns false.
-func (q *requests) admitWork(c *Call) bool {
-	r, set, step := q.replica, q.replica.machine.Data.Holds.Holds(), c.Request.Write.GetTxn()
+func (q *Queue) admitWork(c *Call) bool {
+	set, step := q.machine.Data.Holds.Holds(), c.Request.Write.GetTxn()
 	if c.counted || step.Finishes() || step == nil && set == nil {
 		return true
 	}
-	who, age := c.Certificate(), r.host.Now()-q.work.countedAt
+	who, age := c.Certificate(), q.host.Now()-q.work.countedAt
 	if q.work.byCertificate == nil || age >= recountEvery || age >= recountSoon && q.work.byCertificate[who].leavesNoRoomFor(step) {
 		q.recountWork()
 	}
@@ -96,9 +96,8 @@ func (hw *holdWork) count(set *holds.Set, c *Call) {
 	hw.byCertificate[who] = w
 }
 
-func (q *requests) recountWork() {
-	r := q.replica
-	q.work = holdWork{map[any]workAhead{}, r.host.Now()}
+func (q *Queue) recountWork() {
+	q.work = holdWork{map[any]workAhead{}, q.host.Now()}
 	lists := [][]Call{q.writes, q.parked, q.retries}
 	for _, p := range q.proposed {
 		lists = append(lists, p.calls)
@@ -106,7 +105,7 @@ func (q *requests) recountWork() {
 	for _, calls := range lists {
 		for i := range calls {
 			if calls[i].counted {
-				q.work.count(r.machine.Data.Holds.Holds(), &calls[i])
+				q.work.count(q.machine.Data.Holds.Holds(), &calls[i])
 			}
 		}
 	}

@@ -1,11 +1,14 @@
-package replica
+package admission
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -20,11 +23,32 @@ const (
 	headroom = int64(150 * time.Millisecond)
 )
 
+// Reader is the part of a Queue that may be called from anywhere. It sees only the published view.
+type Reader struct {
+	env     *storeenv.Env
+	host    Host
+	raft    Group
+	owner   Owner
+	gate    *lifecycle.Gate
+	meter   *controller.Meter
+	rangeID uint64
+	// queue is only for what it posts to the worker.
+	queue *Queue
+	// advancing is set while a request to raise the closed timestamp is on its way to the worker.
+	advancing atomic.Bool
+	timeouts  atomic.Uint64
+}
+
+// NoteTimeout records, for status, that the leader could not serve a caller in time.
+func (r *Reader) NoteTimeout() { r.timeouts.Add(1) }
+
+// Timeouts counts those.
+func (r *Reader) Timeouts() uint64 { return r.timeouts.Load() }
+
 // Reading is a read that has passed the gate.
 type Reading struct {
 	Call     Call
 	Response *seampb.Response
-	Replica  *Replica
 	View     *lifecycle.View
 	// Fetch takes the place of the response if the read would wait for the disk.
 	Fetch  Fetch
@@ -37,12 +61,12 @@ type Reading struct {
 //
 // A current read is done here first, and confirmed by a quorum afterwards (R2).
 // If no other leader has been elected by then, none had been when it was read.
-func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error) {
+func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error) {
 	read := c.Request.Read
 	r.gate.Enter()
 	defer r.gate.Leave()
 	committed := r.raft.Committed()
-	v := r.View()
+	v := r.gate.View()
 	if c.ofRange == r.rangeID && c.term == v.Term {
 		committed, now = c.index, c.arrival(now)
 	}
@@ -61,7 +85,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	}
 	reading = Reading{
 		Call:     c,
-		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.Serving}, Replica: r, View: v,
+		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.Serving}, View: v,
 	}
 	if !c.Fetched {
 		r.count(v, read, at, now)
@@ -72,7 +96,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 	case read.Shape == seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span, at, read, reading.Response)
 		if read.Describe {
-			reading.Response.Replica = r.info(v)
+			reading.Response.Replica = r.owner.Info(v)
 		}
 	default:
 		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span), v.Tombstones)
@@ -81,7 +105,7 @@ func (r *Replica) Read(c Call, now int64) (reading Reading, wait bool, err error
 }
 
 // check says why waiting would not help a read, or "".
-func (r *Replica) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
+func (r *Reader) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
 	if read.Mode != seampb.Read_AT && !read.IfUnchanged || !v.State.HasData() || !v.Span.Contains(read.Key) {
 		return 0, ""
 	}
@@ -99,7 +123,7 @@ func (r *Replica) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb
 }
 
 // timestampFor returns the moment at which the view can answer a read, if any.
-func (r *Replica) timestampFor(v *lifecycle.View, c *Call, committed uint64, now int64) (int64, bool) {
+func (r *Reader) timestampFor(v *lifecycle.View, c *Call, committed uint64, now int64) (int64, bool) {
 	at, ok := r.closedFor(v, c.Request.Read, committed, now)
 	if ok && v.Holds != nil {
 		return avoidHolds(v, c, at, now)
@@ -109,7 +133,7 @@ func (r *Replica) timestampFor(v *lifecycle.View, c *Call, committed uint64, now
 
 // closedFor is timestampFor if no key is held. The data is then exact at every timestamp from
 // the GC threshold up to the closed timestamp (R1).
-func (r *Replica) closedFor(v *lifecycle.View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
+func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
 	if !v.State.HasData() || !v.Trusted || !v.Span.Contains(read.Key) {
 		return 0, false
 	}
@@ -125,7 +149,7 @@ func (r *Replica) closedFor(v *lifecycle.View, read *seampb.Read, committed uint
 
 // oldestCurrent keeps the timestamp of a current read well inside the history,
 // even on an idle range, so that the caller can go on reading at it.
-func (r *Replica) oldestCurrent(read *seampb.Read, now int64) int64 {
+func (r *Reader) oldestCurrent(read *seampb.Read, now int64) int64 {
 	if read.GetFresh() {
 		return now - int64(r.env.Settings().HistoryKeep/20)
 	}
@@ -133,14 +157,14 @@ func (r *Replica) oldestCurrent(read *seampb.Read, now int64) int64 {
 }
 
 // earliestFor returns the earliest timestamp at which a current read may be answered.
-func (r *Replica) earliestFor(read *seampb.Read, now int64) int64 {
+func (r *Reader) earliestFor(read *seampb.Read, now int64) int64 {
 	if read.IfUnchanged {
 		return read.Timestamp
 	}
 	return max(r.oldestCurrent(read, now), read.NotBefore)
 }
 
-func (r *Replica) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
+func (r *Reader) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
 	r.meter.Count(read.Key)
 	r.env.Counters.Reads.Add(1)
 	if read.Mode == seampb.Read_CURRENT {
@@ -157,7 +181,7 @@ func (r *Replica) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
 	if nearClosed && !read.Confirmed && r.advancing.CompareAndSwap(false, true) {
 		r.host.Post(func() {
 			r.advancing.Store(false)
-			r.requests.seekAdvance(v.Closed + 1)
+			r.queue.seekAdvance(v.Closed + 1)
 		})
 	}
 }

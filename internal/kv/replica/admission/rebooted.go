@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import "github.com/seamkv/seam/api/seampb"
 
@@ -7,15 +7,15 @@ import "github.com/seamkv/seam/api/seampb"
 // can name one before it has begun. So what was asked for after this store's was heard of is from the present history (R30).
 
 // predatesStore reports whether a step passes on what may have been said before the store's incarnation began.
-func (r *Replica) predatesStore(request *seampb.Request) bool {
-	return request.Incarnation != nil && *request.Incarnation != r.env.Incarnation && request.Write.Txn != nil
+func (q *Queue) predatesStore(request *seampb.Request) bool {
+	return request.Incarnation != nil && *request.Incarnation != q.env.Incarnation && request.Write.Txn != nil
 }
 
 // toLog returns what a request puts in the log. A Commit that predates the store must not commit, but a copy may have,
 // so it becomes an Inquire. The Closes that it carries predate the store too, and are dropped.
-func (r *Replica) toLog(request *seampb.Request) *seampb.Write {
+func (q *Queue) toLog(request *seampb.Request) *seampb.Write {
 	w := request.Write
-	if w.Txn.GetKind() != seampb.TxnCommand_COMMIT || !r.predatesStore(request) {
+	if w.Txn.GetKind() != seampb.TxnCommand_COMMIT || !q.predatesStore(request) {
 		return w
 	}
 	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}
@@ -23,10 +23,10 @@ func (r *Replica) toLog(request *seampb.Request) *seampb.Write {
 }
 
 // tellOfReboot completes the response to a step that predates the store.
-func (r *Replica) tellOfReboot(response *seampb.Response) *seampb.Response {
+func (q *Queue) tellOfReboot(response *seampb.Response) *seampb.Response {
 	if response.Txn.Outcome == nil {
 		response.Txn.Status = seampb.TxnReply_REBOOTED
 	}
-	response.Incarnation = r.env.Incarnation
+	response.Incarnation = q.env.Incarnation
 	return response
 }

@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"bytes"
@@ -86,8 +86,8 @@ type waiting struct {
 
 // recallAge gives a step of a named transaction the age that the store has seen it reach. Its repeats
 // may each come from a new client, and would then always be the youngest.
-func (q *requests) recallAge(c *Call) {
-	step, env := c.Request.Write.Txn, q.replica.env
+func (q *Queue) recallAge(c *Call) {
+	step, env := c.Request.Write.Txn, q.env
 	if step.GetFingerprint() == 0 || step.StoodAside {
 		return
 	}
@@ -100,43 +100,43 @@ func (q *requests) recallAge(c *Call) {
 
 // admitStep returns false if it has dealt with a step of a transaction, which is otherwise
 // handled like any write.
-func (q *requests) admitStep(c Call) bool {
-	r, w := q.replica, c.Request.Write
-	step, limit := w.Txn, max(r.env.Peers.Limit(), r.machine.Data.Closed)
+func (q *Queue) admitStep(c Call) bool {
+	w := c.Request.Write
+	step, limit := w.Txn, max(q.env.Peers.Limit(), q.machine.Data.Closed)
 	latest := step.LatestNamed()
 	if step.Kind == seampb.TxnCommand_INQUIRE { // its bar is kept until the GC threshold has passed its birth
 		latest = max(latest, w.Born)
 	}
 	waited, delay := step.Kind == seampb.TxnCommand_PREPARE && c.waiting != nil, time.Duration(0)
 	if waited {
-		delay = r.leading.contention.queues.delayOf(step, r.env.Peers.Now())
+		delay = q.leading.contention.queues.delayOf(step, q.env.Peers.Now())
 	}
 	// Only a Prepare or a Commit may be told to be born again. Any answer to the others but REBOOTED is taken to mean that they are done.
 	switch early := w.Born > limit && step.Kind <= seampb.TxnCommand_COMMIT; {
-	case step.Kind != seampb.TxnCommand_COMMIT && r.predatesStore(c.Request):
-		c.Respond(r.tellOfReboot(&seampb.Response{Txn: &seampb.TxnReply{}}))
+	case step.Kind != seampb.TxnCommand_COMMIT && q.predatesStore(c.Request):
+		c.Respond(q.tellOfReboot(&seampb.Response{Txn: &seampb.TxnReply{}}))
 	case early && w.Replay: // which leaves the Commit in doubt
 		q.refuse(c, seampb.Error_BAD_BIRTH, "the transaction was born ahead of the clock")
 	case early:
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BAD_BIRTH}})
 	case latest > limit:
-		r.clock.WakeIn(followerTimeout)
+		q.clock.WakeIn(followerTimeout)
 		q.parkBlameless(c, "a timestamp or a date of the transaction is ahead of the clock")
-	case waited && r.leading.contention.aborted[holds.IDOf(w)]:
+	case waited && q.leading.contention.aborted[holds.IDOf(w)]:
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_BARRED}}) // nobody would resolve its holds
 	case delay > 0:
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_STAND_ASIDE, Delay: int64(delay)}})
-	case step.Finishes() && r.leading.Transferring():
+	case step.Finishes() && q.leading.Transferring():
 		q.park(c, "leadership is being transferred")
 	case step.Finishes() && len(q.writes) < 2*maxWaiting:
 		q.finish(c)
-	case !r.hasRoomForHolds(c):
+	case !q.hasRoomForHolds(c):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
 	case step.Kind == seampb.TxnCommand_PREPARE && q.homeIsLost(step): // its holds would stay, and leave no room for others'
 		q.refuse(c, seampb.Error_OVERLOADED, "the range that is to decide the transaction does not answer")
-	case step.Kind == seampb.TxnCommand_PREPARE && r.leading.contention.claims.outrank(step):
+	case step.Kind == seampb.TxnCommand_PREPARE && q.leading.contention.claims.outrank(step):
 		q.noteConflict(&c)
-		r.clock.WakeIn(grace) // the other may give up
+		q.clock.WakeIn(grace) // the other may give up
 		q.park(c, "an older request waits for the key")
 	default:
 		return true
@@ -144,23 +144,21 @@ func (q *requests) admitStep(c Call) bool {
 	return false
 }
 
-func (q *requests) homeIsLost(prepare *seampb.TxnCommand) bool {
-	r := q.replica
-	overdue := r.leading.contention.overdue
-	if len(overdue) == 0 || r.machine.Data.Holds.Holds() == nil {
+func (q *Queue) homeIsLost(prepare *seampb.TxnCommand) bool {
+	overdue := q.leading.contention.overdue
+	if len(overdue) == 0 || q.machine.Data.Holds.Holds() == nil {
 		return false
 	}
 	return overdue[q.rangeOf(prepare.Home)]*max(len(overdue), lostHomes) >= lostHolds*lostHomes
 }
 
 // rangeOf returns the ID of a key's range by the directory, or 0.
-func (q *requests) rangeOf(key []byte) uint64 {
-	return q.replica.env.Directory.Lookup(key).GetRange().GetId()
+func (q *Queue) rangeOf(key []byte) uint64 {
+	return q.env.Directory.Lookup(key).GetRange().GetId()
 }
 
 // finish takes a step that ends a transaction, however busy or full the store is.
-func (q *requests) finish(c Call) {
-	r := q.replica
+func (q *Queue) finish(c Call) {
 	step := c.Request.Write.Txn
 	if step.Kind == seampb.TxnCommand_RESOLVE {
 		q.noteResolve(c.Request.Write)
@@ -173,17 +171,17 @@ func (q *requests) finish(c Call) {
 		c.Respond(&seampb.Response{Txn: &seampb.TxnReply{}})
 		c.Request, c.To, delay = request, nobody{}, closeDelay
 	case step.Kind == seampb.TxnCommand_RESOLVE && step.Outcome == nil:
-		r.leading.contention.noteAbort(holds.IDOf(c.Request.Write))
+		q.leading.contention.noteAbort(holds.IDOf(c.Request.Write))
 	case step.Lazy && len(q.parked) == 0:
 		delay = resolveDelay
 	}
-	switch until := r.host.Now() + delay; {
+	switch until := q.host.Now() + delay; {
 	case delay == 0:
 		q.lazyUntil = 0
-		r.host.Schedule(r)
+		q.owner.Schedule()
 	case len(q.writes) == 0 || until < q.lazyUntil:
 		q.lazyUntil = until
-		r.clock.WakeAt(until)
+		q.clock.WakeAt(until)
 	}
 	q.writes = append(q.writes, c)
 }
@@ -196,10 +194,10 @@ func (n *contention) noteAbort(id holds.ID) {
 }
 
 // hurry proposes the steps that were waiting for an entry to ride in.
-func (q *requests) hurry() {
+func (q *Queue) hurry() {
 	if q.lazyUntil != 0 {
 		q.lazyUntil = 0
-		q.replica.host.Schedule(q.replica)
+		q.owner.Schedule()
 	}
 }
 
@@ -209,12 +207,12 @@ func (nobody) Respond(*seampb.Response) {}
 
 // anyFenceable reports whether a fence would keep some write waiting. A fence counts as
 // blocking until such a write gets past it, so it must not be asked about any other.
-func (q *requests) anyFenceable() bool {
+func (q *Queue) anyFenceable() bool {
 	return slices.ContainsFunc(q.writes, func(c Call) bool { return !c.Request.Write.Txn.Finishes() })
 }
 
 // proposeFinishing lets past a fence the steps that it waits for.
-func (q *requests) proposeFinishing() {
+func (q *Queue) proposeFinishing() {
 	var finishing []Call
 	fenced := slices.DeleteFunc(q.writes, func(c Call) bool {
 		finishes := c.Request.Write.Txn.Finishes()
@@ -249,21 +247,21 @@ func holdLast(calls []Call) {
 }
 
 // applied completes the response to a step.
-func (q *requests) applied(request *seampb.Request, response *seampb.Response) {
-	r, step := q.replica, request.Write.Txn
-	if r.predatesStore(request) {
-		r.tellOfReboot(response)
+func (q *Queue) applied(request *seampb.Request, response *seampb.Response) {
+	step := request.Write.Txn
+	if q.predatesStore(request) {
+		q.tellOfReboot(response)
 	} else if step.Kind == seampb.TxnCommand_COMMIT && response.Txn.Status == seampb.TxnReply_DONE {
-		r.env.Counters.Transactions.Add(1)
+		q.env.Counters.Transactions.Add(1)
 	}
 	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.
-	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return !l.Within(r.machine.Span()) }) {
-		response.Replica = &seampb.ReplicaInfo{Route: r.View().Route()}
+	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return !l.Within(q.machine.Span()) }) {
+		response.Replica = &seampb.ReplicaInfo{Route: q.gate.View().Route()}
 	}
 }
 
 // blocked takes a write that met a hold when it was applied.
-func (q *requests) blocked(c Call, alone bool) {
+func (q *Queue) blocked(c Call, alone bool) {
 	q.noteConflict(&c)
 	c.waiting.alone = c.waiting.alone || alone
 	q.retries = append(q.retries, c)
@@ -271,8 +269,8 @@ func (q *requests) blocked(c Call, alone bool) {
 
 // awaitHolds parks a write that would be blocked, and reports whether it did.
 // A named piece of a span delete first goes to the log once, where it may be found to be a repeat.
-func (q *requests) awaitHolds(c Call) bool {
-	set, w, alone := q.replica.machine.Data.Holds.Holds(), c.Request.Write, c.waiting != nil && c.waiting.alone
+func (q *Queue) awaitHolds(c Call) bool {
+	set, w, alone := q.machine.Data.Holds.Holds(), c.Request.Write, c.waiting != nil && c.waiting.alone
 	if c.waiting == nil && eval.NamesPiece(w) || !eval.Blocked(set, w, alone) {
 		return false
 	}
@@ -289,13 +287,13 @@ func (q *requests) awaitHolds(c Call) bool {
 
 // claims returns the keys that a blocked write keeps younger Prepares from. Behind an overdue hold it may wait
 // for as long as a home is away, so it then leaves its other keys to those that can get through.
-func (q *requests) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
+func (q *Queue) claims(w *seampb.Write, alone bool) (stuck []*seampb.Leg) {
 	legs := w.Txn.GetLegs()
 	if w.Txn == nil {
 		legs = []*seampb.Leg{eval.LegOf(w)}
 	}
-	if len(q.replica.leading.contention.overdue) > 0 {
-		eval.Blockers(q.replica.machine.Data.Holds.Holds(), w, alone, func(h holds.Hold) bool {
+	if len(q.leading.contention.overdue) > 0 {
+		eval.Blockers(q.machine.Data.Holds.Holds(), w, alone, func(h holds.Hold) bool {
 			if q.isOverdue(h) {
 				stuck = appendShared(stuck, legs, h.Leg)
 			}
@@ -322,29 +320,28 @@ func appendShared(shared, legs []*seampb.Leg, held *seampb.Leg) []*seampb.Leg {
 	return shared
 }
 
-func (q *requests) noteConflict(c *Call) {
-	if r := q.replica; c.waiting == nil {
-		r.env.Counters.Conflicts.Add(1)
-		c.waiting = &waiting{since: cmp.Or(c.Request.Write.GetTxn().GetSince(), r.env.Peers.Now())}
+func (q *Queue) noteConflict(c *Call) {
+	if c.waiting == nil {
+		q.env.Counters.Conflicts.Add(1)
+		c.waiting = &waiting{since: cmp.Or(c.Request.Write.GetTxn().GetSince(), q.env.Peers.Now())}
 	}
 }
 
 // contend has a call wait for some keys, and reports whether it has waited long enough to assert its age.
-func (q *requests) contend(c Call, legs ...*seampb.Leg) bool {
-	r := q.replica
-	if q.hurry(); r.host.Now()-c.since >= grace/4 {
-		r.leading.contention.claims.add(c.Certificate(), claim{legs, c.waiting.since})
+func (q *Queue) contend(c Call, legs ...*seampb.Leg) bool {
+	if q.hurry(); q.host.Now()-c.since >= grace/4 {
+		q.leading.contention.claims.add(c.Certificate(), claim{legs, c.waiting.since})
 	} else {
-		r.clock.WakeAt(c.since + grace/4)
+		q.clock.WakeAt(c.since + grace/4)
 	}
-	return r.clock.Due(c.since + q.commits.hold(grace))
+	return q.clock.Due(c.since + q.commits.hold(grace))
 }
 
 // wound has a hold recovered if it is younger than a call that waits for it. Reserved adds seldom wait
 // themselves, and come by the hundred, so they get a third of the usual patience first. It is not their own,
 // which grows each time that they are recovered, until the call has been sent away before it may wound them.
-func (q *requests) wound(c Call, h holds.Hold) {
-	if h.Mode == seampb.Hold_RESERVED && !q.replica.clock.Due(h.At+usualPatience/3) {
+func (q *Queue) wound(c Call, h holds.Hold) {
+	if h.Mode == seampb.Hold_RESERVED && !q.clock.Due(h.At+usualPatience/3) {
 		return
 	}
 	if cmp.Or(cmp.Compare(c.waiting.since, h.Since), cmp.Compare(c.Request.Write.GetNonce(), h.Nonce)) < 0 {
@@ -352,51 +349,49 @@ func (q *requests) wound(c Call, h holds.Hold) {
 	}
 }
 
-func (q *requests) recoverHold(h holds.Hold) {
-	r := q.replica
-	n := &r.leading.contention
+func (q *Queue) recoverHold(h holds.Hold) {
+	n := &q.leading.contention
 	q.hurry()
-	if at, asked := n.asked[h.ID()]; !h.Undecided() || r.doubted() || asked && !r.clock.Due(at+askAgain) {
+	if at, asked := n.asked[h.ID()]; !h.Undecided() || q.doubted() || asked && !q.clock.Due(at+askAgain) {
 		return
 	}
 	if n.asked == nil {
 		n.asked = map[holds.ID]time.Duration{}
 	}
-	n.asked[h.ID()] = r.host.Now()
-	r.clock.WakeIn(askAgain)
-	r.env.Counters.Recoveries.Add(1)
-	r.env.Recoverer.RecoverHold(h.Hold)
+	n.asked[h.ID()] = q.host.Now()
+	q.clock.WakeIn(askAgain)
+	q.env.Counters.Recoveries.Add(1)
+	q.shared.Recoverer.RecoverHold(h.Hold)
 }
 
 // patienceOf is never less than an entry takes in this range, since its coordinator waits for others like it.
-func (q *requests) patienceOf(h holds.Hold) time.Duration {
-	return max(min(time.Duration(h.Patience), maxPatience), usualPatience, q.replica.leading.contention.entryTakes)
+func (q *Queue) patienceOf(h holds.Hold) time.Duration {
+	return max(min(time.Duration(h.Patience), maxPatience), usualPatience, q.leading.contention.entryTakes)
 }
 
 // isOverdue reports whether a hold's recovery has long gone unanswered.
-func (q *requests) isOverdue(h holds.Hold) bool {
-	return h.Undecided() && q.replica.host.Now() >= h.At+q.patienceOf(h)+lostAfter
+func (q *Queue) isOverdue(h holds.Hold) bool {
+	return h.Undecided() && q.host.Now() >= h.At+q.patienceOf(h)+lostAfter
 }
 
-// watchHolds makes sure that sweepHolds will run in time.
-func (q *requests) watchHolds() {
-	switch r := q.replica; {
-	case !r.raft.Serving():
-	case r.machine.Data.Holds.Holds() != nil:
-		r.clock.WakeIn(usualPatience)
-	case r.machine.Data.Holds.Decisions() > 0:
-		r.clock.WakeIn(closePatience)
+// WatchHolds makes sure that sweepHolds will run in time.
+func (q *Queue) WatchHolds() {
+	switch {
+	case !q.raft.Serving():
+	case q.machine.Data.Holds.Holds() != nil:
+		q.clock.WakeIn(usualPatience)
+	case q.machine.Data.Holds.Decisions() > 0:
+		q.clock.WakeIn(closePatience)
 	}
 }
 
-// sweepHolds recovers the transactions whose coordinators seem to be gone.
-func (q *requests) sweepHolds() {
-	r := q.replica
-	table := r.machine.Data.Holds
-	if !r.raft.Serving() {
+// SweepHolds recovers the transactions whose coordinators seem to be gone.
+func (q *Queue) SweepHolds() {
+	table := q.machine.Data.Holds
+	if !q.raft.Serving() {
 		return
 	}
-	n, now := &r.leading.contention, r.host.Now()
+	n, now := &q.leading.contention, q.host.Now()
 	if len(q.parked)+len(q.writes)+len(q.proposed)+len(q.retries) == 0 {
 		n.aborted = nil
 	}
@@ -407,11 +402,11 @@ func (q *requests) sweepHolds() {
 	measured := false
 	for h := range table.Holds().All() {
 		if !measured && now >= h.At+usualPatience { // few holds get so old, and asking takes a lock that all ranges share
-			measured, n.entryTakes = true, syncsPerEntry*r.raft.MajoritySync()
+			measured, n.entryTakes = true, syncsPerEntry*q.raft.MajoritySync()
 		}
-		if h.Undecided() && r.clock.Due(h.At+q.patienceOf(h)) {
+		if h.Undecided() && q.clock.Due(h.At+q.patienceOf(h)) {
 			q.recoverHold(h)
-			n.recoveryIsLate = n.recoveryIsLate || r.clock.Due(h.At+q.patienceOf(h)+askAgain)
+			n.recoveryIsLate = n.recoveryIsLate || q.clock.Due(h.At+q.patienceOf(h)+askAgain)
 		}
 		if q.isOverdue(h) {
 			if n.overdue == nil {
@@ -421,15 +416,15 @@ func (q *requests) sweepHolds() {
 		}
 	}
 	if n.entryTakes > usualPatience {
-		q.watchHolds() // the disks may soon be quicker, or be so already
+		q.WatchHolds() // the disks may soon be quicker, or be so already
 	}
-	if table.Decisions() == 0 || r.doubted() || !r.clock.Due(n.decisionsAt) {
+	if table.Decisions() == 0 || q.doubted() || !q.clock.Due(n.decisionsAt) {
 		return
 	}
 	n.decisionsAt = now + closePatience/2
-	r.clock.WakeAt(n.decisionsAt)
+	q.clock.WakeAt(n.decisionsAt)
 	for _, id := range table.DecidedBy(now - closePatience) {
-		r.env.Counters.Recoveries.Add(1)
-		r.env.Recoverer.RecoverDecision(table.Decision(id))
+		q.env.Counters.Recoveries.Add(1)
+		q.shared.Recoverer.RecoverDecision(table.Decision(id))
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"slices"
@@ -41,57 +41,73 @@ type answers struct {
 	responses []seampb.Response
 }
 
-func (q *requests) handleWrite(c Call) {
-	r := q.replica
+func (q *Queue) handleWrite(c Call) {
 	q.recallAge(&c)
 	w := c.Request.Write
-	r.ration(&c)
-	switch now, sure := r.env.Peers.Time(); {
-	case !sure && !r.env.Peers.Vote():
+	q.ration(&c)
+	switch now, sure := q.env.Peers.Time(); {
+	case !sure && !q.env.Peers.Vote():
 		q.awaitTime(c)
-	case w.Replay && w.Born > max(now+peers.Margin, r.machine.Data.Closed) && !r.env.Peers.Future(w.Born):
+	case w.Replay && w.Born > max(now+peers.Margin, q.machine.Data.Closed) && !q.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
 	case !q.admitWork(&c), w.Txn != nil && !q.admitStep(c):
-	case len(q.writes) >= maxWaiting, r.env.Engine.Overloaded():
+	case len(q.writes) >= maxWaiting, q.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case w.DeletesSpan() && tooManyTombstones(r.machine.Data.Tombstones, r.env.Settings().NodeMemory):
+	case w.DeletesSpan() && tooManyTombstones(q.machine.Data.Tombstones, q.env.Settings().NodeMemory):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
-	case (r.env.Space() != storeenv.Ample || r.raft.Full()) && storeenv.AddsData(w):
+	case (q.env.Space() != storeenv.Ample || q.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
-	case r.leading.Transferring():
+	case q.leading.Transferring():
 		q.park(c, "leadership is being transferred")
-	case r.machine.Data.Holds.Holds() != nil && q.awaitHolds(c):
+	case q.machine.Data.Holds.Holds() != nil && q.awaitHolds(c):
 	default:
 		q.writes, q.lazyUntil = append(q.writes, c), 0
-		r.host.Schedule(r)
+		q.owner.Schedule()
 	}
 }
 
+// ProposeWaiting is a leader's last chance to add entries to the round.
+func (q *Queue) ProposeWaiting() {
+	if len(q.writes) == 0 || q.lazyUntil != 0 && !q.clock.Due(q.lazyUntil) {
+		return
+	} else if q.anyFenceable() && q.fencedOff() {
+		q.proposeFinishing()
+	} else {
+		q.proposeWaitingWrites()
+	}
+}
+
+// FlushWrites proposes all the writes that wait, fenced or not.
+func (q *Queue) FlushWrites() {
+	q.FlushSeals()
+	q.leading.fences = fences{}
+	q.proposeWaitingWrites()
+}
+
 // proposeWaitingWrites puts the round's writes in as few entries as will hold them.
-func (q *requests) proposeWaitingWrites() {
-	r := q.replica
-	calls, now := q.writes, r.env.Peers.Now()
+func (q *Queue) proposeWaitingWrites() {
+	calls, now := q.writes, q.env.Peers.Now()
 	q.writes = nil
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
-		if r.disputes(c.Request) { // it was admitted before the verdict
+		if q.disputes(c.Request) { // it was admitted before the verdict
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 			return true
 		}
-		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, r.machine.Data.Closed) && c.Request.Write.Txn == nil
+		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, q.machine.Data.Closed) && c.Request.Write.Txn == nil
 		if early {
 			q.refuse(c, seampb.Error_BAD_BIRTH, "the write's birth or date is ahead of the clock")
 		}
 		return early
 	})
-	if r.machine.Data.Holds != nil {
+	if q.machine.Data.Holds != nil {
 		holdLast(calls)
 	}
 	for calls = q.rationScans(calls); len(calls) > 0; {
 		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
 		named := false
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
-			w := r.toLog(calls[len(writes.Writes)].Request)
+			w := q.toLog(calls[len(writes.Writes)].Request)
 			writes.Writes = append(writes.Writes, w)
 			// Other ranges get their turn between entries, and not within one.
 			if size += w.SizeVT(); eval.Scans(w) {
@@ -100,8 +116,8 @@ func (q *requests) proposeWaitingWrites() {
 			named = named || len(w.RequestId) > 0 || w.Txn != nil
 		}
 		if named {
-			writes.Latest, writes.NamesFull = r.env.Peers.Latest(), controller.NamesFull(r.env.Settings(), &r.machine.Data)
-			writes.Spills = controller.Spills(r.env.Settings(), r.machine.Span(), &r.machine.Data)
+			writes.Latest, writes.NamesFull = q.env.Peers.Latest(), controller.NamesFull(q.env.Settings(), &q.machine.Data)
+			writes.Spills = controller.Spills(q.env.Settings(), q.machine.Span(), &q.machine.Data)
 		}
 		batch := calls[:len(writes.Writes)]
 		index, ok := q.proposeWrites(writes)
@@ -118,7 +134,7 @@ func (q *requests) proposeWaitingWrites() {
 
 // rationScans parks the steps that read a span, beyond a few, and returns the other calls. Each has an entry of its own,
 // which nothing cuts short, and may leave megabytes of what it read. The rest must be admitted again once that is known.
-func (q *requests) rationScans(calls []Call) []Call {
+func (q *Queue) rationScans(calls []Call) []Call {
 	scans := func(c Call) bool { return eval.Scans(c.Request.Write) }
 	if !slices.ContainsFunc(calls, scans) {
 		return calls
@@ -140,39 +156,38 @@ func (q *requests) rationScans(calls []Call) []Call {
 	})
 }
 
-func (q *requests) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	q.replica.raiseHighWater(writes)
-	if index, ok = q.replica.raft.ProposeWrites(writes); ok {
-		l := q.replica.leading
+func (q *Queue) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
+	q.RaiseHighWater(writes)
+	if index, ok = q.raft.ProposeWrites(writes); ok {
+		l := q.leading
 		l.newestProposed, l.newestIndex = writes.Proposed, index
 	}
 	return index, ok
 }
 
 // await keeps the calls of the entry that was just proposed at an index.
-func (q *requests) await(index uint64, writes *wire.Writes, calls []Call) {
-	r := q.replica
-	q.proposed = append(q.proposed, proposal{rangestate.Position{Index: index, Term: r.raft.Term()}, r.host.Now(), writes, calls})
-	r.clock.WakeIn(proposalTimeout)
+func (q *Queue) await(index uint64, writes *wire.Writes, calls []Call) {
+	q.proposed = append(q.proposed, proposal{rangestate.Position{Index: index, Term: q.raft.Term()}, q.host.Now(), writes, calls})
+	q.clock.WakeIn(proposalTimeout)
 }
 
 // entryTimeout is how long a leader waits for its log to get on.
-func (q *requests) entryTimeout() time.Duration {
-	return max(proposalTimeout, syncsPerEntry*q.replica.raft.SlowestSync())
+func (q *Queue) entryTimeout() time.Duration {
+	return max(proposalTimeout, syncsPerEntry*q.raft.SlowestSync())
 }
 
-// proposedAt returns the writes of the next entry to apply, if it was proposed here.
-func (q *requests) proposedAt(at rangestate.Position) *wire.Writes {
+// ProposedAt returns the writes of the next entry to apply, if it was proposed here.
+func (q *Queue) ProposedAt(at rangestate.Position) *wire.Writes {
 	if len(q.proposed) > 0 && q.proposed[0].Position == at {
 		return q.proposed[0].writes
 	}
 	return nil
 }
 
-// takeProposal returns the local proposal that became the entry, if there is
+// TakeProposal returns the calls of the local proposal that became the entry, if there is
 // one. A proposal that another entry replaced can never apply, and is tried again.
-func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
-	q.appliedAt = q.replica.host.Now()
+func (q *Queue) TakeProposal(at rangestate.Position) []Call {
+	q.appliedAt = q.host.Now()
 	for len(q.proposed) > 0 {
 		p := q.proposed[0]
 		if p.Index > at.Index && p.Term >= at.Term {
@@ -181,31 +196,30 @@ func (q *requests) takeProposal(at rangestate.Position) (found proposal) {
 		q.proposed[0] = proposal{}
 		q.proposed = q.proposed[1:]
 		if p.Position == at {
-			q.commits.note(q.replica.host.Now() - p.at)
+			q.commits.note(q.host.Now() - p.at)
 			q.pace.note(p.at, q.appliedAt)
-			return p
+			return p.calls
 		}
 		q.retries = append(q.retries, p.calls...)
 	}
-	return found
+	return nil
 }
 
-// takeResult is told what became of the calls that takeProposal returned.
-func (q *requests) takeResult(calls []Call, result apply.Result) {
-	r := q.replica
+// TakeResult is told what became of the calls that takeProposal returned.
+func (q *Queue) TakeResult(calls []Call, result apply.Result) {
 	switch {
-	case r.machine.State.Frozen != nil:
+	case q.machine.State.Frozen != nil:
 		q.retries = append(q.retries, calls...)
 	case calls[0].Request.Read != nil:
 		q.sealApplied(calls[0])
-	case r.doubted(): // they were proposed before the verdict, and the right replica may answer otherwise
-		q.giveUp(calls)
+	case q.doubted(): // they were proposed before the verdict, and the right replica may answer otherwise
+		q.GiveUp(calls)
 	default:
 		q.takeFates(calls, result)
 	}
 }
 
-func (q *requests) takeFates(calls []Call, result apply.Result) {
+func (q *Queue) takeFates(calls []Call, result apply.Result) {
 	answered := calls[:0]
 	for i, fate := range result.Fates {
 		switch c := &calls[i]; fate {
@@ -223,24 +237,24 @@ func (q *requests) takeFates(calls []Call, result apply.Result) {
 		}
 	}
 	q.answers = append(q.answers, answers{answered, result.Responses})
-	q.replica.env.Counters.Writes.Add(uint64(len(calls)))
+	q.env.Counters.Writes.Add(uint64(len(calls)))
 }
 
 // putOff takes a write that its entry had no time for, on any replica.
-func (q *requests) putOff(c Call) {
+func (q *Queue) putOff(c Call) {
 	switch {
-	case q.replica.host.Now() >= c.since+parkTimeout:
+	case q.host.Now() >= c.since+parkTimeout:
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
 	case c.TakesTurns(): // it needs another, or its like would be first in every entry
 		c.counted = false
-		q.replica.host.Resubmit(c)
+		q.host.Resubmit(c)
 	default:
 		q.retries = append(q.retries, c)
 	}
 }
 
-// answer responds to the calls that were applied. The batch must have been committed.
-func (q *requests) answer() {
+// Answer responds to the calls that were applied. The batch must have been committed.
+func (q *Queue) Answer() {
 	for _, a := range q.answers {
 		for i, c := range a.calls {
 			c.Respond(&a.responses[i])
@@ -251,8 +265,8 @@ func (q *requests) answer() {
 	q.answers, q.retries = q.answers[:0], nil
 }
 
-// giveUp answers writes whose fate this replica will not learn (R3).
-func (q *requests) giveUp(calls []Call) {
+// GiveUp answers writes whose fate this replica will not learn (R3).
+func (q *Queue) GiveUp(calls []Call) {
 	for _, c := range calls {
 		q.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
 	}
@@ -262,4 +276,19 @@ func (q *requests) giveUp(calls []Call) {
 func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
 	const each = 512 // besides its keys
 	return t.Bytes()+each*int64(t.Len()) >= memory.SpanDeletes(nodeMemory)
+}
+
+// RaiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
+// It must be given a range's entries in order, and each before any other store has it.
+func (q *Queue) RaiseHighWater(entry *wire.Writes) {
+	latest := max(q.machine.Data.Closed, entry.Proposed)
+	for _, w := range entry.Writes {
+		if w.Txn == nil {
+			latest = max(latest, w.Born)
+		}
+		latest = max(latest, w.Txn.LatestNamed())
+	}
+	if q.env.Peers.MayClose(latest); len(entry.Writes) > 0 {
+		q.env.Peers.MayWrite(len(entry.Writes))
+	}
 }

@@ -1,11 +1,15 @@
-package replica
+package admission
 
 import (
 	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 const (
@@ -20,9 +24,13 @@ const (
 	maxWaiting = 16 << 10
 )
 
-// requests is the calls that a replica holds. Each is in exactly one of its lists.
-type requests struct {
-	replica *Replica
+// Queue is the calls that a replica holds. Each is in exactly one of its lists.
+type Queue struct {
+	Reader
+	clock   *storeenv.Alarm
+	machine *apply.Machine
+	// leading is valid only while the replica leads.
+	leading *leadership
 	// writes wait for the end of the round, and proposed ones for their entry to be applied.
 	writes   []Call
 	proposed []proposal
@@ -45,52 +53,61 @@ type requests struct {
 	advanceAskedAt time.Duration
 	// listingAllowedAt is when the range's holds may next be listed.
 	listingAllowedAt time.Duration
+
+	shared *Shared
+	// countedHolds is its part of Shared.holdBytes.
+	countedHolds int64
+}
+
+// Awaited reports whether any caller waits for entries to be applied.
+func (q *Queue) Awaited() bool { return len(q.proposed)+len(q.parked) > 0 }
+
+// HasWrites reports whether any wait for ProposeWaiting.
+func (q *Queue) HasWrites() bool { return len(q.writes) > 0 }
+
+// Prefetch fetches what a write will use, and the queue points to.
+func (q *Queue) Prefetch() {
+	prefetch.Value(q.leading)
+	prefetch.Slice(q.proposed)
+}
+
+// Elected begins a term in which the replica leads, and a controller decides for it.
+func (q *Queue) Elected(c *controller.Controller) {
+	q.leading = &leadership{Controller: c}
+	q.leading.fences.savedFrom = q.host.Now()
 }
 
 // Handle takes a write, a range operation, or a read that Read told to wait.
-// Call it on the worker.
-func (r *Replica) Handle(c Call) { r.requests.handle(c) }
-
-// Awaited reports whether any caller waits for what Apply would do. Call it on the worker.
-func (r *Replica) Awaited() bool { return len(r.requests.proposed)+len(r.requests.parked) > 0 }
-
-// NoteTimeout records, for status, that the leader could not serve a caller in time. It may be called from anywhere.
-func (r *Replica) NoteTimeout() { r.timeouts.Add(1) }
-
-// Abandon answers every call that the replica holds, because its store is closing.
-func (r *Replica) Abandon() { r.requests.abandon() }
-
-func (q *requests) handle(c Call) {
-	r := q.replica
+func (q *Queue) Handle(c Call) {
 	if c.since == 0 {
-		c.since = r.host.Now()
+		c.since = q.host.Now()
 	}
-	request, v := c.Request, r.View()
+	request, v := c.Request, q.gate.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	switch {
-	case r.gate.State() >= lifecycle.Destroyed, r.gate.State().HasData() && !r.machine.Span().Contains(request.Key()):
-		r.host.Resubmit(c)
-	case r.raft.Halted() != "":
-		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+r.raft.Halted())
-	case r.raft.Paused() && followerRead:
+	case q.gate.State() >= lifecycle.Destroyed, q.gate.State().HasData() && !q.machine.Span().Contains(request.Key()):
+		q.host.Resubmit(c)
+	case q.raft.Halted() != "":
+		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
+	case q.raft.Paused() && followerRead:
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica's data is damaged")
-	case v.Unrecorded && (followerRead || len(r.raft.WaitingFor()) > 0):
+	case v.Unrecorded && (followerRead || len(q.raft.WaitingFor()) > 0):
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
-	case r.disputes(request):
+	case q.disputes(request):
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 	case followerRead:
 		q.handleFollowerRead(c)
-	case !r.gate.State().HasData() || !r.raft.Running():
+	case !q.gate.State().HasData() || !q.raft.Running():
 		q.park(c, "this replica is being installed")
-	case !r.raft.Leads():
+	case !q.raft.Leads():
 		q.redirect(c)
-	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && r.raft.Serving():
+	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && q.raft.Serving():
 		q.describe(c)
-	case !r.raft.Serving() || !r.raft.HasQuorum():
+	case !q.raft.Serving() || !q.raft.HasQuorum():
 		q.park(c, "no majority is reachable")
-	case r.diverged():
+	case q.machine.State.HasDiverged(q.raft.ID()):
 		q.park(c, "this replica's data is wrong, and another is to lead")
-	case r.gate.State() == lifecycle.Frozen:
+	case q.gate.State() == lifecycle.Frozen:
 		q.park(c, "it is being merged")
 	case request.Read.GetFix() != nil:
 		q.handleFix(c)
@@ -103,41 +120,39 @@ func (q *requests) handle(c Call) {
 	}
 }
 
-func (q *requests) redirect(c Call) {
-	if !q.replica.raft.HasLeader() {
+func (q *Queue) redirect(c Call) {
+	if !q.raft.HasLeader() {
 		q.park(c, "it has no leader")
 		return
 	}
 	// The caller may be here because the leader's store has no such leader.
-	q.replica.raft.ProbeLeader()
+	q.raft.ProbeLeader()
 	q.refuse(c, seampb.Error_REDIRECT, "this replica does not lead")
 }
 
-func (q *requests) refuse(c Call, code seampb.Error_Code, why string) {
-	r := q.replica
-	r.env.Counters.Refused.Add(1)
-	route := r.View().Route()
-	if hint := r.env.Directory.Lookup(c.Request.Key()); hint.GetRange().GetGeneration() > route.GetRange().GetGeneration() {
+func (q *Queue) refuse(c Call, code seampb.Error_Code, why string) {
+	q.env.Counters.Refused.Add(1)
+	route := q.gate.View().Route()
+	if hint := q.env.Directory.Lookup(c.Request.Key()); hint.GetRange().GetGeneration() > route.GetRange().GetGeneration() {
 		route = hint
 	}
-	c.Refuse(code, route, "range %d: %s", r.rangeID, why)
+	c.Refuse(code, route, "range %d: %s", q.rangeID, why)
 }
 
 // park holds a call until something changes, or refuses it once it has waited enough.
-func (q *requests) park(c Call, why string) {
-	r := q.replica
+func (q *Queue) park(c Call, why string) {
 	limit := parkTimeout
-	if read := c.Request.Read; read != nil && read.Mode != seampb.Read_CURRENT && !r.raft.Serving() {
+	if read := c.Request.Read; read != nil && read.Mode != seampb.Read_CURRENT && !q.raft.Serving() {
 		limit = followerTimeout
-	} else if r.raft.CutOff() {
+	} else if q.raft.CutOff() {
 		limit = cutOffTimeout
-	} else if c.arrived != 0 && r.machine.Data.Closed < r.oldestCurrent(c.Request.Read, c.arrived) && !r.raft.GivingWay() && r.gate.State() == lifecycle.Live {
+	} else if c.arrived != 0 && q.machine.Data.Closed < q.oldestCurrent(c.Request.Read, c.arrived) && !q.raft.GivingWay() && q.gate.State() == lifecycle.Live {
 		limit = q.entryTimeout() // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {
-	case r.clock.Due(c.since + limit):
-		if limit >= parkTimeout && r.raft.Leads() && q.fails(c) {
-			r.NoteTimeout()
+	case q.clock.Due(c.since + limit):
+		if limit >= parkTimeout && q.raft.Leads() && q.fails(c) {
+			q.NoteTimeout()
 		}
 		q.refuse(c, seampb.Error_UNAVAILABLE, why)
 	case len(q.parked) >= maxWaiting:
@@ -148,7 +163,7 @@ func (q *requests) park(c Call, why string) {
 }
 
 // parkBlameless is park for a wait that says nothing of the range's health.
-func (q *requests) parkBlameless(c Call, why string) {
+func (q *Queue) parkBlameless(c Call, why string) {
 	c.blameless = true
 	q.park(c, why)
 }
@@ -156,76 +171,80 @@ func (q *requests) parkBlameless(c Call, why string) {
 // fails reports whether a sound range would have served a call by now, whatever its callers did. A caller may
 // hold keys for as long as it likes, so a wait for those counts only while a recovery goes unanswered. Nor need a range
 // soon serve an operation on itself, a wide scan's step, which gives way to writers, or a read that may be of the future.
-func (q *requests) fails(c Call) bool {
-	if r := q.replica; c.waiting != nil && r.raft.Serving() {
-		return r.leading.contention.recoveryIsLate
+func (q *Queue) fails(c Call) bool {
+	if c.waiting != nil && q.raft.Serving() {
+		return q.leading.contention.recoveryIsLate
 	}
 	read := c.Request.Read
 	return !c.blameless && (c.Request.Write != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil)
 }
 
-// unpark gives every waiting call another try.
-func (q *requests) unpark() {
+// Unpark gives every waiting call another try.
+func (q *Queue) Unpark() {
 	calls := q.parked
 	q.parked = nil
-	if l := q.replica.leading; l != nil && len(calls) > 0 {
+	if l := q.leading; l != nil && len(calls) > 0 {
 		l.contention.claims = nil // each will say so again
 	}
 	for _, c := range calls {
-		q.handle(c)
+		q.Handle(c)
 	}
 }
 
-// startOver handles every waiting call again, after a change of term or leader.
-func (q *requests) startOver() {
+// StartOver handles every waiting call again, after a change of term or leader.
+func (q *Queue) StartOver() {
+	if !q.raft.Leads() {
+		q.leading = nil
+	}
 	q.parked, q.writes, q.advanceAsked = append(q.parked, q.writes...), nil, 0
-	q.unpark()
+	q.Unpark()
 }
 
-func (q *requests) expire() {
-	r := q.replica
-	q.unpark()
+// Expire answers the calls that have waited too long.
+func (q *Queue) Expire() {
+	q.Unpark()
 	if len(q.proposed) == 0 {
 		return
 	}
-	givingWay, timeout := r.raft.GivingWay(), q.entryTimeout()
+	givingWay, timeout := q.raft.GivingWay(), q.entryTimeout()
 	q.proposed = slices.DeleteFunc(q.proposed, func(p proposal) bool {
 		deadline := max(p.at, q.appliedAt) + timeout
 		if givingWay {
 			deadline = p.at + parkTimeout // another replica may well be able to say what became of it
 		}
-		expired := r.clock.Due(deadline)
+		expired := q.clock.Due(deadline)
 		if expired {
-			if r.raft.Leads() && len(p.calls) > 0 {
-				r.NoteTimeout()
+			if q.raft.Leads() && len(p.calls) > 0 {
+				q.NoteTimeout()
 			}
-			q.giveUp(p.calls)
+			q.GiveUp(p.calls)
 		}
 		return expired
 	})
 }
 
-func (q *requests) abandon() {
+// Abandon answers every call, because the store is closing.
+func (q *Queue) Abandon() {
 	for _, p := range q.proposed {
-		q.giveUp(p.calls)
+		q.GiveUp(p.calls)
 	}
 	for _, a := range q.answers {
-		q.giveUp(a.calls)
+		q.GiveUp(a.calls)
 	}
 	for _, c := range slices.Concat(q.parked, q.writes, q.retries) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, "the store is closing")
 	}
 }
 
-// release lets go of everything in flight, because the log is about to be
+// Release lets go of everything in flight, because the log is about to be
 // replaced or dropped.
-func (q *requests) release() {
+func (q *Queue) Release() {
 	for _, p := range q.proposed {
-		q.giveUp(p.calls)
+		q.GiveUp(p.calls)
 	}
 	q.parked = slices.Concat(q.parked, q.writes, q.retries)
 	q.proposed, q.writes, q.retries = nil, nil, nil
-	q.unpark()
+	q.Unpark()
 }
 
 // answersInDispute reports whether a disputed range may serve a read. A digest tells only of its own replica.
@@ -234,9 +253,23 @@ func answersInDispute(read *seampb.Read) bool {
 }
 
 // disputes reports whether a dispute keeps the range from serving a request.
-func (r *Replica) disputes(request *seampb.Request) bool {
-	return r.machine.State.GetDisputed() &&
+func (q *Queue) disputes(request *seampb.Request) bool {
+	return q.machine.State.GetDisputed() &&
 		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
 }
 
 const whyDisputed = "its replicas hold different data, and nothing shows which is right"
+
+// leadership is what a replica has only while it leads, for one term.
+type leadership struct {
+	*controller.Controller
+	fences     fences
+	contention contention
+	// The newest entry of writes is at newestIndex, and would raise the closed
+	// timestamp to newestProposed.
+	newestIndex    uint64
+	newestProposed int64
+}
+
+// doubted reports whether the replica's data is wrong, or may be.
+func (q *Queue) doubted() bool { return q.machine.State.Doubts(q.raft.ID()) }

@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"bytes"
@@ -8,16 +8,15 @@ import (
 
 // handleRangeOp answers an operation that is done, and otherwise sets it going
 // and holds it. A caller that is kept too long asks again.
-func (q *requests) handleRangeOp(c Call) {
-	r := q.replica
+func (q *Queue) handleRangeOp(c Call) {
 	switch op := c.Request.RangeOp; op.Kind {
 	case seampb.RangeOp_SPLIT:
-		if bytes.Equal(op.Key, r.machine.Desc().Start) {
+		if bytes.Equal(op.Key, q.machine.Desc().Start) {
 			q.describe(c)
 			return
 		}
-		if c.since == r.host.Now() {
-			r.leading.ReconcileIn(0)
+		if c.since == q.host.Now() {
+			q.leading.ReconcileIn(0)
 		}
 		q.park(c, "the split is not done yet")
 	case seampb.RangeOp_SYSTEM:
@@ -27,39 +26,39 @@ func (q *requests) handleRangeOp(c Call) {
 	case seampb.RangeOp_MERGE:
 		q.requestMerge(c, op)
 	case seampb.RangeOp_KEEP:
-		q.keepReplica(c, r.machine.Desc().OnStore(op.Store))
+		q.keepReplica(c, q.machine.Desc().OnStore(op.Store))
 	case seampb.RangeOp_TRANSFER:
-		switch m := r.machine.Desc().OnStore(op.Store); {
+		switch m := q.machine.Desc().OnStore(op.Store); {
 		case m == nil || m.Learner:
 			q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
-		case m.Replica == r.ID():
+		case m.Replica == q.raft.ID():
 			q.describe(c)
-		case r.leading.fences.any(r.host.Now()) && !r.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
+		case q.leading.fences.any(q.host.Now()) && !q.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
 			q.park(c, "a scan has fenced it")
 		default:
-			r.leading.TransferTo(op.Store)
+			q.leading.TransferTo(op.Store)
 			q.park(c, "leadership has not moved yet")
 		}
 	}
 }
 
-func (q *requests) describe(c Call) {
-	info := q.replica.Info()
-	info.MergeStatus = q.replica.leading.MergeStatus()
+func (q *Queue) describe(c Call) {
+	info := q.owner.Info(q.gate.View())
+	info.MergeStatus = q.leading.MergeStatus()
 	c.Respond(&seampb.Response{Timestamp: info.Closed, Replica: info})
 }
 
 // keepReplica ends a dispute on an operator's word (R22).
-func (q *requests) keepReplica(c Call, m *seampb.Member) {
-	switch r := q.replica; {
+func (q *Queue) keepReplica(c Call, m *seampb.Member) {
+	switch {
 	case m == nil || m.Learner:
 		q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
-	case r.machine.State.HasDiverged(m.Replica):
+	case q.machine.State.HasDiverged(m.Replica):
 		q.refuse(c, seampb.Error_REFUSED, "that replica has been ruled out, and is being rebuilt")
-	case !r.machine.State.Disputed:
+	case !q.machine.State.Disputed:
 		q.describe(c)
 	default:
-		if why := r.leading.Keep(m); why != "" {
+		if why := q.leading.Keep(m); why != "" {
 			q.refuse(c, seampb.Error_REFUSED, why)
 		} else {
 			q.park(c, "the dispute has not ended yet")
@@ -68,9 +67,8 @@ func (q *requests) keepReplica(c Call, m *seampb.Member) {
 }
 
 // requestMerge starts or keeps up a caller's merge.
-func (q *requests) requestMerge(c Call, op *seampb.RangeOp) {
-	r := q.replica
-	desc := r.machine.Desc()
+func (q *Queue) requestMerge(c Call, op *seampb.RangeOp) {
+	desc := q.machine.Desc()
 	switch {
 	case desc.Span().Contains(op.Boundary) && !bytes.Equal(op.Boundary, desc.Start):
 		q.describe(c)
@@ -79,15 +77,15 @@ func (q *requests) requestMerge(c Call, op *seampb.RangeOp) {
 	case !bytes.Equal(op.Boundary, desc.End):
 		q.refuse(c, seampb.Error_REFUSED, "it has split since the merge was asked for")
 	default:
-		r.leading.RequestMerge(parkTimeout)
-		q.park(c, "the merge is not done yet: "+r.leading.MergeStatus())
+		q.leading.RequestMerge(parkTimeout)
+		q.park(c, "the merge is not done yet: "+q.leading.MergeStatus())
 	}
 }
 
-// splitsAsked returns the keys at which callers are waiting for splits.
-func (q *requests) splitsAsked() (keys [][]byte) {
+// SplitsAsked returns the keys at which callers are waiting for splits.
+func (q *Queue) SplitsAsked() (keys [][]byte) {
 	for _, c := range q.parked {
-		if op := c.Request.RangeOp; op.GetKind() == seampb.RangeOp_SPLIT && !bytes.Equal(op.Key, q.replica.machine.Desc().Start) {
+		if op := c.Request.RangeOp; op.GetKind() == seampb.RangeOp_SPLIT && !bytes.Equal(op.Key, q.machine.Desc().Start) {
 			keys = append(keys, op.Key)
 		}
 	}

@@ -1,0 +1,97 @@
+// Package admission takes a replica's requests. It refuses each, parks it until something changes, reads for
+// it through the gate, or proposes it to Raft and answers it with what applying its entry has returned.
+//
+// It reads the gate and the machine, and changes neither. Nothing in it is replicated.
+// Begin with requests.go, and then read.go and write.go.
+//
+// A Queue belongs to its replica's worker, but for its Reader.
+package admission
+
+import (
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// Group is the replica's Raft group, as package raftgroup describes it.
+type Group interface {
+	AskToAdvance(to int64)
+	HurryNotices()
+	ProbeLeader()
+	ProposeChange(c *wire.Change) (index uint64, ok bool)
+	ProposeWrites(writes *wire.Writes) (index uint64, ok bool)
+
+	// The rest only ask.
+
+	Applied() rangestate.Position
+	Committed() uint64
+	CutOff() bool
+	Full() bool
+	GivingWay() bool
+	Halted() string
+	HasLeader() bool
+	HasLoggedChanges() bool
+	HasQuorum() bool
+	ID() uint64
+	Leads() bool
+	LoggedChanges() iter.Seq[*wire.Change]
+	MajoritySync() time.Duration
+	Paused() bool
+	Running() bool
+	Serving() bool
+	SlowestSync() (slowest time.Duration)
+	Term() uint64
+	WaitingFor() []uint64
+}
+
+// Host is the replica's worker, as package replica describes it.
+type Host interface {
+	Now() time.Duration
+	Post(func())
+	Resubmit(Call)
+}
+
+// Owner is the replica.
+type Owner interface {
+	// Schedule asks for ProposeWaiting.
+	Schedule()
+	// Info describes the replica as of a view. It may be called from anywhere.
+	Info(*lifecycle.View) *seampb.ReplicaInfo
+}
+
+// Shared is what all the queues of a store have in common.
+type Shared struct {
+	Recoverer Recoverer
+	// holdBytes is what the holds and decisions of all the replicas take.
+	holdBytes atomic.Int64
+}
+
+// Config is what a Queue works with.
+type Config struct {
+	Env     *storeenv.Env
+	Shared  *Shared
+	Host    Host
+	Clock   *storeenv.Alarm
+	Group   Group
+	Owner   Owner
+	Gate    *lifecycle.Gate
+	Machine *apply.Machine
+	Meter   *controller.Meter
+	RangeID uint64
+}
+
+// Init prepares a queue, which must not be copied afterwards.
+func (q *Queue) Init(c Config) {
+	*q = Queue{
+		Reader: Reader{env: c.Env, host: c.Host, raft: c.Group, owner: c.Owner, gate: c.Gate, meter: c.Meter, rangeID: c.RangeID, queue: q},
+		clock:  c.Clock, machine: c.Machine, shared: c.Shared,
+	}
+}
