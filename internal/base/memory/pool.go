@@ -31,6 +31,7 @@ type Pool struct {
 	limit       int64
 	connections int
 	used        atomic.Int64
+	reserved    atomic.Int64
 	dropped     atomic.Uint64
 	refused     atomic.Bool
 
@@ -60,6 +61,8 @@ type Account struct {
 	drop   func()
 	// reserved is set for a connection that keeps its place when there are too many.
 	reserved bool
+	// These are the sums over its reservations.
+	reservedBytes, unusedBytes atomic.Int64
 
 	mu     sync.Mutex
 	held   int64
@@ -168,12 +171,12 @@ func (a *Account) lastActive(now time.Time) time.Time {
 // largest returns the largest account of the client that holds most, under the certificate that does.
 func (p *Pool) largest() (largest *Account) {
 	var most int64
-	clients, _ := p.heaviest((*Account).Held)
+	clients, _ := p.heaviest((*Account).unreserved)
 	for _, accounts := range clients {
 		var top *Account
 		var sum, topHeld int64
 		for a := range accounts {
-			held := a.Held()
+			held := a.unreserved()
 			if sum += held; held > topHeld {
 				top, topHeld = a, held
 			}
@@ -212,7 +215,7 @@ func (p *Pool) Review(now time.Time) {
 	defer p.mu.Unlock()
 	for _, accounts := range p.clients {
 		for a := range accounts {
-			if a.stuck(now) && p.Used() > p.limit && a.Held() > p.limit/int64(p.open) {
+			if a.stuck(now) && p.Used() > p.limit && a.Held()-a.unusedBytes.Load() > p.limit/int64(p.open) {
 				p.shed(a)
 			}
 		}
@@ -269,7 +272,7 @@ func (a *Account) Take(bytes int64) bool { return a.TakeBeside(a.Held(), bytes) 
 // TakeBeside is Take for one of a connection's streams, which is judged by what it holds itself.
 func (a *Account) TakeBeside(held, bytes int64) bool {
 	p := a.pool
-	if a.CrowdedBy(held) || bytes > p.Largest() {
+	if a.CrowdedBy(held) || bytes > p.Largest() || bytes > max(p.Largest()-p.reserved.Load(), allowance) {
 		a.NoteRefusal()
 		return false
 	}
@@ -278,7 +281,7 @@ func (a *Account) TakeBeside(held, bytes int64) bool {
 		defer p.mu.Unlock()
 		for p.Used()+bytes > Overdraft*p.limit {
 			victim := p.largest()
-			if victim == nil || victim.client == a.client && victim.Held() <= a.Held()+bytes {
+			if victim == nil || victim.client == a.client && victim.unreserved() <= a.Held()+bytes {
 				a.NoteRefusal()
 				return false
 			}

@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/base/memory"
 )
 
 const (
@@ -38,6 +40,7 @@ type Call struct {
 	timeout  time.Duration
 	deadline time.Time   // zero if there is none
 	closed   atomic.Bool // the stream; set under c.mu
+	changes  atomic.Bool // it has called Reserve
 
 	// The rest is guarded by c.mu.
 	in     []byte // received, and not yet taken
@@ -48,6 +51,7 @@ type Call struct {
 	unread int64  // of which this much is to come
 	// announced and weight are its parts of the ledger.
 	announced, weight int
+	reservation       memory.Reservation
 
 	answering bool // the response's headers are sent
 	window    int64
@@ -67,7 +71,12 @@ func (call *Call) Deadline() (time.Time, bool) { return call.deadline, !call.dea
 func (call *Call) Done() <-chan struct{} { return call.context().Done() }
 
 // Value implements context.Context.
-func (call *Call) Value(key any) any { return call.c.ctx.Value(key) }
+func (call *Call) Value(key any) any {
+	if key == (callKey{}) {
+		return call
+	}
+	return call.c.ctx.Value(key)
+}
 
 // Err implements context.Context.
 func (call *Call) Err() error {
@@ -85,7 +94,7 @@ func (call *Call) context() context.Context {
 	defer c.mu.Unlock()
 	if call.ctx == nil {
 		// The connection's end reaches it by way of close.
-		if parent := context.WithoutCancel(c.ctx); call.deadline.IsZero() {
+		if parent := context.WithoutCancel(call); call.deadline.IsZero() {
 			call.ctx, call.cancel = context.WithCancel(parent)
 		} else {
 			call.ctx, call.cancel = context.WithDeadline(parent, call.deadline)
@@ -219,13 +228,15 @@ func (call *Call) Reply(response any, err error) {
 	c.mu.Lock()
 	defer c.unlock()
 	call.stopRunning()
-	switch {
-	case err != nil || call.closed.Load():
-	case len(*buf) > smallMessage && c.crowds():
-		st = errNotReading
-		c.deafen(call.method)
-	default:
-		call.sendBuffer(buf)
+	if err == nil && !call.closed.Load() {
+		if why := call.dropped(len(*buf)); why != nil {
+			st = why
+			c.deafen(call.method)
+		} else {
+			call.reservation.Use()
+			call.sendBuffer(buf)
+			call.limitReservation()
+		}
 	}
 	call.finish(st)
 }
@@ -297,6 +308,7 @@ func (call *Call) close() {
 	call.setInput(nil)
 	c.hold(-len(call.backlog))
 	call.backlog = nil
+	call.reservation.Close()
 	if call.queued && len(c.blocked) > 2*maxStreams { // a client that resets what it will not read
 		c.blocked = slices.DeleteFunc(c.blocked, func(call *Call) bool { return call.closed.Load() })
 	}

@@ -17,6 +17,9 @@ var errNoMemory = status.Error(codes.ResourceExhausted, "seam: the node holds to
 // budget keeps one request for everything from exhausting a node.
 type budget struct{ most int64 }
 
+// afterWrite is the budget of a response that was within this one when it was measured, and may have grown since.
+func (b *budget) afterWrite() *budget { return &budget{b.most * 3 / 2} }
+
 func (b *budget) checkResponse(bytes int) error {
 	if int64(bytes) > b.most {
 		return status.Errorf(codes.ResourceExhausted, "seam: the response would be larger than %d MiB; ask for a smaller span, or set a limit", b.most>>20)
@@ -35,7 +38,7 @@ func claimFor(ctx context.Context) claim { return claim{account: memory.AccountO
 // resize fails if the pool is tight and the connection's other calls hold much. A
 // call that is alone may grow until its connection is the largest that there is.
 func (c *claim) resize(bytes int) error {
-	if bytes <= smallResponse && c.bytes == 0 {
+	if c.account == nil || bytes <= smallResponse && c.bytes == 0 {
 		return nil
 	}
 	c.release()
@@ -47,6 +50,8 @@ func (c *claim) resize(bytes int) error {
 }
 
 func (c *claim) release() {
-	c.account.Release(c.bytes)
+	if c.account != nil {
+		c.account.Release(c.bytes)
+	}
 	c.bytes = 0
 }

@@ -179,12 +179,6 @@ func TestResponseIsBoundedByTheNodesMemory(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	check(t, gets(20))
-
-	// After a write has committed, the error must not be one that invites a retry.
-	_, err = c.Txn(ctx).Then(append(slices.Repeat([]clientv3.Op{clientv3.OpGet("k")}, 65), clientv3.OpDelete("k"))...).Commit()
-	if status.Code(err) != codes.Unknown || !strings.Contains(err.Error(), "was committed") {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestCountStopsAThousandKeysPastTheLimit(t *testing.T) {

@@ -58,13 +58,13 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		}
 	case "Put":
 		r := new(pb.PutRequest)
-		if proto.Unmarshal(request, r) == nil && checkPut(r) == nil && isPlain(r) {
+		if proto.Unmarshal(request, r) == nil && checkPut(r) == nil && isPlain(r) && reserveUnread(call, previous(r.Key, r.PrevKv)) {
 			in.s.putStep(r).start(call, in.Batch)
 			return true
 		}
 	case "DeleteRange":
 		r := new(pb.DeleteRangeRequest)
-		if proto.Unmarshal(request, r) == nil && len(r.Key) > 0 && isOneKey(r.Key, r.RangeEnd) {
+		if proto.Unmarshal(request, r) == nil && len(r.Key) > 0 && isOneKey(r.Key, r.RangeEnd) && reserveUnread(call, previous(r.Key, r.PrevKv)) {
 			in.s.deleteStep(r).start(call, in.Batch)
 			return true
 		}
@@ -76,7 +76,7 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 		if t.writes && t.ranges > 0 { // it may have to run twice
 			break
 		}
-		if st, err := in.s.txnStep(t, r); err == nil && st.bytes <= inlineBytes {
+		if st, err := in.s.txnStep(t, r); err == nil && st.bytes <= inlineBytes && (!t.writes || reserveUnread(call, returnedBy(r))) {
 			st.start(call, in.Batch)
 			return true
 		}

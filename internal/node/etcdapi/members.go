@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -36,6 +37,13 @@ func (s *maintenanceServer) Alarm(_ context.Context, r *pb.AlarmRequest) (*pb.Al
 		return nil, status.Error(codes.Unimplemented, "seam: there are no alarms to raise")
 	}
 	return &pb.AlarmResponse{Header: s.node.header(s.c.Now())}, nil
+}
+
+type authServer struct{ pb.UnimplementedAuthServer }
+
+// Authenticate answers as an etcd without users does. Its clients then go on without a token.
+func (authServer) Authenticate(context.Context, *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	return nil, rpctypes.ErrGRPCAuthNotEnabled
 }
 
 type clusterServer struct {

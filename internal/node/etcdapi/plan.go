@@ -151,3 +151,11 @@ func (p plan) chain() (first *seampb.Mutation) {
 	}
 	return first
 }
+
+// chainWrote reports whether a chain came to a write, after it had skipped some mutations.
+func chainWrote(m *seampb.Mutation, skipped int) bool {
+	for range skipped {
+		m = m.GetOtherwise()
+	}
+	return m.GetKind() != seampb.Mutation_NONE
+}

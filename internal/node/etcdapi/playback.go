@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
 )
 
 // A playback makes the response to a Txn of several keys, once it has committed. Each
@@ -26,6 +30,25 @@ type playback struct {
 
 	bytes int
 	held  *claim
+}
+
+// fetchPatience is how long a Txn that has written tries to read what it must return, if its caller waits.
+const fetchPatience, fetchPause = 30 * time.Second, 100 * time.Millisecond
+
+// afterWrite is txn for a transaction that has written. Its room is reserved, so it claims none, and it outwaits an overload.
+func (p *playback) afterWrite(ctx context.Context, r *pb.TxnRequest, taken *seampb.Branch) (*pb.TxnResponse, error) {
+	ctx = memory.WithAccount(ctx, nil)
+	p.s, p.held = &kvServer{c: p.s.c, node: p.s.node, budget: p.s.budget.afterWrite()}, new(claim)
+	for began := time.Now(); ; {
+		attempt := *p
+		resp, err := attempt.txn(ctx, r, taken)
+		if err == nil {
+			return resp, nil
+		}
+		if !errors.Is(err, client.ErrOverloaded) || time.Since(began) > fetchPatience || !sleep.For(ctx, fetchPause) {
+			return nil, committedWithout(p.header.Revision, err)
+		}
+	}
 }
 
 func (p *playback) txn(ctx context.Context, r *pb.TxnRequest, taken *seampb.Branch) (*pb.TxnResponse, error) {
@@ -136,11 +159,7 @@ func (p *playback) read(ctx context.Context, r *pb.RangeRequest, result *seampb.
 		return nil, err
 	}
 	resp.Header = p.header
-	size := 0
-	for _, kv := range resp.Kvs {
-		size += footprint(kv.Key, kv.Value)
-	}
-	return resp, p.weigh(size)
+	return resp, p.weigh(weightOf(resp))
 }
 
 // readWritten answers a Range of a span that holds some of the writes so far, among them puts.
@@ -172,10 +191,11 @@ func (p *playback) readWritten(ctx context.Context, r *pb.RangeRequest, span cli
 	return resp, nil
 }
 
-// weigh counts more of the response against the node's budget. A transaction that has
-// committed is not refused because others have used that up.
+// weigh counts more of the response against the node's budget.
 func (p *playback) weigh(bytes int) error {
 	p.bytes += bytes
-	_ = p.held.resize(p.bytes)
-	return p.s.budget.checkResponse(p.bytes)
+	if err := p.s.budget.checkResponse(p.bytes); err != nil {
+		return err
+	}
+	return p.held.resize(p.bytes)
 }

@@ -22,6 +22,14 @@ const maxBeyond = 1000
 // footprint is about what a KeyValue takes in memory.
 func footprint(key, value []byte) int { return len(key) + len(value) + 128 }
 
+// weightOf is the footprint of all that a response has.
+func weightOf(resp *pb.RangeResponse) (bytes int) {
+	for _, kv := range resp.GetKvs() {
+		bytes += footprint(kv.Key, kv.Value)
+	}
+	return bytes
+}
+
 // isOneKey reports whether a request's key and range_end name a single key.
 func isOneKey(key, rangeEnd []byte) bool {
 	return len(rangeEnd) == 0 || len(rangeEnd) == len(key)+1 && rangeEnd[len(key)] == 0 && bytes.HasPrefix(rangeEnd, key)
@@ -103,15 +111,21 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 	if err := permit(stream.Context(), r); err != nil {
 		return err
 	}
-	send := func(resp *pb.RangeResponse) error { return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp}) }
-	err := checkRange(r)
+	if err := checkRange(r); err != nil {
+		return err
+	}
+	return s.stream(stream.Context(), r, s.consistency(nil, r), func(resp *pb.RangeResponse) error {
+		return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})
+	})
+}
+
+// stream is read, in parts if it can be.
+func (s *kvServer) stream(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption, send func(*pb.RangeResponse) error) (err error) {
 	var last *pb.RangeResponse
-	switch {
-	case err != nil:
-	case isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r):
-		last, err = s.Range(stream.Context(), r)
-	default:
-		last, err = s.scan(stream.Context(), r, s.consistency(nil, r), send)
+	if isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r) {
+		last, err = s.read(ctx, r, when)
+	} else {
+		last, err = s.scan(ctx, r, when, send)
 	}
 	if err != nil {
 		return err

@@ -33,8 +33,8 @@ type Node struct {
 	Members   func() []*seampb.Address
 }
 
-// Register adds the KV service to a server, and the parts of the Maintenance
-// and Cluster services that tools call before they start.
+// Register adds the KV service to a server, and the parts of the Maintenance,
+// Auth and Cluster services that tools call before they start.
 func Register(s *rpc.Server, c *client.Client, node Node) {
 	kv := &kvServer{c: c, node: node, budget: &budget{most: min(node.MaxResponse, 1<<30)}}
 	pb.RegisterKVServer(s.Through(guard), kv)
@@ -46,6 +46,7 @@ func Register(s *rpc.Server, c *client.Client, node Node) {
 	})
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterWatchServer(s, &watchServer{node: node})
+	pb.RegisterAuthServer(s, authServer{})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
 }
 
@@ -85,23 +86,35 @@ func foundIn(r client.Result) *mvccpb.KeyValue {
 	return keyValueOf(r.Item)
 }
 
+// mayHaveApplied is the code of a write that may have happened, or has, and whose answer is lost. Some libraries
+// repeat any call that ends in Unavailable, ResourceExhausted, Unknown, Internal or Aborted.
+const mayHaveApplied = codes.DataLoss
+
 // statusOf translates an error of the client.
-//
-// etcd's clients repeat a read that ends in Unavailable, but a write only if
-// the message is one of two that gRPC itself gives before anything is sent. So
-// Unavailable is safe for a write whose outcome is unknown.
 func statusOf(ctx context.Context, err error) error {
 	code := codes.Unavailable
 	switch {
 	case ctx.Err() != nil:
 		code = status.FromContextError(ctx.Err()).Code()
+	case errors.Is(err, client.ErrUnknownOutcome):
+		code = mayHaveApplied
 	case errors.Is(err, client.ErrInvalid):
 		code = codes.InvalidArgument
 	case errors.Is(err, client.ErrOverloaded):
 		code = codes.ResourceExhausted
 	}
-	return status.Error(code, "seam: "+err.Error())
+	return &translated{status.New(code, "seam: "+err.Error()), err}
 }
+
+// translated is a status that keeps its cause.
+type translated struct {
+	status *status.Status
+	cause  error
+}
+
+func (e *translated) Error() string              { return e.status.String() }
+func (e *translated) GRPCStatus() *status.Status { return e.status }
+func (e *translated) Unwrap() error              { return e.cause }
 
 // readStatusOf is statusOf for a read. Only a revision that the caller chose can
 // be compacted or in the future; if Seam chose it, another try will do better.

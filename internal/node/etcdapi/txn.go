@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -65,6 +66,11 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	}
 	if t.key == nil || t.several && !t.writes || t.readsOnlyThePast() && !t.serializable() {
 		return s.readTxn(ctx, r)
+	}
+	if t.writes {
+		if err := s.reserve(ctx, returnedBy(r)); err != nil {
+			return nil, err
+		}
 	}
 	for {
 		resp, err := s.runTxn(ctx, t, r)
@@ -164,13 +170,14 @@ func (s *kvServer) readPast(ctx context.Context, r *pb.RangeRequest) (*pb.RangeR
 
 // txnStep makes the transaction's one request, which returns the key's state before it.
 func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], _ error) {
+	var chain *seampb.Mutation
 	if t.writes {
 		plan, err := t.planTxn(r)
 		if err != nil {
 			return st, err
 		}
 		// Outcomes share their compares, until the request is copied or encoded.
-		chain := plan.chain()
+		chain = plan.chain()
 		if st.bytes = chain.SizeVT(); st.bytes > rpc.MaxMessage {
 			return st, rpctypes.ErrGRPCRequestTooLarge
 		}
@@ -186,9 +193,13 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 		}
 		t.header, t.before = s.node.header(result.Timestamp), foundIn(result)
 		t.state = t.before
+		if !chainWrote(chain, result.Skipped) {
+			return t.respond(r)
+		}
+		t.budget = t.budget.afterWrite()
 		resp, err := t.respond(r)
-		if t.writes && status.Code(err) == codes.ResourceExhausted { // which would invite a retry
-			err = status.Errorf(codes.Unknown, "seam: the transaction was committed at revision %d, but its response is too large to send", result.Timestamp)
+		if err != nil {
+			err = committedWithout(result.Timestamp, err)
 		}
 		return resp, err
 	}
@@ -316,9 +327,7 @@ func (t *txn) respondOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
 }
 
 func (t *txn) weigh(resp *pb.RangeResponse) error {
-	for _, kv := range resp.GetKvs() {
-		t.bytes += footprint(kv.Key, kv.Value)
-	}
+	t.bytes += weightOf(resp)
 	return t.budget.checkResponse(t.bytes)
 }
 

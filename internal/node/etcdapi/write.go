@@ -1,11 +1,8 @@
 package etcdapi
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"slices"
-	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -50,6 +47,9 @@ func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 	if err := checkPut(r); err != nil {
 		return nil, err
 	}
+	if err := s.reserve(ctx, previous(r.Key, r.PrevKv)); err != nil {
+		return nil, err
+	}
 	return s.putStep(r).run(ctx, s.c)
 }
 
@@ -74,6 +74,9 @@ func (s *kvServer) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*
 	}
 	if !isOneKey(r.Key, r.RangeEnd) {
 		return s.deleteSpan(ctx, r)
+	}
+	if err := s.reserve(ctx, previous(r.Key, r.PrevKv)); err != nil {
+		return nil, err
 	}
 	return s.deleteStep(r).run(ctx, s.c)
 }
@@ -104,52 +107,24 @@ func deletionOfOne(r *pb.DeleteRangeRequest, kv *mvccpb.KeyValue, header *pb.Res
 // they are found afterwards, in the history: no other write of the range has a
 // piece's timestamp, so the state just before it is exactly what was deleted.
 func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	gone := deletions{budget: s.budget, held: claimFor(ctx)}
-	defer gone.held.release()
+	if r.PrevKv { // as a transaction, so that no piece goes unreturned because another has failed
+		resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}}})
+		if err != nil {
+			return nil, err
+		}
+		return resp.Responses[0].GetResponseDeleteRange(), nil
+	}
+	if err := s.reserve(ctx, nil); err != nil {
+		return nil, err
+	}
+	var gone atomic.Int64
 	revision, err := s.c.DeleteSpan(ctx, r.Key, endOf(r.Key, r.RangeEnd), client.ToEnd(), client.EachPiece(func(p client.Piece) error {
-		before := client.AtConfirmed(p.Timestamp - 1)
-		if !r.PrevKv {
-			count, _, err := s.c.Count(ctx, p.Start, p.End, before)
-			if err != nil {
-				return err
-			}
-			return gone.add(count, nil)
-		}
-		for page, err := range s.c.Pages(ctx, p.Start, p.End, before) {
-			if err == nil {
-				err = gone.add(int64(len(page.Items)), page.Items)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+		count, _, err := s.c.Count(ctx, p.Start, p.End, client.AtConfirmed(p.Timestamp-1))
+		gone.Add(count)
+		return err
 	}))
 	if err != nil {
 		return nil, statusOf(ctx, err)
 	}
-	slices.SortFunc(gone.kvs, func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
-	return &pb.DeleteRangeResponse{Header: s.node.header(revision), Deleted: gone.count, PrevKvs: gone.kvs}, nil
-}
-
-// deletions gathers what the pieces of a span delete removed.
-type deletions struct {
-	budget *budget
-
-	mu    sync.Mutex
-	count int64
-	kvs   []*mvccpb.KeyValue
-	bytes int
-	held  claim
-}
-
-func (g *deletions) add(count int64, items []client.Item) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.count += count
-	for _, item := range items {
-		g.kvs = append(g.kvs, keyValueOf(item))
-		g.bytes += footprint(item.Key, item.Value)
-	}
-	return cmp.Or(g.budget.checkResponse(g.bytes), g.held.resize(g.bytes))
+	return &pb.DeleteRangeResponse{Header: s.node.header(revision), Deleted: gone.Load()}, nil
 }

@@ -9,8 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
@@ -45,11 +43,24 @@ func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest, held 
 		return nil, tr.faults[binary.BigEndian.Uint32(result.Decline.Key)]
 	}
 	p := playback{s: s, past: t.past, header: s.node.header(result.Timestamp), bytes: t.bytes, held: held}
-	resp, err := p.txn(ctx, r, result.Branch)
-	if err != nil && ctx.Err() == nil { // with any other code, the caller might try again or take it that nothing was written
-		err = status.Errorf(codes.Unknown, "seam: the transaction was committed at revision %d, but has no response: %s", result.Timestamp, status.Convert(err).Message())
+	if !wrote(request, result.Branch) {
+		return p.txn(ctx, r, result.Branch)
 	}
-	return resp, err
+	return p.afterWrite(ctx, r, result.Branch)
+}
+
+// wrote reports whether a transaction came to a write.
+func wrote(t *seampb.Txn, taken *seampb.Branch) bool {
+	steps := t.Otherwise
+	if taken.Succeeded {
+		steps = t.Then
+	}
+	for i, s := range steps {
+		if s.Kind != seampb.Step_READ && (s.Kind != seampb.Step_NESTED || wrote(s.Nested, taken.Steps[i].Nested)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (tr *translation) txn(r *pb.TxnRequest) *seampb.Txn {

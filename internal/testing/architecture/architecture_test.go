@@ -31,7 +31,7 @@ var core = strings.Fields(`version prefetch keys memory seampb retry scan txn wi
 // cluster only as its users do.
 var outside = map[string]string{
 	"client":    "seampb directory frame hedge keys retry scan sleep socket txn witness",
-	"etcdapi":   "seampb client certs keys memory rpc",
+	"etcdapi":   "seampb client certs keys memory rpc sleep",
 	"publicapi": "apipb seampb client certs keys memory rpc sleep",
 	"apipb":     "",
 	"admin":     "seampb backup directory hedge inquiry keys salvage sleep",

@@ -51,8 +51,8 @@ func (c caller) etcdTransact() {
 			c.conclude(o, answer{ts: resp.Header.Revision, text: etcdTxnText(resp)}, false)
 			return
 		}
-		// Unknown is for a transaction that committed, and whose reads could not be fetched.
-		if !etcdRetryable(err) && status.Code(err) != codes.Unknown {
+		// DataLoss is for a transaction that may have committed, and has no response.
+		if !etcdRetryable(err) && status.Code(err) != codes.DataLoss {
 			c.fail(checkError, "%v\n%v", o, err)
 		}
 		c.conclude(o, answer{err: err}, true)
