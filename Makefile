@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build release demo check test test-race test-system test-known-bugs test-bench chaos threads sim model mutants lint generate
+.PHONY: build release demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate
 .PHONY: test-simulated test-rest test-race-simulated test-race-store test-race-rest
 
 build:
@@ -99,6 +99,10 @@ threads:
 test-bench: $(TOOLS)/buf
 	cd bench && go vet . ./slowdisk && ../$(TOOLS)/staticcheck . && $(GOTEST) .
 	cd bench/postgres && go vet -mod=mod .
+
+# The container files, whose checkers are a module of their own. Running what they describe needs Linux and root.
+test-containers: $(TOOLS)/buf
+	cd deploy/containers && go vet . && ../../$(TOOLS)/staticcheck . && $(GOTEST) .
 
 # Random storms in the simulator. For more: make sim SIM='-seeds 100000'. To see
 # why one failed: make sim SIM='-seed 17 -range 4'.

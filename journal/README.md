@@ -106,3 +106,4 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
 | [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
+| [containers](containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |

@@ -254,3 +254,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The word for old disks went ahead without nodes that were serving](bug-word-left-nodes-out.md) | |
 | [The word for old disks revived a range beside what it had become](bug-word-revived-a-split-range.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |
+| [A sync counter on the data's volume passed an old disk for a current one](bug-counter-on-a-disk.md) | |
