@@ -20,6 +20,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
 | [no-remnants](no-remnants.md) | When may a replica clear keys that may have no other copy? |
 | [one-rule-for-disputes](one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
+| [parts-of-a-replica](parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [witnessed-reads](witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |

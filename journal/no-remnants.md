@@ -23,7 +23,7 @@ A replica waits only for one with a higher generation of the same keys, so there
 The remnant had hidden three cases in which the answer never came:
 
 - **A disputed voter did not answer.** The neighbor would have waited for the operator, and the operator's word may need the waiting store's vote. It answers now. `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` failed until it did.
-- **An objection during a dispute was ignored.** It now adds a party.
+- **An objection during a dispute was ignored.** It now adds a party. A voter that an operator has ruled out counts as heard, since the repair may need its vote.
 - **A damaged store did not answer**, and itself waits until its ranges can do without it. It now answers, but names no sources, so the asker goes on to compare its keys. That fails just if they are the damaged ones.
 
 A snapshot used to wait a fixed time for the answers. It now waits for as long as they keep coming, up to 10 s, and a second more.
@@ -32,7 +32,7 @@ The known-bug test, `TestWrongLeaderIsFoundOutByAReplicaThatNobodyAnswered`, fai
 
 ## Wrong guesses
 
-Seven scripts and tests drop all of the right half's messages to one node, and had passed only because a remnant was saved unnoticed. Addressing the answer to the asker's range broke two others.
+Several scripts and tests drop all of the right half's messages to one node, and had passed only because a remnant was saved unnoticed. Addressing the answer to the asker's range broke others.
 It is a store's word about a span, which may lie in several ranges, so it now names no range, and all but one of them run unchanged.
 
 ## Changed fault tests

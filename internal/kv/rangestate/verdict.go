@@ -136,12 +136,16 @@ func (s State) DisputeWith(leader *seampb.Member, store, generation uint64) *wir
 }
 
 // HasHeard reports whether the log has dealt with the objection of a store whose data is of a generation.
-// One that is no voter, and was not dropped unheard, has been outvoted.
+// One that is no voter, and was not dropped unheard, has been outvoted. A voter that has been ruled out
+// must wait for nothing more, since the repair may need its vote.
 func (s State) HasHeard(store, generation uint64) bool {
 	if slices.ContainsFunc(s.Parties, func(p *wire.Party) bool { return p.Store == store }) {
 		return true
 	}
-	return s.Range.Unheard <= generation && (!slices.Contains(s.Range.Voters(), store) || s.HasDiverged(s.Range.OnStore(store).Replica))
+	if slices.Contains(s.Range.Voters(), store) {
+		return s.HasDiverged(s.Range.OnStore(store).Replica)
+	}
+	return s.Range.Unheard <= generation
 }
 
 // MayReplace reports whether one replica's data may replace another's without silencing an opinion.

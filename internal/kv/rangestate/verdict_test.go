@@ -78,3 +78,13 @@ func TestKeepingAReplicaRulesOutAllThatMayDifferFromIt(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterThatIsRuledOutHasBeenHeard(t *testing.T) {
+	s := judged("A B -")
+	if s.Range.Unheard = 1; s.HasHeard(3, 0) {
+		t.Error("it has been heard, though it is no party")
+	}
+	if s = s.Apply(s.Keep(1), Position{}); !s.HasHeard(3, 0) || s.HasHeard(4, 0) {
+		t.Errorf("the voter has been heard: %v; one that was dropped unheard: %v", s.HasHeard(3, 0), s.HasHeard(4, 0))
+	}
+}

@@ -21,7 +21,7 @@ func TestGossipKeepsTheClockUpWithDistantRanges(t *testing.T) {
 	}
 }
 
-// A store that a recovery has restarted is the only voter of the ranges that it rebuilt, and leads before it has heard a peer.
+// A store that restarts as the only voter of its ranges leads before it has heard a peer.
 func TestSoleVoterThatStartsWaitsForOtherMachinesClocks(t *testing.T) {
 	c := bootstrapStepped(t)
 	sole := c.stores[0]

@@ -42,8 +42,6 @@ func (h *Handover) Step(m *wire.Control) bool {
 
 // custody is how far a replica has got with learning who else has its keys.
 type custody struct {
-	// dismissedAt is when the replica was first to be removed, or 0.
-	dismissedAt time.Duration
 	// askedAt is when it last asked who keeps its keys, and answeredAt when it last heard.
 	askedAt, answeredAt time.Duration
 	// slack is how much longer than usual the slowest of those asked may take.
