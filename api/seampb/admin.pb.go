@@ -101,22 +101,25 @@ const (
 	Trouble_REFUSING Trouble_Kind = 9
 	// From any replica: it is not refilled or removed until it has kept a copy of its data, and cannot.
 	Trouble_NO_COPY Trouble_Kind = 10
+	// They are WAITING, and have yet to record their own store's restart.
+	Trouble_RESTARTED Trouble_Kind = 170
 )
 
 // Enum value maps for Trouble_Kind.
 var (
 	Trouble_Kind_name = map[int32]string{
-		0:  "LEADERLESS",
-		1:  "WAITING",
-		2:  "HALTED",
-		3:  "DIVERGED",
-		4:  "BEHIND",
-		5:  "STALLED",
-		6:  "FROZEN",
-		7:  "FULL",
-		8:  "DISPUTED",
-		9:  "REFUSING",
-		10: "NO_COPY",
+		0:   "LEADERLESS",
+		1:   "WAITING",
+		2:   "HALTED",
+		3:   "DIVERGED",
+		4:   "BEHIND",
+		5:   "STALLED",
+		6:   "FROZEN",
+		7:   "FULL",
+		8:   "DISPUTED",
+		9:   "REFUSING",
+		10:  "NO_COPY",
+		170: "RESTARTED",
 	}
 	Trouble_Kind_value = map[string]int32{
 		"LEADERLESS": 0,
@@ -130,6 +133,7 @@ var (
 		"DISPUTED":   8,
 		"REFUSING":   9,
 		"NO_COPY":    10,
+		"RESTARTED":  170,
 	}
 )
 
@@ -2125,12 +2129,12 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
-	"\fBADLY_SPREAD\x10\x03\"\x8e\x02\n" +
+	"\fBADLY_SPREAD\x10\x03\"\x9e\x02\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x12\n" +
-	"\x04term\x18P \x01(\x04R\x04term\"\x95\x01\n" +
+	"\x04term\x18P \x01(\x04R\x04term\"\xa5\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
@@ -2147,7 +2151,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bDISPUTED\x10\b\x12\f\n" +
 	"\bREFUSING\x10\t\x12\v\n" +
 	"\aNO_COPY\x10\n" +
-	"\"\x83\a\n" +
+	"\x12\x0e\n" +
+	"\tRESTARTED\x10\xaa\x01\"\x83\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

@@ -2276,11 +2276,13 @@ type ReplicaInfo struct {
 	Load float64 `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`
 	// From the leader: why the range is not absorbing its right neighbor.
 	MergeStatus string `protobuf:"bytes,8,opt,name=merge_status,json=mergeStatus,proto3" json:"merge_status,omitempty"`
-	// Stores that must answer, or be declared gone, before the range can go on,
+	// Stores that must answer before the range can go on,
 	// because another of its stores has restarted with a disk that may be old.
 	WaitingFor []uint64 `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// While it waits: the voters' stores whose disks are known to be old copies.
 	OldDisks []uint64 `protobuf:"varint,90,rep,packed,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
+	// It is a voter, and has yet to apply the record of its store's restart.
+	Unrecorded bool `protobuf:"varint,170,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
 	// Snapshots that the replica has installed since its node started.
 	Snapshots uint32 `protobuf:"varint,10,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// The most that a snapshot would carry: live data, history, tombstones and request records.
@@ -2303,8 +2305,6 @@ type ReplicaInfo struct {
 	LastIndex uint64 `protobuf:"varint,62,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The changes of members that are in the replica's log, and that route does not show yet.
 	LoggedMemberChanges uint32 `protobuf:"varint,63,opt,name=logged_member_changes,json=loggedMemberChanges,proto3" json:"logged_member_changes,omitempty"`
-	// The store that the last of them takes out of the voters, or 0.
-	LoggedOutgoing uint64 `protobuf:"varint,70,opt,name=logged_outgoing,json=loggedOutgoing,proto3" json:"logged_outgoing,omitempty"`
 	// The replica has every write up to this. It is before closed while a transaction holds a key that it may write, or its request ID.
 	Complete int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How often, as leader, it has kept reads or writes waiting until it had to send them away.
@@ -2415,6 +2415,13 @@ func (x *ReplicaInfo) GetOldDisks() []uint64 {
 	return nil
 }
 
+func (x *ReplicaInfo) GetUnrecorded() bool {
+	if x != nil {
+		return x.Unrecorded
+	}
+	return false
+}
+
 func (x *ReplicaInfo) GetSnapshots() uint32 {
 	if x != nil {
 		return x.Snapshots
@@ -2488,13 +2495,6 @@ func (x *ReplicaInfo) GetLastIndex() uint64 {
 func (x *ReplicaInfo) GetLoggedMemberChanges() uint32 {
 	if x != nil {
 		return x.LoggedMemberChanges
-	}
-	return 0
-}
-
-func (x *ReplicaInfo) GetLoggedOutgoing() uint64 {
-	if x != nil {
-		return x.LoggedOutgoing
 	}
 	return 0
 }
@@ -3234,7 +3234,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf5\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf3\x05\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -3247,7 +3247,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fmerge_status\x18\b \x01(\tR\vmergeStatus\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x03(\x04R\n" +
 	"waitingFor\x12\x1b\n" +
-	"\told_disks\x18Z \x03(\x04R\boldDisks\x12\x1c\n" +
+	"\told_disks\x18Z \x03(\x04R\boldDisks\x12\x1f\n" +
+	"\n" +
+	"unrecorded\x18\xaa\x01 \x01(\bR\n" +
+	"unrecorded\x12\x1c\n" +
 	"\tsnapshots\x18\n" +
 	" \x01(\rR\tsnapshots\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12\x16\n" +
@@ -3260,11 +3263,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tlast_term\x18= \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
-	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12'\n" +
-	"\x0flogged_outgoing\x18F \x01(\x04R\x0eloggedOutgoing\x12\x1a\n" +
+	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12\x1a\n" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
 	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
-	"\ano_copy\x18Q \x01(\bR\x06noCopy\"\xc4\x01\n" +
+	"\ano_copy\x18Q \x01(\bR\x06noCopyJ\x04\bF\x10G\"\xc4\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

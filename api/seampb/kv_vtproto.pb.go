@@ -570,6 +570,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LiveBytes = m.LiveBytes
 	r.Load = m.Load
 	r.MergeStatus = m.MergeStatus
+	r.Unrecorded = m.Unrecorded
 	r.Snapshots = m.Snapshots
 	r.StoredBytes = m.StoredBytes
 	r.Proposed = m.Proposed
@@ -580,7 +581,6 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.LoggedMemberChanges = m.LoggedMemberChanges
-	r.LoggedOutgoing = m.LoggedOutgoing
 	r.Complete = m.Complete
 	r.Timeouts = m.Timeouts
 	r.NoCopy = m.NoCopy
@@ -1680,9 +1680,6 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 	if this.Complete != that.Complete {
 		return false
 	}
-	if this.LoggedOutgoing != that.LoggedOutgoing {
-		return false
-	}
 	if this.Timeouts != that.Timeouts {
 		return false
 	}
@@ -1697,6 +1694,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Unrecorded != that.Unrecorded {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3652,6 +3652,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unrecorded {
+		i--
+		if m.Unrecorded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.OldDisks) > 0 {
 		var pksize2 int
 		for _, num := range m.OldDisks {
@@ -3692,13 +3704,6 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.LoggedOutgoing != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedOutgoing))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.Complete != 0 {
 		i -= 8
@@ -5077,9 +5082,6 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	if m.Complete != 0 {
 		n += 10
 	}
-	if m.LoggedOutgoing != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedOutgoing))
-	}
 	if m.Timeouts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timeouts))
 	}
@@ -5092,6 +5094,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Unrecorded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9916,25 +9921,6 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LoggedOutgoing", wireType)
-			}
-			m.LoggedOutgoing = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LoggedOutgoing |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeouts", wireType)
@@ -10050,6 +10036,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrecorded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15800,25 +15806,6 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LoggedOutgoing", wireType)
-			}
-			m.LoggedOutgoing = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LoggedOutgoing |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeouts", wireType)
@@ -15934,6 +15921,26 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrecorded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

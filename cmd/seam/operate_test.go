@@ -163,7 +163,7 @@ func TestDrainAndRemove(t *testing.T) {
 }
 
 // B reboots while A is away. Nothing tells that from B's disk having been rolled back.
-func TestOperatorDeclaresANodeGone(t *testing.T) {
+func TestForcedRemovalIsRefusedBesideARebootedNode(t *testing.T) {
 	t.Parallel()
 	c, s := startCluster(t, local.Config{Nodes: 3})
 	s.ok("put", "k", "kept")
@@ -174,15 +174,18 @@ func TestOperatorDeclaresANodeGone(t *testing.T) {
 	must(t, b.Start(t.Context()))
 	eventually(t, "status said whom the node waits for", func() bool {
 		out, _, _ := s.run("status")
-		return strings.Contains(out, "until it hears from "+a.Addr+".") && !s.status().node(a.Addr).Live
+		return strings.Contains(out, "until it hears from "+a.Addr+".") && strings.Contains(out, b.Addr+" has restarted, and waits for "+a.Addr) &&
+			strings.Contains(out, "seam salvage") && !s.status().node(a.Addr).Live
 	})
 	s.fails(1, "gave up", "get", "k", "--timeout", "1s")
-	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
+	s.fails(1, "restarted, so the range waits for", "get", "k")
+	s.fails(1, "seam salvage", "node", "remove", "--force", a.Addr)
+	must(t, a.Start(t.Context()))
 	s.prints("kept\n", "get", "k")
 }
 
 // The removed node is switched off as soon as the command allows, and another dies with it.
-// If the news had died with them, the survey would wait for the removed one.
+// If the news had died with them, the others would wait for the removed one.
 func TestRemovalIsKnownThoughAnotherNodeDies(t *testing.T) {
 	t.Parallel()
 	c, s := startCluster(t, local.Config{Nodes: 3})
@@ -200,7 +203,10 @@ func TestRemovalIsKnownThoughAnotherNodeDies(t *testing.T) {
 	b.Kill()
 	must(t, b.ForgetSyncCounter())
 	must(t, b.Start(t.Context()))
-	s.mentions("declared gone", "node", "remove", "--force", a.Addr)
+	for _, n := range []*local.Node{b, c.Node((a.Index + 2) % 3)} {
+		s.fails(1, "cannot be brought back", "node", "remove", "--cancel", spare.Addr, "--endpoints", n.Addr)
+	}
+	must(t, a.Start(t.Context()))
 	s.prints("kept\n", "get", "k")
 }
 

@@ -119,10 +119,11 @@ func newRemove() *cobra.Command {
 be shut down for good. NODE is an address, an ID or a machine's name. The move goes
 on if this command is interrupted: run it again to finish the removal.
 
-With --force, declare that a node which is down will never return, so that no
-restarted replica waits for it. Do that only if its disk is lost, or no other
-node's disk was restored from a copy. It refuses unless most replicas of every range
-answer: see "Lose a majority" in docs/operations.md.`,
+With --force, declare that a node which is down will never return. Its ranges drop
+it at once, so that no later reboot makes them wait for it. It refuses unless every
+range has a safe quorum without the node. One whose other voter has already rebooted
+has none, and needs the node's disk or "seam salvage": see "Lose a majority" in
+docs/operations.md.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {
 		find := admin.Find
 		if force {
@@ -148,9 +149,9 @@ answer: see "Lose a majority" in docs/operations.md.`,
 		}
 		return s.remove(ctx, node, noWait)
 	})
-	// --force frees the replicas that wait for a dead node. It is off by default, as it cannot wait for the ranges to
-	// confirm, and that disk may hold the last copy of a write. Give it only for a node that will never return. No
-	// gain was measured (journal/operator-commands.md, journal/bug-forced-removal-beside-an-old-disk.md).
+	// --force has the ranges drop a dead node at once. It is off by default, as it cannot be undone, and leaves them with
+	// two voters until they are repaired. Give it only for a node that will never return. No gain was measured
+	// (journal/operator-commands.md, journal/lost-majority.md).
 	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished; for a forced one, first bring up every node that ran then")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the move has begun")

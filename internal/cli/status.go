@@ -164,9 +164,9 @@ func (c statusJSON) write(w io.Writer) error {
 		fmt.Fprintf(t, "TWO CLUSTERS: %s. If \"seam init\" was run on wiped nodes, each may have writes that the other lacks.\n"+
 			"Empty no data folder before you have read \"Two clusters meet\" in docs/operations.md.\n", c.Nodes[i].OtherCluster)
 	}
-	waiting := len(c.Missing) > 0
+	waiting := false
 	for _, store := range c.Missing {
-		fmt.Fprintf(t, "Store %s was wiped or never arrived, or it runs and keeps these nodes out. It holds no replica that they know of, but a recovery would wait for it.\n"+
+		fmt.Fprintf(t, "Store %s was wiped or never arrived, or it runs and keeps these nodes out. It holds no replica that they know of.\n"+
 			"Before you remove it, stop any node that logs \"keeping out a node\". If these nodes are to go on, empty its folder too.\n", store)
 	}
 	for _, n := range c.Nodes {
@@ -181,14 +181,14 @@ func (c statusJSON) write(w io.Writer) error {
 		}
 		if n.Doubt != "" {
 			fmt.Fprintf(t, "%s is the only voter of some ranges, and keeps them out of service: %s. They may since have moved to nodes that it does not know.\n"+
-				"Start those nodes. If there are none, say so with \"seam init --force --endpoints %[1]s\".\n", n.Addr, n.Doubt)
+				"Start those nodes. If there are none, take them out of its --join list. A copied folder needs \"seam salvage\".\n", n.Addr, n.Doubt)
 		}
 		if n.WrittenOff {
 			fmt.Fprintf(t, "A forced removal of %s has not finished. Repeat it, or bring up every node that ran then and call it off with \"seam node remove --cancel %d\".\n", n.Addr, n.ID)
 		}
 		if n.OldDisk {
 			fmt.Fprintf(t, "%s runs on an old copy of its disk, and the other voters of some ranges cannot make up for that. Start every voter on its newest disk,\n"+
-				"or give up the writes that the copy has lost with \"seam init --force --endpoints %[1]s\".\n", n.Addr)
+				"or move what survives to a new cluster with \"seam salvage\".\n", n.Addr)
 		}
 		if n.Live && len(n.WaitingFor) > 0 {
 			fmt.Fprintf(t, "%s has %s in ranges that cannot yet record a node's restart, and keeps them out of service until it hears from %s.\n",
@@ -197,6 +197,8 @@ func (c statusJSON) write(w io.Writer) error {
 		}
 	}
 	if waiting {
+		fmt.Fprintln(t, `Bring each node that is awaited back with its disk. If that is lost, move the data to a new cluster with "seam salvage".`)
+	} else if len(c.Missing) > 0 {
 		fmt.Fprintln(t, `If a node will never return, say so with "seam node remove --force NODE".`)
 	}
 	return t.Flush()

@@ -31,7 +31,6 @@ func (m *machine) countsAsGone(store uint64) bool {
 	return slices.ContainsFunc(m.status().GetDeparted(), func(n *seampb.NodeStatus) bool { return n.Store == store && n.State == seampb.NodeStatus_GONE })
 }
 
-// The forced removal of another store and a reboot call for a survey, which asks every store that is not gone.
 func TestDamagedStoreIsNotWaitedForThoughItsNodeRestartedWhileRefilling(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
@@ -46,9 +45,10 @@ func TestDamagedStoreIsNotWaitedForThoughItsNodeRestartedWhileRefilling(t *testi
 
 	lost := dead.node.StoreID()
 	dead.kill()
+	s.removeByForce([]uint64{lost}, damaged, rebooted)
+	rebooted.awaitDropped(lost)
 	s.powerOff(rebooted)
 	s.start(rebooted)
-	s.removeByForce([]uint64{lost}, damaged, rebooted)
 	s.expect("new", damaged, rebooted)
 }
 
@@ -129,9 +129,8 @@ func TestCopyFromBeforeAStoreJoinedDoesNotHaveItDeclaredGone(t *testing.T) {
 	if restored.countsAsGone(store) {
 		t.Fatal("the only store with the last write was declared gone")
 	}
-	interim := restored.node.StoreID()
 	restored.replaceDisk(newest)
 	s.start(restored, away)
-	s.removeByForce([]uint64{lost, interim}, all...)
-	s.expect("new", all...)
+	s.expectStranded(lost, all...)
+	s.expectSalvaged("new", all...)
 }

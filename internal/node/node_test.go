@@ -230,7 +230,7 @@ func TestDeadNodeIsReplacedAndALiveOneRemoved(t *testing.T) {
 	check()
 }
 
-func TestOperatorDecidesWhatRestartedReplicasCannot(t *testing.T) {
+func TestRestartedReplicasWaitForAVoterUnlessItWasDroppedFirst(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir = "" }})
 	check := write(t, c)
@@ -241,8 +241,17 @@ func TestOperatorDecidesWhatRestartedReplicasCannot(t *testing.T) {
 		return s.Unavailable == 3 && slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return slices.Equal(n.WaitingFor, []uint64{away}) }) &&
 			slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.State == seampb.NodeStatus_SILENT })
 	})
-	_, err := c.Admin(2).Remove(t.Context(), &seampb.RemoveRequest{Store: away, Force: true})
-	must(t, err)
+	c.Restart(0)
+	c.WaitHealthy()
+	check()
+
+	c.Kill(0)
+	eventually(t, "the store to be declared gone", func() bool {
+		_, err := c.Admin(2).Remove(t.Context(), &seampb.RemoveRequest{Store: away, Force: true})
+		return err == nil
+	})
+	c.WaitStatus("the ranges to drop it", func(s *seampb.StatusResponse) bool { return len(s.Nodes) == 2 })
+	c.Restart(1)
 	check()
 
 	c.Restart(0)

@@ -202,8 +202,17 @@ func (s *site) removeByForce(stores []uint64, endpoints ...*machine) {
 }
 
 // One machine has lost its disk, and is being refilled when the power fails, which empties its disk again.
-func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill(t *testing.T) {
+func TestPowerCutDuringARefillNeedsASalvageUnlessTheLostStoreWasDeclaredGone(t *testing.T) {
 	t.Parallel()
+	for _, declared := range []bool{false, true} {
+		t.Run(fmt.Sprint("declared=", declared), func(t *testing.T) {
+			t.Parallel()
+			cutPowerDuringARefill(t, declared)
+		})
+	}
+}
+
+func cutPowerDuringARefill(t *testing.T, declared bool) {
 	s := newSite(t)
 	s.settings.SnapshotRate = 256 << 10
 	all := s.found(3)
@@ -221,15 +230,23 @@ func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringARefill(t *testing.T) {
 	lost = append(lost, bad.node.StoreID())
 	sound[0].awaitNode("the refill to begin", func(n *seampb.NodeStatus) bool { return n.Store == lost[1] && n.Replicas > 0 })
 	time.Sleep(500 * time.Millisecond)
+	if declared {
+		s.removeByForce(lost[:1], sound...)
+		sound[0].awaitDropped(lost[0])
+	}
 	s.powerOff(sound...)
 	bad.replaceDisk("")
 	s.start(all...)
-	s.removeByForce(lost, sound...)
-	s.expect("old", sound...)
+	if declared {
+		s.expect("old", sound...)
+		return
+	}
+	s.expectStranded(lost[0], sound...)
+	s.expectSalvaged("old", sound...)
 }
 
 // This time the refill is over, and only the leader has logged the promotion.
-func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringAPromotion(t *testing.T) {
+func TestSalvageLosesNothingAfterAPowerCutDuringAPromotion(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	s.gated = true
@@ -248,15 +265,17 @@ func TestForcedRemovalsEndTheWaitAfterAPowerCutDuringAPromotion(t *testing.T) {
 	eventually(t, "the promotion to be logged", func() bool {
 		return slices.ContainsFunc(sound, func(m *machine) bool {
 			answer, _ := operator.Inspect(t.Context(), m.addr, new(seampb.InspectRequest))
-			return slices.ContainsFunc(answer.GetReplicas(), func(r *seampb.ReplicaInfo) bool { return r.LoggedOutgoing == lost[0] })
+			return slices.ContainsFunc(answer.GetReplicas(), func(r *seampb.ReplicaInfo) bool {
+				return r.LoggedMemberChanges > 0 && r.Route.Range.OnStore(lost[1]) != nil
+			})
 		})
 	})
 	s.powerOff(sound...)
 	bad.replaceDisk("")
 	s.withheld.Store(nil)
 	s.start(all...)
-	s.removeByForce(lost, sound...)
-	s.expect("old", sound...)
+	s.expectStranded(lost[0], sound...)
+	s.expectSalvaged("old", sound...)
 }
 
 // A node that has lost its list of peers meets a copy of its cluster first, and takes that side.

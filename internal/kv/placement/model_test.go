@@ -151,7 +151,7 @@ func (m *model) tick() {
 				m.t.Fatalf("range %d keeps stepping: %+v", r.ID, step)
 			}
 			learners[leader] += oneIf(step.Action == AddLearner)
-			m.apply(r, step)
+			m.apply(views[leader%len(views)], r, step)
 			if m.index[r.Leader]%len(views) != leader%len(views) {
 				break // Two views may disagree, but not for long.
 			}
@@ -191,8 +191,8 @@ func (m *model) bound(ids []uint64, i int) []uint64 {
 	return m.voters(ids, i)
 }
 
-func (m *model) apply(r *modelRange, step Step) {
-	if err := apply(&r.Range, step); err != nil {
+func (m *model) apply(view *Cluster, r *modelRange, step Step) {
+	if err := apply(view, &r.Range, step); err != nil {
 		m.t.Fatalf("second %d: %+v on %+v: %v", m.now, step, r.Range, err)
 	}
 	m.moves += oneIf(step.Action == AddLearner)
@@ -289,7 +289,7 @@ func (m *model) String() string {
 }
 
 // apply takes a step as a range would, and refuses an unsafe one.
-func apply(r *Range, step Step) error {
+func apply(c *Cluster, r *Range, step Step) error {
 	i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Store == step.Store })
 	if step.Reason == "" || step.Store != 0 && (i < 0) != (step.Action == AddLearner) {
 		return fmt.Errorf("the step is malformed")
@@ -312,7 +312,8 @@ func apply(r *Range, step Step) error {
 			r.Members[i].Learner, r.Members[i].Joining = false, true
 		}
 		if out := slices.IndexFunc(r.Members, func(m Member) bool { return m.Store == step.Outgoing }); out >= 0 {
-			before -= oneIf(r.Members[out].Diverged && before == Replication) // it was no copy
+			outgoing, _ := c.Store(step.Outgoing)
+			before -= oneIf((r.Members[out].Diverged || outgoing.Status == Gone) && before == Replication) // it was no copy
 			r.Members[out].Leaving = true
 		}
 	case LeaveJoint:

@@ -187,6 +187,20 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 	return slices.DeleteFunc(stores, func(s *store) bool { return !s.open() || failed(s.ID) })
 }
 
+// dropGone takes out a voter that is gone, without waiting for its successor. The range needs both of the others
+// either way, but as a range of two it survives their reboots (R19).
+func (p *plan) dropGone() Step {
+	i := slices.IndexFunc(p.voters, func(s *store) bool { return s.Status == Gone && s != p.leader })
+	if i < 0 || len(p.voters) < Replication || slices.ContainsFunc(p.r.Members, Member.joint) {
+		return Step{}
+	}
+	rest := slices.Delete(slices.Clone(p.voters), i, i+1)
+	if slices.ContainsFunc(rest, func(s *store) bool { return s.Status == Gone || !p.reachable(s) }) {
+		return Step{}
+	}
+	return Step{Action: EnterJoint, Outgoing: p.voters[i].ID, Repair: true, Reason: "its store is gone"}
+}
+
 // dropDiverged frees a diverged replica's store for its successor, when there is no other.
 func (p *plan) dropDiverged() Step {
 	for _, m := range p.r.Members {

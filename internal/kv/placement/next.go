@@ -46,6 +46,9 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 }
 
 func (p *plan) next() Step {
+	if step := p.dropGone(); step.Action != Stay {
+		return step
+	}
 	r := p.r
 	healthy := p.healthy()
 	needsRepair := healthy < Replication

@@ -53,7 +53,7 @@ func converge(c *Cluster, r *Range, rnd *rand.Rand) (steps []string, err error) 
 		}
 		text := fmt.Sprintf("%c%d/%d%s", " AJLRT"[step.Action], step.Store, step.Outgoing, "!"[:oneIf(step.Repair)])
 		steps = append(steps, strings.NewReplacer("L0/0", "L", "J0", "J", "/0", "").Replace(text))
-		if err := apply(r, step); err != nil {
+		if err := apply(c, r, step); err != nil {
 			return steps, err
 		}
 		if step.Action == AddLearner {
@@ -174,7 +174,9 @@ func TestNext(t *testing.T) {
 		{"dead to gossip but heard from", "a1 b2 c3:dead c4", "1 2 3", nil, ""},
 		{"gone goes before one that may return", "a1 b2:full c3:gone c3", "1 2? 3 4L", nil, "J4/3! L! R3!"},
 		{"a silent store on the learner's machine goes first", "a1 b2:leaving c3:silent c3", "1 2 3? 4L", nil, "J4/3! L! R3!"},
-		{"gone is replaced on its machine", "a1 b2 c3:gone c3", "1 2 3?", nil, "A4! J4/3! L! R3!"},
+		{"gone is replaced on its machine", "a1 b2 c3:gone c3", "1 2 3?", nil, "J/3! L! R3! A4! J4! L!"},
+		{"gone is dropped with no spare", "a1 b2 c3:gone", "1 2 3?", nil, "J/3! L! R3!"},
+		{"gone does not wait for a refill", "a1 b2 c3:gone c3", "1 2 3? 4L<", nil, "J/3! L! R3!"},
 		{"no quorum", "a1 b2:silent c3:dead c4", "1 2? 3?", nil, ""},
 		{"leaving", "a1:leaving b2 c3 a4", "1 2 3<", nil, "T2! A4! J4/1! L! R1!"},
 		{"leaving while another is silent", "a1 b2:leaving c3:silent b4", "1 2 3?", nil, "A4! J4/2! L! R2!"},
@@ -425,7 +427,7 @@ func TestRangeLeavesACrowdedStoreBeforeItSplits(t *testing.T) {
 	}
 	r.Held++
 	step := Next(c, r, rnd)
-	if !step.BeforeSplit || apply(&r, step) != nil {
+	if !step.BeforeSplit || apply(c, &r, step) != nil {
 		t.Fatalf("it took the step %+v", step)
 	}
 	r.Splitting, r.Members[Replication].CaughtUp, r.Held = false, true, 0 // as on the stores that will lead it

@@ -11,8 +11,9 @@
 // restart and committed without trusting that store, so whoever applied it holds
 // everything that the store had helped to commit.
 //
-// Any other word counts only in a wide quorum, which shares two stores with every
-// majority, and so would still meet each of them if one store had forgotten all.
+// Any other word counts only in a wide quorum. That is all the voters that are not gone, provided that they
+// share two stores with every majority, and so would still meet each if one store had forgotten all.
+// No operator's word makes a smaller one: such a range waits for its disks, or is salvaged.
 package quorum
 
 import (
@@ -124,7 +125,7 @@ func (c *Config) Majority(s Set) bool {
 
 func majority(half Set) int { return half.Len()/2 + 1 }
 
-// wide is both of two voters, all of three, and more than a sole voter has.
+// wide is the least size of a wide quorum: both of two voters, all of three, four of five, and more than a sole voter has.
 func wide(half Set) int { return half.Len() - majority(half) + 2 }
 
 // A Word is one replica's vote or acknowledgement.
@@ -179,7 +180,7 @@ type Verdict int
 const (
 	// Short words are not enough.
 	Short Verdict = iota
-	// IfSurveyed words are all that there can be, since the other voters are gone.
+	// IfSurveyed words are a sole voter's, or a wide quorum that does without a voter which is gone.
 	// They are enough once no store is found to know of a newer descriptor.
 	IfSurveyed
 	// Enough words elect a leader, or commit an entry.
@@ -203,9 +204,13 @@ func (c *Config) Count(words []Word, index uint64, gone Set) Verdict {
 
 func countHalf(half, heard, full, gone Set) Verdict {
 	switch left := half &^ gone; {
-	case (full & half).Len() >= majority(half), (heard & half).Len() >= wide(half):
+	case (full & half).Len() >= majority(half):
 		return Enough
-	case heard&left == left && left.Len() >= majority(half):
+	case heard&left != left:
+		return Short
+	case left == half && left.Len() >= wide(half):
+		return Enough
+	case left == half && left.Len() == 1, left.Len() >= wide(half):
 		return IfSurveyed
 	}
 	return Short

@@ -35,7 +35,7 @@ func TestCount(t *testing.T) {
 		"vF vu v.":    Short,
 		"vu vu vu":    Enough,
 		"vF v. v. lF": Short,
-		"vF vu vx":    IfSurveyed,
+		"vF vu vx":    Short,
 		"vF vF vx":    Enough,
 		"vu vx vx":    Short,
 		"vF":          Enough,
@@ -47,7 +47,16 @@ func TestCount(t *testing.T) {
 		"vF v. -. +F": Short,
 		"vF v. -F +F": Enough,
 		"vu vF +.":    Short,
-		"vF vu -x +F": IfSurveyed,
+		"vF vu -x +F": Short,
+		"vF vF -x":    Enough,
+		"vF vu -x":    Short,
+		"vF vu lx":    Enough,
+
+		"vF vF vF v. v.": Enough,
+		"vF vF vu vu v.": Short,
+		"vF vF vu vu vx": IfSurveyed,
+		"vF vF vu vx vx": Short,
+		"vu vu vu vu vu": Enough,
 	} {
 		c, words, gone := parse(members)
 		if got := c.Count(words, 0, gone); got != want {
@@ -65,6 +74,23 @@ func TestWideQuorumSharesTwoStoresWithEveryMajority(t *testing.T) {
 				if a.Len() >= wide(half) && b.Len() >= majority(half) && (a&b).Len() < 2 {
 					t.Fatalf("of %d voters, %b and %b", voters, a, b)
 				}
+			}
+		}
+	}
+}
+
+// A write was committed by some majority. Some unrecorded voters have since forgotten it, and some voters are gone.
+func TestNoQuorumMissesAWriteWhileAMajorityOfDisksSurvives(t *testing.T) {
+	for voters := 2; voters <= 5; voters++ {
+		half := At(voters) - 1
+		for sets := range At(4 * voters) {
+			holders, forgetful, gone, heard := sets&half, sets>>voters&half, sets>>(2*voters)&half, sets>>(3*voters)
+			if holders.Len() < majority(half) || heard&gone != 0 || heard&holders&^forgetful != 0 {
+				continue
+			}
+			promised := forgetful.Len() <= 1 || (half&^forgetful&^gone).Len() >= majority(half)
+			if promised && countHalf(half, heard, heard&^forgetful, gone) != Short {
+				t.Fatalf("of %d voters, %b miss a write of %b, with %b forgetful and %b gone", voters, heard, holders, forgetful, gone)
 			}
 		}
 	}

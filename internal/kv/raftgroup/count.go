@@ -1,7 +1,10 @@
 package raftgroup
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/quorum"
@@ -177,21 +180,23 @@ func (g *Group) reachable() (words []quorum.Word) {
 	return slices.DeleteFunc(words, func(w quorum.Word) bool { return w.Incarnation == 0 })
 }
 
+func (g *Group) senders(words []quorum.Word) quorum.Set {
+	return g.members.Where(func(m quorum.Member) bool {
+		return slices.ContainsFunc(words, func(w quorum.Word) bool { return w.Replica == m.Replica })
+	})
+}
+
 // quorumReachable reports whether the stores that answer could elect and commit. If
 // they are a majority and could not, it notes whom the range is waiting for.
 func (g *Group) quorumReachable() bool {
 	c, answering := g.members, g.reachable()
-	senders := func(words []quorum.Word) quorum.Set {
-		return c.Where(func(m quorum.Member) bool {
-			return slices.ContainsFunc(words, func(w quorum.Word) bool { return w.Replica == m.Replica })
-		})
-	}
 	words := g.credible(answering)
 	var awaited, old []uint64
 	verdict := c.Count(words, 0, g.goneMembers())
 	switch {
-	case verdict == quorum.Short && c.Majority(senders(answering)):
-		awaited = slices.DeleteFunc(c.Stores(c.Voters()&^senders(words)&^g.goneMembers()), func(store uint64) bool { return store == g.env.Store })
+	case verdict == quorum.Short && c.Majority(g.senders(answering)):
+		silent := c.Voters() &^ g.senders(words)
+		awaited = slices.DeleteFunc(c.Stores(cmp.Or(silent&^g.goneMembers(), silent)), func(store uint64) bool { return store == g.env.Store })
 		forgetful, _ := g.suspects(answering)
 		old = c.Stores(forgetful)
 	case verdict == quorum.IfSurveyed && !g.surveyed(words):
@@ -211,8 +216,8 @@ func (g *Group) quorumReachable() bool {
 // A wait is why a range cannot go on, though most of its voters answer.
 type wait struct{ stores, oldDisks []uint64 }
 
-// WaitingFor lists the stores that must answer, or be declared gone, before the range
-// can record a restart and go on. A sole voter lists its own if it doubts its disk. It may be called from anywhere.
+// WaitingFor lists the stores that must answer before the range can record a restart and go on. One that is gone
+// is listed only if no other could help. A sole voter lists its own if it doubts its disk. It may be called from anywhere.
 func (g *Group) WaitingFor() []uint64 {
 	if awaited := g.awaited.Load(); awaited != nil {
 		return awaited.stores
@@ -226,4 +231,26 @@ func (g *Group) OldDisks() []uint64 {
 		return awaited.oldDisks
 	}
 	return nil
+}
+
+// WhyWaiting explains WaitingFor to a caller, or returns "" if the range waits for nobody.
+func (g *Group) WhyWaiting() string {
+	awaited := g.WaitingFor()
+	if len(awaited) == 0 {
+		return ""
+	}
+	restarted := g.members.Stores(g.members.Voters() & g.senders(slices.DeleteFunc(g.reachable(), func(w quorum.Word) bool { return !g.unrecorded(w) })))
+	const salvage = `; see "seam status", and if a disk is lost, "seam salvage"`
+	if slices.ContainsFunc(awaited, func(store uint64) bool { return slices.Contains(restarted, store) }) {
+		return fmt.Sprintf("%s may run on an old copy of its disk%s", nameStores(awaited), salvage)
+	}
+	return fmt.Sprintf("%s restarted, so the range waits for %s%s", nameStores(restarted), nameStores(awaited), salvage)
+}
+
+func nameStores(stores []uint64) string {
+	names := make([]string, len(stores))
+	for i, store := range stores {
+		names[i] = fmt.Sprint("node ", store)
+	}
+	return cmp.Or(strings.Join(names, " and "), "a node")
 }

@@ -12,7 +12,7 @@ import (
 // A range records the incarnation of each member's store, so that package quorum can
 // tell a word that may come from an old copy of a disk from one that cannot (R19). This file
 // keeps those records; count.go counts words by them,
-// and survey.go is for a range whose other voters are gone.
+// and survey.go is for a quorum that may not know of later members.
 
 // Members returns the configuration by which this replica's reads count.
 func (g *Group) Members() *quorum.Config { return g.appliedMembers }

@@ -127,14 +127,13 @@ func (g *Group) LoggedChanges() iter.Seq[*wire.Change] {
 func (g *Group) HasLoggedChanges() bool { return len(g.changes) > 0 }
 
 // LoggedMemberChanges counts the changes of members that are in the log and not yet applied.
-// It also returns the store that the last takes out of the voters, or 0.
-func (g *Group) LoggedMemberChanges() (n uint32, outgoing uint64) {
+func (g *Group) LoggedMemberChanges() (n uint32) {
 	for _, c := range g.changes {
 		if c.GetMembers() != nil {
-			n, outgoing = n+1, c.Members.Outgoing
+			n++
 		}
 	}
-	return n, outgoing
+	return n
 }
 
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It

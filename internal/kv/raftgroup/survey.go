@@ -10,7 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// A sole voter has no wide quorum, and nor has a range one of whose voters is gone.
+// A sole voter has no wide quorum, and that of five voters may do without one which is gone.
 // If a store then restarts unrecorded, the voters that are left may all be out of
 // date: the range may have moved on to other stores, with the help of a disk that has
 // since forgotten it. So every store that is not gone is asked, and none may know of

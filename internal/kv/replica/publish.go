@@ -55,7 +55,7 @@ func (r *Replica) newView() *lifecycle.View {
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
 	v.Followed, v.SplitOff = r.raft.Followed()
 	v.Unrecorded = r.raft.Unrecorded()
-	v.LoggedMemberChanges, v.LoggedOutgoing = r.raft.LoggedMemberChanges()
+	v.LoggedMemberChanges = r.raft.LoggedMemberChanges()
 	if r.raft.Running() {
 		v.Leader = r.raft.LeaderStore()
 		v.Trusted = r.raft.Recorded() && !r.diverged()

@@ -161,9 +161,9 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 		LiveBytes: v.LiveBytes, StoredBytes: v.StoredBytes, Load: r.Load(), WaitingFor: r.raft.WaitingFor(), Snapshots: v.Snapshots,
 		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.requests.Timeouts(),
 	}
-	info.OldDisks, info.NoCopy = r.raft.OldDisks(), r.checker.NoCopy()
+	info.OldDisks, info.Unrecorded, info.NoCopy = r.raft.OldDisks(), v.Unrecorded, r.checker.NoCopy()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
-	info.LoggedMemberChanges, info.LoggedOutgoing = v.LoggedMemberChanges, v.LoggedOutgoing
+	info.LoggedMemberChanges = v.LoggedMemberChanges
 	info.Complete = cmp.Or(v.Holds.Unstored(), v.Closed) // R28
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)

@@ -236,6 +236,9 @@ func (j *judge) absence(store, rangeID uint64) string {
 		for i, other := range waitsFor {
 			names[i] = j.node(other).Name()
 		}
+		if n.has(seampb.Trouble_RESTARTED, rangeID) {
+			return n.Name() + " has restarted, and waits for " + strings.Join(names, " and ")
+		}
 		return n.Name() + " waits for " + strings.Join(names, " and ")
 	case n.has(seampb.Trouble_LEADERLESS, rangeID):
 		return n.Name() + " finds no leader"

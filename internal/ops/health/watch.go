@@ -63,6 +63,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 				note(seampb.Trouble_WAITING, other, 0, 0)
 			}
 		}
+		if info.Unrecorded && len(info.WaitingFor) > 0 {
+			note(seampb.Trouble_RESTARTED, 0, 0, 0)
+		}
 		for _, other := range info.Behind {
 			note(seampb.Trouble_BEHIND, other, 0, gracePeriod)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
 // Two operators may act at once. So each command first tells the stores what it means
@@ -129,7 +130,7 @@ func AwaitsInVain(answer *seampb.InspectResponse, other uint64) bool {
 // MayDeclareGone returns nil if every range could do without a store for good.
 //
 // Ranges need not be serving. It is enough that, for every key, most voters of the newest
-// descriptor bear it out: no later one can have been committed without them.
+// descriptor bear it out: no later one can have been committed without them. Where the store votes, they must be a safe quorum too.
 func MayDeclareGone(store uint64, c *Canvass) error {
 	if c.Answers[store] != nil {
 		return fmt.Errorf("%s is running: remove it without --force, or stop it first", c.name(store))
@@ -139,10 +140,11 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		return fmt.Errorf("no node that answers knows where %v is kept, so it may be on %s", gaps[0], c.name(store))
 	}
 	off[store] = true
-	bearsOut, old := c.corroborators(), c.oldDisks()
+	bearsOut, unrecorded := c.corroborators(), c.unrecorded()
 	for _, route := range newest.Span(keys.Span{}, 0) {
 		d := route.Range
 		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
+		recorded := func(m *seampb.Member) bool { return unrecorded[m.Store] == nil || !unrecorded[m.Store].At(d.Start) }
 		switch {
 		case !d.HasMajority(remains) && d.HasMajority(func(m *seampb.Member) bool { return bearsOut(d, m) && m.Store != store }):
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains,
@@ -151,35 +153,47 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", as %s is down, gone or without a current replica"))
 		case !d.HasMajority(remains):
 			return fmt.Errorf("range %d may have moved to %s%s", d.Id, c.name(store), c.blame(d, store, remains, ", for all that is known from %s"))
-		case d.OnStore(store) != nil && promotionCouldCost(d, off) && !c.standsStill(d, off):
+		case slices.Contains(d.Voters(), store) && !hasSafeQuorum(d, remains, recorded, off):
+			return fmt.Errorf("range %d would have no safe quorum without %s%s: bring %[2]s back with its disk, "+
+				`or if that is lost, move the data to a new cluster with "seam salvage"`, d.Id, c.name(store),
+				c.blame(d, store, recorded, ", as %s has restarted, and nothing shows that its disk is not an old copy"))
+		case d.OnStore(store) != nil && promotionCouldCost(d, off):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
-		case d.OnStore(store) != nil && !d.OnStore(store).Learner:
-			for _, other := range old[edition{d.Id, d.Generation}] {
-				if other != store {
-					return fmt.Errorf("%s runs on an old copy of its disk, so %s may have the last copy of some writes to range %d: "+
-						`start either on its newest disk, or give those writes up: stop %[1]s too, and name both to "seam range recover"`, c.name(other), c.name(store), d.Id)
-				}
-			}
 		}
 	}
 	return nil
 }
 
-// An edition is one generation of a range.
-type edition struct{ id, generation uint64 }
-
-// oldDisks returns the stores that the replicas of each waiting range know to run on old copies of their disks.
-func (c *Canvass) oldDisks() map[edition][]uint64 {
-	old := map[edition][]uint64{}
-	for _, n := range c.Nodes {
-		for _, info := range c.Answers[n.Store].GetReplicas() {
-			if d := info.Route.GetRange(); len(info.OldDisks) > 0 {
-				at := edition{d.GetId(), d.GetGeneration()}
-				old[at] = append(old[at], info.OldDisks...)
+// unrecorded returns, by store, the keys whose replicas have yet to record its restart.
+func (c *Canvass) unrecorded() map[uint64]*keys.Map[bool] {
+	byStore := map[uint64]*keys.Map[bool]{}
+	for store, answer := range c.Answers {
+		byStore[store] = keys.NewMap[bool]()
+		for _, info := range answer.Replicas {
+			if info.Unrecorded {
+				byStore[store] = byStore[store].Assign(info.Route.Range.Span(), true)
 			}
 		}
 	}
-	return old
+	return byStore
+}
+
+// hasSafeQuorum reports whether the members that remain could commit, if the stores that are off were gone (R19).
+func hasSafeQuorum(d *seampb.Descriptor, remains, recorded func(*seampb.Member) bool, off map[uint64]bool) bool {
+	const present, earlier = 1, 2 // incarnations
+	config := quorum.New(d, func(replica uint64) uint64 {
+		if recorded(d.Replica(replica)) {
+			return present
+		}
+		return earlier
+	})
+	var words []quorum.Word
+	for _, m := range d.Members {
+		if remains(m) {
+			words = append(words, quorum.Word{Replica: m.Replica, Incarnation: present})
+		}
+	}
+	return config.Count(words, 0, config.Where(func(m quorum.Member) bool { return off[m.Store] })) != quorum.Short
 }
 
 // promotionCouldCost reports whether a range could lose its majority to stores that are
@@ -190,21 +204,4 @@ func promotionCouldCost(d *seampb.Descriptor, off map[uint64]bool) bool {
 		voter, learner = voter || off[m.Store] && !m.Learner, learner || off[m.Store] && m.Learner
 	}
 	return voter && learner
-}
-
-// standsStill reports whether a range waits for stores that do not answer, and no replica that answers has a change of
-// members in its log that could cost it a voter. Most voters have answered, so no such change is committed, and none
-// can be during the wait. A learner that takes the place of a store which is written off costs nothing.
-func (c *Canvass) standsStill(d *seampb.Descriptor, off map[uint64]bool) (waits bool) {
-	for _, m := range d.Members {
-		for _, info := range c.Answers[m.Store].GetReplicas() {
-			if own := info.Route.GetRange(); own.GetId() == d.Id {
-				if own.Generation == d.Generation && info.LoggedMemberChanges > 0 && !off[info.LoggedOutgoing] || outrun(info) {
-					return false
-				}
-				waits = waits || len(info.WaitingFor) > 0
-			}
-		}
-	}
-	return waits
 }

@@ -100,14 +100,7 @@ func logs(changes uint32) func(*seampb.InspectResponse) {
 	return func(r *seampb.InspectResponse) { r.Replicas[0].LoggedMemberChanges = changes }
 }
 
-// waitsToReplace has a replica wait for A, with its learner's promotion in its log if outgoing is not 0. D is written off.
-func waitsToReplace(outgoing uint64) func(*seampb.InspectResponse) {
-	return func(r *seampb.InspectResponse) {
-		info := r.Replicas[0]
-		info.WaitingFor, info.LoggedMemberChanges, info.LoggedOutgoing = []uint64{'A'}, uint32(min(outgoing, 1)), outgoing
-		r.WrittenOff = []uint64{'D'}
-	}
-}
+func rebooted(r *seampb.InspectResponse) { r.Replicas[0].Unrecorded = true }
 
 func TestDecisions(t *testing.T) {
 	drains, leaves := func(r *seampb.InspectResponse) { r.Draining = true }, func(r *seampb.InspectResponse) { r.Leaving = true }
@@ -148,9 +141,11 @@ func TestDecisions(t *testing.T) {
 		"force past a move":           {MayDeclareGone('D', canvass("ABC").hold('C', "- 1 ABC")), "may have moved to D"},
 		"force amid a split":          {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC")), ""},
 		"force before a promotion":    {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', writesOff('D'))), "changing its members"},
-		"force with no promotion":     {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', waitsToReplace(0))), ""},
-		"force as d replaces it":      {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', waitsToReplace('A'))), ""},
-		"force as d replaces C":       {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', waitsToReplace('C'))), "changing its members"},
+		"force beside a reboot":       {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', rebooted)), "as B has restarted"},
+		"force during a refill":       {MayDeclareGone('A', canvass("BCD", "- 2 ABCd").but('B', rebooted)), "seam salvage"},
+		"force beside a late one":     {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC").but('C', rebooted)), "as C has restarted"},
+		"force a learner":             {MayDeclareGone('D', canvass("ABC", "- 2 ABCd").but('B', rebooted)), ""},
+		"force one of five":           {MayDeclareGone('A', canvass("BCDE", "- 1 ABCDE").but('B', rebooted).but('C', rebooted)), ""},
 		"force amid a change":         {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', logs(1))), ""},
 		"force during a replay":       {MayDeclareGone('D', canvass("AB", "- 1 ABC").but('B', logs(2))), "may have moved to D"},
 		"force a second voter":        {MayDeclareGone('B', canvass("A", "- 2 Ab").but('A', logs(1))), "no majority without B"},

@@ -89,12 +89,16 @@ func (s strike) wait() error { return sleep(s.ctx, s.hold) }
 // outage kills nodes and brings them back. A reboot also clears shared memory.
 func (s strike) outage(victims int, reboot bool) error {
 	nodes := s.nodes[:victims]
+	if reboot {
+		if err := s.declareLost(); err != nil {
+			return err
+		}
+	}
 	s.kill(nodes...)
 	if reboot {
 		if err := s.reboot(nodes...); err != nil {
 			return err
 		}
-		defer s.declareLost()
 	}
 	return errors.Join(s.wait(), s.start(nodes...))
 }

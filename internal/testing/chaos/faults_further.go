@@ -140,6 +140,9 @@ func (s strike) cutPower(victims int) error {
 			return err
 		}
 	}
+	if err := s.declareLost(); err != nil {
+		return err
+	}
 	nodes := s.nodes[:victims]
 	s.note("cut the power of %v", nodes)
 	for _, n := range nodes {
@@ -153,7 +156,6 @@ func (s strike) cutPower(victims int) error {
 	})
 	if s.IntN(3) > 0 {
 		err = errors.Join(err, s.reboot(nodes...))
-		defer s.declareLost()
 	}
 	s.hold /= 3
 	return errors.Join(err, s.wait(), s.start(nodes...))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/seamkv/seam/internal/ops/local"
 )
@@ -48,14 +49,32 @@ func (r *run) noteMissing() error {
 	return err
 }
 
-// declareLost is the operator's part after a reboot. A rebooted node waits for the word
-// of its fellow voters, and only the operator knows that a wiped one will never give it.
-func (r *run) declareLost() {
+// declareLost is the operator's part before a reboot. A rebooted node waits for its fellow voters,
+// and only the operator knows that a wiped one will never answer. Its refill may still be under way afterwards.
+func (r *run) declareLost() error {
 	for _, id := range r.lost {
-		r.note("declare store %s gone", id)
-		r.background.Go(func() {
-			await(r.ctx, settleLimit, func(ctx context.Context) error { return r.seam(ctx, nil, "node", "remove", "--force", id) })
-		})
+		r.note("declare store %s gone, unless it runs", id)
+		if err := await(r.ctx, settleLimit, func(ctx context.Context) error { return r.drop(ctx, id) }); err != nil {
+			return err
+		}
 	}
 	r.lost = nil
+	return nil
+}
+
+// drop is the condition that a store runs, or that it has been declared gone and no range names it.
+func (r *run) drop(ctx context.Context, id string) error {
+	if err := r.seam(ctx, nil, "node", "remove", "--force", id); err != nil && strings.Contains(err.Error(), "is running") {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var status struct{ Nodes []struct{ ID json.Number } }
+	err := r.seam(ctx, &status, "status")
+	for _, n := range status.Nodes {
+		if n.ID.String() == id {
+			return fmt.Errorf("ranges still name store %s", id)
+		}
+	}
+	return err
 }

@@ -85,9 +85,11 @@ func (s strike) clone() error {
 
 func (s strike) swapFolders() error {
 	a, b := s.nodes[0], s.nodes[1]
+	if err := s.declareLost(); err != nil { // neither will be able to prove its disk current, as after a reboot
+		return err
+	}
 	s.kill(a, b)
 	s.note("swap the folders of %v and %v", a, b)
-	defer s.declareLost() // neither can prove its disk current, as after a reboot
 	between := a.Dir + ".between"
 	return errors.Join(os.Rename(a.Dir, between), os.Rename(b.Dir, a.Dir), os.Rename(between, b.Dir), s.start(a, b))
 }

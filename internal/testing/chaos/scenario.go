@@ -75,7 +75,7 @@ var Scenarios = []Scenario{
 	{"forgetful-wiped-reboot", Quick, recorded(forgetfulMajority(true, true)), "forgetful with an empty disk and a reboot"},
 	{"forgetful-wiped-reboot-ledger", Manual, withLedger(forgetfulMajority(true, true)), underTheLedger},
 	{"alone", Manual, oneSize(aloneScript()), "the last replica that is left answers reads of the past by itself, also after a restart"},
-	{"undecided", Manual, withLedger(outage.undecided), "a rebooted node waits for a dead one, until that is declared gone"},
+	{"undecided", Manual, withLedger(outage.undecided), "a rebooted node waits for a dead one, which cannot be declared gone, until it returns"},
 
 	// Threads that are held between two statements.
 	{"threads-gate", Manual, oneSize(threadsScript(gateAim)), "a storm that delays reads between their check and their data"},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -102,8 +103,8 @@ func forgetfulMajority(wiped, rebooted bool) func(outage) error {
 	}
 }
 
-// undecided reboots B while A is away, which only an operator can tell from
-// a restored disk. A then returns, although it was declared gone.
+// undecided reboots B while A is away, which nothing can tell from
+// a restored disk. A cannot be declared gone, and then returns.
 func (o outage) undecided() error {
 	o.kill(o.a)
 	return inOrder(
@@ -112,11 +113,11 @@ func (o outage) undecided() error {
 		func() error { return o.expectRefusal(o.ranges, 10*time.Second, o.etcd[1], o.etcd[2], o.goClients[0]) },
 		func() error { return await(o.ctx, settleLimit, o.namesAwaited(o.b, o.a)) },
 		func() error {
-			began := o.now()
-			err := errors.Join(o.seam(o.ctx, nil, "node", "remove", "--force", o.a.Addr), o.writeAll(o.ranges))
-			o.measure("every range took a write %v after %v was declared gone", rounded(o.now()-began), o.a)
-			return errors.Join(err, o.commits(o.b, o.c))
+			err := o.seam(o.ctx, nil, "node", "remove", "--force", o.a.Addr)
+			return expect(strings.Contains(fmt.Sprint(err), "seam salvage"), "the forced removal ended with %v", err)
 		},
+		func() error { return o.timeReturn("the healed cluster", o.ranges, o.a) },
+		func() error { return o.commits(o.b, o.c) },
 	)
 }
 

@@ -101,7 +101,12 @@ func (c *Cluster) Failf(format string, args ...any) {
 }
 
 // Err returns the first check that failed.
-func (c *Cluster) Err() error { return c.err }
+func (c *Cluster) Err() error {
+	if c.err == errSalvaged {
+		return nil
+	}
+	return c.err
+}
 
 // A Delay is a distribution of waits.
 type Delay struct {

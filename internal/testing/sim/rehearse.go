@@ -4,8 +4,8 @@ import "slices"
 
 // Rehearse shows that the cluster could lose a node now. It copies what is
 // durable on the other disks into a cluster of its own, in which that node is
-// gone, and requires every range to serve every acknowledged write. The cluster
-// itself goes on as if nothing had happened.
+// gone, and requires every range to serve every acknowledged write, or a salvage to keep
+// them if a range is stranded. The cluster itself goes on as if nothing had happened.
 //
 // It must not be used while another node's disk is forgetful or lost. With nil,
 // only the stores that are lost already are left out.
@@ -19,14 +19,16 @@ func (c *Cluster) Rehearse(without *Node) {
 	}
 	c.Logf("rehearsing a power loss that %s does not return from", name)
 	r := c.copyWithout(without)
+	stop := r.salvageOnceStranded()
 	r.Verify()
+	stop()
 	counts := r.Close()
 	c.counts.Rehearsals++
 	c.counts.Simulated += counts.Simulated
 	c.counts.Events += counts.Events
 	c.trace.record(c.now, r.trace.hash.Sum(nil))
 	c.Logf("the rehearsal is over")
-	if r.err != nil {
+	if r.Err() != nil {
 		c.Failf("in a rehearsal without %s, %w", name, r.err)
 	}
 }

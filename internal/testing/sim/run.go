@@ -50,7 +50,7 @@ func Run(seed uint64, log Log) Result {
 		c.endure()
 	}
 	counts := c.Close()
-	return Result{seed, c.err, c.Hash(), counts}
+	return Result{seed, c.Err(), c.Hash(), counts}
 }
 
 func (c *Cluster) runStorm(s *storm, length time.Duration) {

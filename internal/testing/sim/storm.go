@@ -157,7 +157,9 @@ func (s *storm) end() {
 	if s.lost != nil && s.lost.retired {
 		s.lost.Retire()
 	}
+	stop := s.c.salvageOnceStranded()
 	s.c.Heal()
+	stop()
 	for _, n := range s.members() {
 		if n.Leaving && s.c.err == nil {
 			n.Retire()

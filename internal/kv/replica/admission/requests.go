@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (q *Queue) Handle(c Call) {
 	case q.raft.Paused() && followerRead:
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica's data is damaged")
 	case v.Unrecorded && (followerRead || len(q.raft.WaitingFor()) > 0):
-		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica restarted, and is waiting for its peers")
+		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 	case followerRead:
@@ -104,7 +105,7 @@ func (q *Queue) Handle(c Call) {
 	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && q.raft.Serving():
 		q.describe(c)
 	case !q.raft.Serving() || !q.raft.HasQuorum():
-		q.park(c, "no majority is reachable")
+		q.park(c, cmp.Or(q.raft.WhyWaiting(), "no majority is reachable"))
 	case q.machine.State.HasDiverged(q.raft.ID()):
 		q.park(c, "this replica's data is wrong, and another is to lead")
 	case q.gate.State() == lifecycle.Frozen:
@@ -122,7 +123,7 @@ func (q *Queue) Handle(c Call) {
 
 func (q *Queue) redirect(c Call) {
 	if !q.raft.HasLeader() {
-		q.park(c, "it has no leader")
+		q.park(c, cmp.Or(q.raft.WhyWaiting(), "it has no leader"))
 		return
 	}
 	// The caller may be here because the leader's store has no such leader.

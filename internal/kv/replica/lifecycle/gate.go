@@ -45,8 +45,6 @@ type View struct {
 	Unrecorded bool
 	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
 	LoggedMemberChanges uint32
-	// LoggedOutgoing is the store that the last of them takes out of the voters, or 0.
-	LoggedOutgoing uint64
 	// Halted says why the replica has stopped, if it has.
 	Halted string
 	// Latest is the descriptor as of all that is committed, if the replica is paused. Otherwise it is RangeState's.

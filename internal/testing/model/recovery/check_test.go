@@ -73,7 +73,7 @@ func (m *model) judgeLiveness(s *state) violation {
 		for n := range up.all {
 			m.reboot(&cut, n, m.fine)
 		}
-		if v := max(m.recover(calm, up), m.recover(cut, up)); v != none {
+		if v := max(m.recoverOrWait(calm, up), m.recoverOrWait(cut, up)); v != none {
 			return v
 		}
 	}
@@ -86,6 +86,27 @@ func (m *model) judgeLiveness(s *state) violation {
 	}
 	m.recovers.add(key)
 	return none
+}
+
+// recoverOrWait allows a range to wait for good if some disk has returned, and the newest descriptor
+// that survives has a member that is gone, unless that leaves four voters.
+func (m *model) recoverOrWait(s state, up set) violation {
+	v := m.recover(s, up)
+	returned, newest := false, s.origin
+	for n := range s.started.all {
+		returned = returned || s.node[n].incarnation > 1 && !s.gone.has(m.store[n])
+		for rng := range m.ranges {
+			if d, ok := m.known(&s, n, rng); ok && up.has(n) && d.generation > newest[rng].generation {
+				newest[rng] = d
+			}
+		}
+	}
+	for _, d := range newest {
+		if v == stuck && returned && d.members&s.gone != 0 && (d.in&^s.gone).size() < 4 {
+			return none
+		}
+	}
+	return v
 }
 
 // allRecorded reports whether the others must be able to do without one store: no disk

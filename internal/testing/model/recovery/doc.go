@@ -11,7 +11,7 @@
 //   - no leader could confirm a current read that misses a committed entry, and no
 //     caller could by a witness (witness_test.go);
 //   - left alone, the stores can again write and read every key, and can do so too
-//     if they all lose power first.
+//     if they all lose power first, unless a range still counts on a store that is gone.
 //
 // Begin with quorum_test.go, which is the rule, and guards_test.go, which takes out
 // each clause in turn. sync_test.go tells what is written from what is synced.

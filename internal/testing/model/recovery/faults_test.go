@@ -69,19 +69,20 @@ func (m *model) declareGone(s *state, store uint8) bool {
 
 // The rest of this file is the promise: which faults the rule claims to survive.
 
-// suspectToo reports whether a store's return is promised to be safe. Only one may be suspect at a time.
+// suspectToo reports whether a store's return is promised to be safe. Only one may be suspect at a time, or two of five voters.
 func (m *model) suspectToo(s *state, store uint8) bool {
 	s.suspect |= only(store)
-	return m.unpromised || s.suspect.size() == 1 && m.promised(s)
+	return m.unpromised || s.suspect.size() <= max(1, (len(m.voters)-1)/2) && m.promised(s)
 }
 
 // promised reports whether the suspect and gone stores are short of a majority, in each
-// half of the newest configuration that any other store knows.
+// half of the newest configuration that any other store knows. One suspect of several voters is safe whoever is gone.
 func (m *model) promised(s *state) bool {
 	if s.suspect == 0 || m.unpromised {
 		return true
 	}
 	bad := s.suspect | s.gone
+	loses := func(half set) bool { return majority(half, bad) && (half.size() == 1 || s.suspect.size() > 1) }
 	for rng := range m.ranges {
 		newest := s.origin[rng]
 		for n := range (m.everyone &^ bad).all {
@@ -91,7 +92,7 @@ func (m *model) promised(s *state) bool {
 				}
 			}
 		}
-		if majority(newest.in, bad) || majority(newest.out, bad) {
+		if loses(newest.in) || loses(newest.out) {
 			return false
 		}
 	}

@@ -20,6 +20,7 @@ const (
 	recordApplied                       // an incarnation counts once its record is applied, not once it is logged
 	loggedReplacement                   // it stops counting once another's record is logged
 	wideQuorums                         // a wide quorum needs no full word
+	wideIsAll                           // but every voter that is not gone
 	voteOnce                            // a vote is never repeated, even to the same candidate
 	grantNamed                          // a vote counts only for the incarnation that asked
 	heartbeatOwnAcks                    // a heartbeat commits only what one incarnation acknowledged
@@ -36,7 +37,8 @@ const (
 	stepDown             // a leader that cannot commit steps down
 
 	excuseGone          // a voter that is gone is not waited for
-	surveyFirst         // but only after a survey
+	restAreWide         // if the rest are a wide quorum
+	surveyFirst         // and only after a survey
 	surveyAfresh        // that began after the incarnations it covers
 	surveySeesCommitted // counts a change that is committed but not yet applied
 	surveyByKey         // and asks about any range that covers the start key
@@ -82,7 +84,10 @@ const (
 	endOfGuards
 )
 
-var swap = plan(joint("ABD"), leave, drop('C'))
+var (
+	swap   = plan(joint("ABD"), leave, drop('C'))
+	shrink = plan(joint("AB"), leave, drop('C'))
+)
 
 // removal is a scenario that must break once a guard is out.
 type removal struct {
@@ -118,22 +123,18 @@ var removals = []removal{
 	{"commit with append", commitWithAppend, scenario{voters: abc, learners: "D", plan: swap[:2], fine: true, budget: budget{campaigns: 1, writes: 1, restarts: 1},
 		opening: opening(agree("joint(ABD)", 1, "B"), agree("leave", 2, "B"), agree("a write", 3, "D"))}},
 	{"learn from votes", learnFromVotes, scenario{voters: abc, fine: true, live: true, oneAway: true, budget: budget{writes: 1, reboots: 1, records: 1}}},
-	{"learn from descriptors", learnFromDescriptors, scenario{voters: abc, learners: "D", plan: swap, losable: "A", live: true, budget: budget{gone: 1}}},
+	{"learn from descriptors", learnFromDescriptors, scenario{voters: abc, learners: "D", plan: swap, losable: abc, live: true, oneAway: true, budget: budget{gone: 1, writes: 1}}},
 	{"step down for a record", stepDown, scenario{voters: abc, live: true, oneAway: true, budget: budget{reboots: 1, campaigns: 2, records: 1},
 		opening: opening("A reboots; A campaigns in term 2; A asks B for its vote; A asks C for its vote; A wins")}},
 	{"step down for a merge", stepDown, scenario{voters: abc, twoRanges: true, victims: "C", live: true, budget: budget{merges: 1, campaigns: 1, restores: 1, reboots: 1},
 		opening: opening(merged, "B campaigns in term 2; B asks C for its vote; B wins")}},
 
-	{"excuse gone", excuseGone, scenario{voters: abc, losable: "A", live: true, budget: budget{gone: 1}}},
-	{"survey first", surveyFirst, scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1},
-		opening: opening(agree("joint(ACD)", 1, "BD"), agree("leave", 2, "BD"))}},
-	{"survey afresh", surveyAfresh, scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1},
-		opening: opening("C campaigns in term 2; C surveys the stores", agree("joint(ACD)", 1, "BD"))}},
-	{"survey sees committed", surveySeesCommitted, scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1},
-		opening: opening(agree("joint(ACD)", 1, "BD"), agree("leave", 2, "BD"))}},
-	{"survey by key", surveyByKey, scenario{voters: abc, spare: "D", twoRanges: true, plan: plan(add('D'), joint("ACD"), leave),
-		opening: opening(merged, agree("add(D)", 3, "B"), "A sends D a snapshot at 3", agree("record(D1)", 4, "BD")),
-		victims: "A", losable: "B", budget: budget{merges: 1, records: 1, restores: 1, gone: 1, campaigns: 1}}},
+	{"wide is all", wideIsAll, scenario{voters: abcde, victims: "AB", budget: budget{restores: 2, campaigns: 1, writes: 1}, opening: opening(agree("a write", 1, "BC"))}},
+	{"excuse gone", excuseGone, scenario{voters: abcde, losable: "A", live: true, budget: budget{gone: 1}}},
+	{"rest are wide", restAreWide, scenario{voters: abc, victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1}}},
+	{"survey first", surveyFirst, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "A", budget: budget{restores: 1, campaigns: 1}}},
+	{"survey by key", surveyByKey, scenario{voters: "A", spare: "B", twoRanges: true, plan: plan(add('B'), joint("AB"), leave),
+		victims: "A", budget: budget{merges: 1, records: 1, restores: 1, campaigns: 1, snapshots: 1}}},
 
 	{"read own term", readOwnTerm, scenario{voters: abc, budget: budget{campaigns: 1, writes: 1}}},
 	{"read applied", readApplied, scenario{voters: abc, learners: "D", plan: swap}},
@@ -162,6 +163,8 @@ var removals = []removal{
 
 // spares are the guards that nothing here breaks without. They save work or time, or keep the code simple.
 var spares = []removal{
+	{"survey afresh", surveyAfresh, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "AB", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
+	{"survey sees committed", surveySeesCommitted, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "A", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
 	{"split heeds tombstone", splitHeedsTombstone, scenario{voters: abc, learners: "D", plan: swap, planRight: true, live: true, budget: budget{splits: 1, campaigns: 2},
 		opening: opening(agree("Split", 1, "B"), "A sends B up to 1; R: A campaigns in term 2; R: A asks C for its vote; R: A wins; R: A sends B up to 1; R: A commits 1",
 			agree("R: joint(ABD)", 2, "B"), agree("R: leave", 3, "B"))}},

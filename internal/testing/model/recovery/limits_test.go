@@ -4,7 +4,8 @@ import "testing"
 
 // limits are the faults just outside the promise. Each loses a committed entry, or reads past one.
 var limits = []trial{
-	{"one restored and one gone", scenario{voters: abc, victims: "A", losable: "B", unpromised: true, budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1}}},
+	{"two of five restored and one gone", scenario{voters: abcde, victims: "AB", losable: "C", unpromised: true, budget: budget{restores: 2, gone: 1, campaigns: 1, writes: 1},
+		opening: opening(agree("a write", 1, "BC"))}},
 	{"two restored at once", scenario{voters: abc, victims: "AB", unpromised: true, budget: budget{restores: 2, campaigns: 1, writes: 1}}},
 	{"a sole voter restored", scenario{voters: "A", spare: "B", victims: "A", unpromised: true, budget: budget{restores: 1, campaigns: 1, writes: 1}}},
 	{"a second restored while a stale replica lists both", scenario{voters: abc, learners: "D", victims: "AB", healing: ownReplicas,

@@ -136,7 +136,7 @@ func (m *model) replicaMoves(s *state, n, rng uint8, l *moveList) {
 		}
 	}
 	l.add(r.applied < r.commit && s.hasSynced(n, r.applied+1), move{op: opApply, n: n, rng: rng})
-	narrow := !wide(d.in, ^s.gone) || d.out != 0 && !wide(d.out, ^s.gone)
+	narrow := m.needsSurvey(s, d.in) || m.needsSurvey(s, d.out)
 	l.add((r.role != follower || mayCampaign) && r.surveyed != s.started && (narrow || !m.has(surveyAfresh)), move{op: opSurvey, n: n, rng: rng})
 	for k := range running.all {
 		v := &s.node[k].replica[rng]

@@ -57,21 +57,27 @@ func (m *model) quorum(s *state, n, rng, index uint8) bool {
 	if !m.has(surveyFirst) {
 		yes[surveyedWord] = yes[anyWord]
 	}
+	heard := yes[anyWord] | r.answers(&d)
 	carries := func(half set, weighed guard) bool {
 		switch {
 		case !majority(half, yes[anyWord]):
 			return false
 		case majority(half, yes[fullWord]), !m.has(weighed):
 			return true
-		case wide(half, yes[anyWord]|r.answers(&d)):
+		case wide(half, heard) && (half&^heard == 0 || !m.has(wideIsAll)):
 			return m.has(wideQuorums)
 		}
-		return half&^s.gone&^yes[surveyedWord] == 0 && m.has(excuseGone)
+		return m.needsSurvey(s, half) && half&^s.gone&^yes[surveyedWord] == 0 && m.has(excuseGone)
 	}
 	if d.out == 0 {
 		return carries(d.in, 0)
 	}
 	return carries(d.in, weighIncoming) && carries(d.out, weighOutgoing)
+}
+
+// needsSurvey reports whether a survey would make a quorum of all the voters that a half has left.
+func (m *model) needsSurvey(s *state, half set) bool {
+	return half.size() == 1 || half&s.gone != 0 && (wide(half, ^s.gone) || !m.has(restAreWide))
 }
 
 // survey asks every store that is not gone for a newer descriptor that covers the

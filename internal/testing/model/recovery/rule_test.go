@@ -1,10 +1,15 @@
 package recovery
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // searches are exhaustive, with every guard in. Those in shortSearches take about a second each.
 var shortSearches = []trial{
 	{"restore", scenario{voters: abc, victims: abc, live: true, budget: budget{restores: 1, campaigns: 1, writes: 1, records: 1}}},
+	{"one restored and one gone", scenario{voters: abc, victims: "AB", losable: "AB", live: true, budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1}}},
+	{"shrinking to two", scenario{voters: abc, plan: shrink, victims: "AB", losable: "C", live: true, budget: budget{restores: 1, gone: 1}}},
 	{"a stalled disk", scenario{voters: abc, live: true, budget: budget{stalls: 1, restarts: 1, campaigns: 2, writes: 1}}},
 	{"clone", scenario{voters: abc, cloned: "B", live: true, budget: budget{campaigns: 1, records: 1, writes: 1}}},
 	{"swap", scenario{voters: abc, learners: "D", plan: plan(joint("BCD"), leave, drop('A')), losable: abcd, live: true, oneAway: true, budget: budget{gone: 1, writes: 1}}},
@@ -24,6 +29,9 @@ var longSearches = []trial{
 	{"restore and a late message", scenario{voters: abc, victims: "AB", live: true, budget: budget{restores: 1, campaigns: 2, holds: 1}}},
 	{"two restores in turn", scenario{voters: abc, victims: "AB", live: true, budget: budget{restores: 2, campaigns: 1, writes: 1, records: 2}}},
 	{"a second restore once the first has caught up", scenario{voters: abc, victims: "AB", healing: ownReplicas, budget: budget{restores: 2, campaigns: 1, writes: 1, records: 2}}},
+	{"shrinking to two, with an election", scenario{voters: abc, plan: shrink, victims: "AB", losable: "C", lingers: true, live: true, budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1}}},
+	{"two of five restored", scenario{voters: abcde, victims: "AB", losable: "C", live: true, budget: budget{restores: 2, gone: 1, campaigns: 1, writes: 1},
+		opening: opening(agree("a write", 1, "BC"))}},
 	{"four voters", scenario{voters: abcd, victims: "AB", live: true, budget: budget{restores: 1, campaigns: 2, records: 1}}},
 	{"one voter to three", scenario{voters: "A", spare: "BC", plan: plan(add('B'), joint("AB"), leave, add('C'), joint(abc), leave), victims: abc, live: true, budget: budget{restores: 1, campaigns: 1, records: 3}}},
 	{"swap of the leader", scenario{voters: abc, learners: "D", plan: plan(joint("BCD"), leave, drop('A')), victims: "AB", losable: "AC", live: true, oneAway: true, budget: budget{restores: 1, gone: 1, campaigns: 1}}},
@@ -64,6 +72,13 @@ func storm(sc scenario) scenario {
 	return sc
 }
 
+// shrinkingStorm loses only the voter that its plan drops, as the store drops none that is not gone.
+func shrinkingStorm() scenario {
+	sc := storm(scenario{voters: abc, spare: "D", plan: slices.Concat(shrink, plan(add('D'), joint("ABD"), leave))})
+	sc.losable = "C"
+	return sc
+}
+
 var (
 	reshaping = budget{splits: 1, merges: 2, aborts: 1}
 	replaceB  = plan(add('D'), joint("ACD"), leave, drop('B'), add('B'), joint("BCD"), leave)
@@ -74,6 +89,8 @@ var storms = []trial{
 	{"three voters and a clone", storm(scenario{voters: abc, cloned: "A"})},
 	{"two swaps", storm(scenario{voters: abc, learners: "DE", plan: plan(joint("ABD"), leave, joint("ADE"), leave, drop('B'), drop('C'))})},
 	{"swaps and a clone", storm(scenario{voters: abc, spare: "D", cloned: "B", plan: replaceB})},
+	{"five voters", storm(scenario{voters: abcde})},
+	{"down to two and back", shrinkingStorm()},
 	{"four voters and back", storm(scenario{voters: abc, learners: "D", cloned: "C", plan: plan(joint(abcd), leave, joint("BCD"), leave, drop('A'))})},
 	{"split and merge", storm(scenario{voters: abc, cloned: "B", budget: reshaping})},
 	{"split while L moves", storm(scenario{voters: abc, spare: "D", plan: replaceB, budget: reshaping})},

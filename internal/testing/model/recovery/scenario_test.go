@@ -55,7 +55,7 @@ type trial struct {
 	scenario
 }
 
-const abc, abcd = "ABC", "ABCD"
+const abc, abcd, abcde = "ABC", "ABCD", "ABCDE"
 
 func plan(changes ...entry) []entry { return changes }
 
