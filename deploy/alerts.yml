@@ -101,7 +101,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} take no part until a node that is down answers."
-          action: Run "seam status" to see which, and bring it back or declare it gone.
+          action: Run "seam status" to see which, and bring it back. If its disk is lost, see docs/salvage.md.
 
       - alert: SeamDiskHung
         expr: seam_disk_hung == 1

@@ -153,7 +153,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Merges made quiet keys forget their dated request IDs early](bug-merge-spread-early-forgetting.md) | |
 | [TestAgainstModel failed when a replica lagged](bug-model-test-and-a-lagging-replica.md) | |
 | [A node stayed apart after every address had changed](bug-moved-node-stays-apart.md) | |
-| [The word for old disks left newer disks serving beside it](bug-newer-disks-beside-a-restore.md) | `originals-beside-a-restore` |
+| [The word for old disks left newer disks serving beside it](bug-newer-disks-beside-a-restore.md) | |
 | [The newest disks seemed old, once their copies had run](bug-newest-disks-seemed-old.md) | `copy-outran-the-newest-disk` |
 | [News did not cross the one link that worked](bug-news-found-no-link.md) | |
 | [A nil condition meant that the value is empty](bug-nil-condition.md) | |
@@ -190,7 +190,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A process that a node would refuse was heard through a relay](bug-relayed-rival.md) | |
 | [A release went to an earlier folder of the same store](bug-release-of-an-earlier-folder.md) | |
 | [A remnant lacked records and holds, and was skipped on too little evidence](bug-remnant-was-not-enough.md) | |
-| [A forced removal beside an unseen restore lets a repeat pay twice](bug-removal-beside-a-restore.md) | `removal-beside-a-restore` |
+| [A forced removal beside an unseen restore lets a repeat pay twice](bug-removal-beside-a-restore.md) | |
 | [A removal was called done though only one node knew of it](bug-removal-that-nobody-heard-of.md) | |
 | [Renewing certificates left no way to revoke the old ones](bug-renewal-lost-the-old-certificates.md) | |
 | [A transaction that a recovery had divided was reported as done](bug-repeat-after-a-recovery.md) | |

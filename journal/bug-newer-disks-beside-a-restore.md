@@ -25,3 +25,5 @@ Nodes that have yet to meet the restored cluster are in the same position. In on
 A node greets its seeds and its missing peers as it starts, and all the time after that. So this lasts only while it cannot reach them, and begins again with each restart.
 
 **The attack.** A tester who did not write the fix got no stale read in four runs on real processes, and confirmed the cost. A healthy cluster with two dead nodes that it had not removed refused everything after it met a recovered backup of one, even once that had stopped. `seam node remove --force` on the dead nodes ended that.
+
+**Since then** [recovery in place has been deleted](lost-majority.md), and `originals-beside-a-restore` with it.

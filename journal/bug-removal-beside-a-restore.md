@@ -1,6 +1,6 @@
 # A forced removal beside an unseen restore lets a repeat pay twice
 
-This is open, as the known issue `removal-beside-a-restore`. It gives a wrong answer, but only after a range has lost its majority: one disk is lost, and another is restored from a copy.
+This is fixed by [the stricter count](lost-majority.md): such a range now waits. The rest is from when it was the known issue `removal-beside-a-restore`. It gave a wrong answer, but only after a range has lost its majority: one disk is lost, and another is restored from a copy.
 
 **How it shows.** C has a payment in one range, and lacks the record of its request ID in another. A dies. B is put back on an older disk across a reboot, and C has not heard it get further.
 `seam node remove --force` on A is allowed, and the ranges go on. The repeat pays again and is told of success, though its ID has a date (P25, P34).

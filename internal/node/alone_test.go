@@ -129,6 +129,7 @@ func TestLoneNodeServesAfterARebootAndWaitsAfterARestore(t *testing.T) {
 	lone.awaitDoubt("is a copy")
 	lone.refuseInit()
 	s.expectOnly("no answer", soleVotersWait, lone)
+	s.expectSalvaged("old", lone)
 }
 
 func TestInitOnAWipedNodeFoundsNoSecondCluster(t *testing.T) {

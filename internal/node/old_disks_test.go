@@ -67,6 +67,7 @@ func TestTwoDisksThatAreKnownToBeOldGiveNoAnswer(t *testing.T) {
 	all[2].awaitNode("the wait to be reported", func(n *seampb.NodeStatus) bool { return len(n.WaitingFor) == 2 })
 	all[1].refuseInit()
 	s.expectOnly("new", electionsWait, all...)
+	s.expectSalvaged("later", all[2])
 }
 
 func TestOldDiskAndDamagedDiskGiveNoAnswer(t *testing.T) {
@@ -179,6 +180,7 @@ func TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite(t *testing.T) {
 
 	all[0].refuseInit()
 	s.expectOnly("new", time.Second, all[2])
+	s.expectSalvaged("later", all[2])
 }
 
 // Each machine knows that its folder was put back. The first two have since rebooted too.
@@ -198,6 +200,7 @@ func TestClusterThatWasPutBackWholeWaits(t *testing.T) {
 	if s.warned("old copies of their disks") == "" {
 		t.Error("no log says why the range waits")
 	}
+	s.expectSalvaged("old", all...)
 }
 
 // putBackWhole returns three machines that are stopped, and have lost the write of "new". Their sync counters have not.
@@ -234,6 +237,7 @@ func TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer(t *testing.T) {
 	s.isolate()
 	s.start(all[0])
 	s.expectOnly("new", electionsWait, all[2])
+	s.expectSalvaged("later", all[2])
 }
 
 // Two rebooted nodes save their lists of peers once, can then save them no more, and lose power again.

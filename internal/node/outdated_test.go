@@ -110,6 +110,7 @@ func TestBackupsStopServingOnceTheyAreShownToBeOld(t *testing.T) {
 			s.powerOff(all...)
 			s.start(voters...)
 			s.expectRefusal(voters...)
+			s.expectSalvaged("old", voters...)
 		})
 	}
 }
@@ -154,7 +155,7 @@ func TestBackupsStopServingThoughTheProofComesAsGossip(t *testing.T) {
 
 // Only the witness hears each voter get past its backup. No write is lost, but the first two came back
 // together, and look just like two that had committed by themselves.
-func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
+func TestRestoresThatOverlapCostASalvageAndNoWrite(t *testing.T) {
 	t.Parallel()
 	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
 	witness := witnesses[0]
@@ -176,6 +177,8 @@ func TestRestoresInTurnDoNotStopACluster(t *testing.T) {
 	}
 	s.isolate()
 	s.expectRefusal(voters...)
+	witness.kill() // it keeps the backups out
+	s.expectSalvaged("new", voters...)
 }
 
 // Each voter is restored while the other two are recorded, and only the witness has heard it get further.
@@ -213,7 +216,7 @@ func TestSingleRestoresAndPowerCutsNeedNoOperator(t *testing.T) {
 }
 
 // The cluster was put back whole, on purpose, and has taken writes since. One node is then restored from the line that was given up.
-func TestOneLaterBackupDoesNotStopARestoredCluster(t *testing.T) {
+func TestOneLaterBackupCostsARestoredClusterNoWrite(t *testing.T) {
 	t.Parallel()
 	s, voters, _, backups := stoppedWithWitnesses(t, 0)
 	s.start(voters...)
@@ -230,6 +233,7 @@ func TestOneLaterBackupDoesNotStopARestoredCluster(t *testing.T) {
 	voters[0].replaceDisk(later)
 	s.start(voters[0])
 	s.expectRefusal(voters[1:]...)
+	s.expectSalvaged("new", voters[1:]...)
 }
 
 // The third voter knows one disk to be old, and takes the other for sound. Only the witness knows better.

@@ -58,7 +58,7 @@ func (s *site) expectSalvaged(value string, endpoints ...*machine) {
 		}))
 	}
 	if string(got) != value {
-		t.Errorf("the salvage has %q, though %q was acknowledged", got, value)
+		t.Errorf("the salvage has %q, and should have %q", got, value)
 	}
 }
 

@@ -123,7 +123,6 @@ var removals = []removal{
 	{"commit with append", commitWithAppend, scenario{voters: abc, learners: "D", plan: swap[:2], fine: true, budget: budget{campaigns: 1, writes: 1, restarts: 1},
 		opening: opening(agree("joint(ABD)", 1, "B"), agree("leave", 2, "B"), agree("a write", 3, "D"))}},
 	{"learn from votes", learnFromVotes, scenario{voters: abc, fine: true, live: true, oneAway: true, budget: budget{writes: 1, reboots: 1, records: 1}}},
-	{"learn from descriptors", learnFromDescriptors, scenario{voters: abc, learners: "D", plan: swap, losable: abc, live: true, oneAway: true, budget: budget{gone: 1, writes: 1}}},
 	{"step down for a record", stepDown, scenario{voters: abc, live: true, oneAway: true, budget: budget{reboots: 1, campaigns: 2, records: 1},
 		opening: opening("A reboots; A campaigns in term 2; A asks B for its vote; A asks C for its vote; A wins")}},
 	{"step down for a merge", stepDown, scenario{voters: abc, twoRanges: true, victims: "C", live: true, budget: budget{merges: 1, campaigns: 1, restores: 1, reboots: 1},
@@ -163,6 +162,7 @@ var removals = []removal{
 
 // spares are the guards that nothing here breaks without. They save work or time, or keep the code simple.
 var spares = []removal{
+	{"learn from descriptors", learnFromDescriptors, scenario{voters: abc, learners: "D", plan: swap, losable: abc, live: true, oneAway: true, budget: budget{gone: 1, writes: 1}}},
 	{"survey afresh", surveyAfresh, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "AB", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
 	{"survey sees committed", surveySeesCommitted, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "A", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
 	{"split heeds tombstone", splitHeedsTombstone, scenario{voters: abc, learners: "D", plan: swap, planRight: true, live: true, budget: budget{splits: 1, campaigns: 2},
