@@ -42,8 +42,8 @@ func eachSeed(t *testing.T, seeds int, configure func(*Config), run func(*Cluste
 				defer c.catch()
 				run(c)
 			}()
-			if c.Close(); c.err != nil {
-				t.Error(c.err)
+			if c.Close(); c.Err() != nil {
+				t.Error(c.Err())
 			}
 		})
 	}

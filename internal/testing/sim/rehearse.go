@@ -23,7 +23,9 @@ func (c *Cluster) Rehearse(without *Node) {
 	r.Verify()
 	stop()
 	counts := r.Close()
-	c.counts.Rehearsals++
+	if c.counts.Rehearsals++; r.err == errSalvaged {
+		c.counts.fault("stranded in a rehearsal")
+	}
 	c.counts.Simulated += counts.Simulated
 	c.counts.Events += counts.Events
 	c.trace.record(c.now, r.trace.hash.Sum(nil))

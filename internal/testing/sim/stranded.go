@@ -72,7 +72,7 @@ func (c *Cluster) salvageStranded() {
 	c.err = nil
 	c.Logf("%s is stranded", Describe(c.Stranded()))
 	c.counts.fault("stranded")
-	if c.Judge(); c.err == nil {
+	if c.SalvageLosslessly(); c.err == nil {
 		c.err = errSalvaged
 	}
 }
