@@ -50,6 +50,7 @@ type Group interface {
 	SlowestSync() (slowest time.Duration)
 	Term() uint64
 	WaitingFor() []uint64
+	WhyWaiting() string
 }
 
 // Host is the replica's worker, as package replica describes it.
