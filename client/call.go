@@ -83,7 +83,7 @@ var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}
 func (c *Client) newCall(ctx context.Context) *call {
 	k := callPool.Get().(*call)
 	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
-	k.asked = k.began
+	k.asked, k.req.Admin = k.began, isAdmin(ctx)
 	return k
 }
 

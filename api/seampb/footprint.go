@@ -12,6 +12,7 @@ func (r *Request) Footprint() int {
 		return size
 	}
 	parts := r.Write.Txn.parts()
+	parts += len(r.Write.Load.GetVersions()) + len(r.Write.Load.GetRecords())
 	for m := r.Write.Mutation; m != nil; m = m.Otherwise {
 		if parts += len(m.Conditions); m.Otherwise != nil {
 			parts++

@@ -271,6 +271,10 @@ const (
 	RangeOp_MERGE RangeOp_Kind = 2
 	// Hands leadership to the given store.
 	RangeOp_TRANSFER RangeOp_Kind = 3
+	// Gives the range's RestoreStatus, after taking the step in restore if there is one.
+	RangeOp_RESTORE RangeOp_Kind = 130
+	// Ends the range's doubt about request IDs, if it lies between key and boundary. It answers as RESTORE does.
+	RangeOp_CLEAR_DOUBT RangeOp_Kind = 131
 	// Lists the holds from key up to boundary or the range's end, whichever is first.
 	RangeOp_HOLDS RangeOp_Kind = 4
 	// Ends a dispute in favor of the given store's replica. Those that may differ from it are rebuilt.
@@ -285,17 +289,21 @@ var (
 		1:   "SPLIT",
 		2:   "MERGE",
 		3:   "TRANSFER",
+		130: "RESTORE",
+		131: "CLEAR_DOUBT",
 		4:   "HOLDS",
 		5:   "KEEP",
 	}
 	RangeOp_Kind_value = map[string]int32{
-		"DESCRIBE": 0,
-		"SYSTEM":   140,
-		"SPLIT":    1,
-		"MERGE":    2,
-		"TRANSFER": 3,
-		"HOLDS":    4,
-		"KEEP":     5,
+		"DESCRIBE":    0,
+		"SYSTEM":      140,
+		"SPLIT":       1,
+		"MERGE":       2,
+		"TRANSFER":    3,
+		"RESTORE":     130,
+		"CLEAR_DOUBT": 131,
+		"HOLDS":       4,
+		"KEEP":        5,
 	}
 )
 
@@ -397,6 +405,8 @@ const (
 	Error_TOO_OLD Error_Code = 5
 	// The read's timestamp is too far ahead of the clock.
 	Error_FUTURE Error_Code = 6
+	// The cluster is being restored, or awaits "seam open". Try again much later.
+	Error_CLOSED Error_Code = 130
 	// The write's born is ahead of the clock, or older than the range's memory
 	// of writes. Whether an earlier attempt was applied cannot be told.
 	Error_BAD_BIRTH Error_Code = 7
@@ -419,6 +429,7 @@ var (
 		4:   "INVALID_ARGUMENT",
 		5:   "TOO_OLD",
 		6:   "FUTURE",
+		130: "CLOSED",
 		7:   "BAD_BIRTH",
 		8:   "REFUSED",
 		100: "FORGOTTEN",
@@ -432,6 +443,7 @@ var (
 		"INVALID_ARGUMENT": 4,
 		"TOO_OLD":          5,
 		"FUTURE":           6,
+		"CLOSED":           130,
 		"BAD_BIRTH":        7,
 		"REFUSED":          8,
 		"FORGOTTEN":        100,
@@ -839,6 +851,8 @@ type Request struct {
 	// For whom a node asks, if the request deletes a span.
 	Actor *Actor      `protobuf:"bytes,141,opt,name=actor,proto3" json:"actor,omitempty"`
 	Txn   *TxnRequest `protobuf:"bytes,150,opt,name=txn,proto3" json:"txn,omitempty"`
+	// An operator asks, and is served by a cluster that awaits "seam open". It counts only with an admin's certificate, or without TLS.
+	Admin bool `protobuf:"varint,130,opt,name=admin,proto3" json:"admin,omitempty"`
 	// Comes with a step of a transaction that passes on what ranges have said: votes, or a decision. It is the receiving
 	// store's incarnation as the coordinator had heard of it before it asked them, or 0 if it had not. A store in another
 	// may have been restored since, together with those ranges. It takes a COMMIT only as a question, and refuses the rest.
@@ -926,6 +940,13 @@ func (x *Request) GetTxn() *TxnRequest {
 	return nil
 }
 
+func (x *Request) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
 func (x *Request) GetIncarnation() uint64 {
 	if x != nil && x.Incarnation != nil {
 		return *x.Incarnation
@@ -1009,6 +1030,8 @@ type Write struct {
 	Mutation *Mutation              `protobuf:"bytes,2,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	// Return the value that the key had before, not only its metadata.
 	WantPrevious bool `protobuf:"varint,3,opt,name=want_previous,json=wantPrevious,proto3" json:"want_previous,omitempty"`
+	// Makes it part of a restore. Its mutation is empty.
+	Load *Load `protobuf:"bytes,130,opt,name=load,proto3" json:"load,omitempty"`
 	// Random and not zero.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The cluster's clock before the first attempt. Every attempt commits later.
@@ -1079,6 +1102,13 @@ func (x *Write) GetWantPrevious() bool {
 		return x.WantPrevious
 	}
 	return false
+}
+
+func (x *Write) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 func (x *Write) GetNonce() uint64 {
@@ -1510,10 +1540,11 @@ type RangeOp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RangeOp_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.RangeOp_Kind" json:"kind,omitempty"`
 	// May be empty, except in a SPLIT.
-	Key           []byte    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	System        *SystemOp `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
-	Boundary      []byte    `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
-	Store         uint64    `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
+	Key           []byte       `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	System        *SystemOp    `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
+	Boundary      []byte       `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	Restore       *RestoreStep `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
+	Store         uint64       `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1576,6 +1607,13 @@ func (x *RangeOp) GetBoundary() []byte {
 	return nil
 }
 
+func (x *RangeOp) GetRestore() *RestoreStep {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 func (x *RangeOp) GetStore() uint64 {
 	if x != nil {
 		return x.Store
@@ -1609,7 +1647,8 @@ type Response struct {
 	// The range after a RangeOp, or as a read that asks to describe it found it.
 	Replica *ReplicaInfo `protobuf:"bytes,13,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The answer to a SystemOp.
-	System []*SystemRecord `protobuf:"bytes,140,rep,name=system,proto3" json:"system,omitempty"`
+	System  []*SystemRecord `protobuf:"bytes,140,rep,name=system,proto3" json:"system,omitempty"`
+	Restore *RestoreStatus  `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The read was answered by a replica that did not lead its range.
 	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
 	// The range holds all of the span that was asked for, even if a limit came first.
@@ -1761,6 +1800,13 @@ func (x *Response) GetReplica() *ReplicaInfo {
 func (x *Response) GetSystem() []*SystemRecord {
 	if x != nil {
 		return x.System
+	}
+	return nil
+}
+
+func (x *Response) GetRestore() *RestoreStatus {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -3019,7 +3065,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -3044,7 +3090,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\xc6\x02\n" +
+	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\xdd\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
@@ -3052,18 +3098,20 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12-\n" +
 	"\apart_of\x18\x8c\x01 \x01(\v2\x13.seam.v1.SpanDeleteR\x06partOf\x12%\n" +
 	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12&\n" +
-	"\x03txn\x18\x96\x01 \x01(\v2\x13.seam.v1.TxnRequestR\x03txn\x12%\n" +
+	"\x03txn\x18\x96\x01 \x01(\v2\x13.seam.v1.TxnRequestR\x03txn\x12\x15\n" +
+	"\x05admin\x18\x82\x01 \x01(\bR\x05admin\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
 	"\f_incarnation\"X\n" +
 	"\n" +
 	"TxnRequest\x12\x1e\n" +
 	"\x03txn\x18\x01 \x01(\v2\f.seam.v1.TxnR\x03txn\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\atimeout\x18\x03 \x01(\x03R\atimeout\"\xa9\x02\n" +
+	"\atimeout\x18\x03 \x01(\x03R\atimeout\"\xcd\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
-	"\rwant_previous\x18\x03 \x01(\bR\fwantPrevious\x12\x14\n" +
+	"\rwant_previous\x18\x03 \x01(\bR\fwantPrevious\x12\"\n" +
+	"\x04load\x18\x82\x01 \x01(\v2\r.seam.v1.LoadR\x04load\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x05 \x01(\x10R\x04born\x12\x16\n" +
 	"\x06replay\x18\x06 \x01(\bR\x06replay\x12\x1d\n" +
@@ -3133,21 +3181,24 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +
-	"\x04SEAL\x10\x02\"\x80\x02\n" +
+	"\x04SEAL\x10\x02\"\xd1\x02\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
 	"\x06system\x18\x8c\x01 \x01(\v2\x11.seam.v1.SystemOpR\x06system\x12\x1a\n" +
-	"\bboundary\x18\x03 \x01(\fR\bboundary\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x04R\x05store\"Z\n" +
+	"\bboundary\x18\x03 \x01(\fR\bboundary\x12/\n" +
+	"\arestore\x18\x82\x01 \x01(\v2\x14.seam.v1.RestoreStepR\arestore\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\"z\n" +
 	"\x04Kind\x12\f\n" +
 	"\bDESCRIBE\x10\x00\x12\v\n" +
 	"\x06SYSTEM\x10\x8c\x01\x12\t\n" +
 	"\x05SPLIT\x10\x01\x12\t\n" +
 	"\x05MERGE\x10\x02\x12\f\n" +
-	"\bTRANSFER\x10\x03\x12\t\n" +
+	"\bTRANSFER\x10\x03\x12\f\n" +
+	"\aRESTORE\x10\x82\x01\x12\x10\n" +
+	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05HOLDS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\xa9\x06\n" +
+	"\x04KEEP\x10\x05\"\xdc\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3164,7 +3215,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06resume\x18\v \x01(\fR\x06resume\x12\x12\n" +
 	"\x04more\x18\f \x01(\bR\x04more\x12.\n" +
 	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12.\n" +
-	"\x06system\x18\x8c\x01 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x1f\n" +
+	"\x06system\x18\x8c\x01 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x121\n" +
+	"\arestore\x18\x82\x01 \x01(\v2\x16.seam.v1.RestoreStatusR\arestore\x12\x1f\n" +
 	"\vby_follower\x18\x0e \x01(\bR\n" +
 	"byFollower\x12\x14\n" +
 	"\x05whole\x18\x14 \x01(\bR\x05whole\x12$\n" +
@@ -3185,7 +3237,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x00\x12\v\n" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
-	"\aUNKNOWN\x10\x03\"\xf8\x02\n" +
+	"\aUNKNOWN\x10\x03\"\x85\x03\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3193,7 +3245,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\x12\x17\n" +
 	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x12\x1c\n" +
-	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\"\xaf\x01\n" +
+	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\"\xbc\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\f\n" +
 	"\bREDIRECT\x10\x01\x12\x0e\n" +
@@ -3203,7 +3255,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x10INVALID_ARGUMENT\x10\x04\x12\v\n" +
 	"\aTOO_OLD\x10\x05\x12\n" +
 	"\n" +
-	"\x06FUTURE\x10\x06\x12\r\n" +
+	"\x06FUTURE\x10\x06\x12\v\n" +
+	"\x06CLOSED\x10\x82\x01\x12\r\n" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
 	"\aREFUSED\x10\b\x12\r\n" +
 	"\tFORGOTTEN\x10d\x12\t\n" +
@@ -3362,14 +3415,17 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*SpanDelete)(nil),       // 33: seam.v1.SpanDelete
 	(*Actor)(nil),            // 34: seam.v1.Actor
 	(*Txn)(nil),              // 35: seam.v1.Txn
-	(*TxnCommand)(nil),       // 36: seam.v1.TxnCommand
-	(*Condition)(nil),        // 37: seam.v1.Condition
-	(*SystemOp)(nil),         // 38: seam.v1.SystemOp
-	(*Item)(nil),             // 39: seam.v1.Item
-	(*SystemRecord)(nil),     // 40: seam.v1.SystemRecord
-	(*TxnReply)(nil),         // 41: seam.v1.TxnReply
-	(*Hold)(nil),             // 42: seam.v1.Hold
-	(*TxnResult)(nil),        // 43: seam.v1.TxnResult
+	(*Load)(nil),             // 36: seam.v1.Load
+	(*TxnCommand)(nil),       // 37: seam.v1.TxnCommand
+	(*Condition)(nil),        // 38: seam.v1.Condition
+	(*SystemOp)(nil),         // 39: seam.v1.SystemOp
+	(*RestoreStep)(nil),      // 40: seam.v1.RestoreStep
+	(*Item)(nil),             // 41: seam.v1.Item
+	(*SystemRecord)(nil),     // 42: seam.v1.SystemRecord
+	(*RestoreStatus)(nil),    // 43: seam.v1.RestoreStatus
+	(*TxnReply)(nil),         // 44: seam.v1.TxnReply
+	(*Hold)(nil),             // 45: seam.v1.Hold
+	(*TxnResult)(nil),        // 46: seam.v1.TxnResult
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3385,49 +3441,52 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	13, // 10: seam.v1.Request.txn:type_name -> seam.v1.TxnRequest
 	35, // 11: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
 	15, // 12: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	36, // 13: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	0,  // 14: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	37, // 15: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	15, // 16: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 17: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 18: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	17, // 19: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 20: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 21: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	38, // 22: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	21, // 23: seam.v1.Response.error:type_name -> seam.v1.Error
-	39, // 24: seam.v1.Response.item:type_name -> seam.v1.Item
-	39, // 25: seam.v1.Response.items:type_name -> seam.v1.Item
-	25, // 26: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	40, // 27: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	11, // 28: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	41, // 29: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	42, // 30: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	43, // 31: seam.v1.Response.result:type_name -> seam.v1.TxnResult
-	20, // 32: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	5,  // 33: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 34: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	24, // 35: seam.v1.Error.route:type_name -> seam.v1.Route
-	23, // 36: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 37: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 38: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 39: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	24, // 40: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 41: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 42: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 43: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 44: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 45: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 46: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 47: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 48: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 49: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 50: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	49, // [49:51] is the sub-list for method output_type
-	47, // [47:49] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 13: seam.v1.Write.load:type_name -> seam.v1.Load
+	37, // 14: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
+	0,  // 15: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	38, // 16: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	15, // 17: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 18: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 19: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	17, // 20: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	3,  // 21: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 22: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	39, // 23: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	40, // 24: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
+	21, // 25: seam.v1.Response.error:type_name -> seam.v1.Error
+	41, // 26: seam.v1.Response.item:type_name -> seam.v1.Item
+	41, // 27: seam.v1.Response.items:type_name -> seam.v1.Item
+	25, // 28: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	42, // 29: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	43, // 30: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
+	11, // 31: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	44, // 32: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	45, // 33: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	46, // 34: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	20, // 35: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	5,  // 36: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 37: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	24, // 38: seam.v1.Error.route:type_name -> seam.v1.Route
+	23, // 39: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 40: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 41: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 42: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	24, // 43: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 44: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 45: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 46: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 47: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 48: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 49: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 50: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 51: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 52: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 53: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	52, // [52:54] is the sub-list for method output_type
+	50, // [50:52] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3437,6 +3496,7 @@ func file_api_seampb_kv_proto_init() {
 	}
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
+	file_api_seampb_restore_proto_init()
 	file_api_seampb_system_records_proto_init()
 	file_api_seampb_txn_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}

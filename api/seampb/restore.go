@@ -15,3 +15,6 @@ func (i *Item) Loadable() bool {
 func (r *RequestRecord) Loadable() bool {
 	return len(r.GetId()) == RecordIDSize && r.Timestamp > 0 && len(r.Data) > 0
 }
+
+// MaxReportSize bounds a RestoreStep's report.
+const MaxReportSize = 256 << 10

@@ -23,6 +23,71 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A range goes through them in order. It can go back only from CLOSED.
+type Restoration_Phase int32
+
+const (
+	// It serves everyone, and has never been restored.
+	Restoration_NONE Restoration_Phase = 0
+	// It serves nobody, and its data is untouched.
+	Restoration_CLOSED Restoration_Phase = 1
+	// It has been cleared, and takes loads.
+	Restoration_LOADING Restoration_Phase = 2
+	// It has all its data, and no history.
+	Restoration_LOADED Restoration_Phase = 3
+	// It serves administrators.
+	Restoration_REVIEW Restoration_Phase = 4
+	// It serves everyone.
+	Restoration_OPEN Restoration_Phase = 5
+)
+
+// Enum value maps for Restoration_Phase.
+var (
+	Restoration_Phase_name = map[int32]string{
+		0: "NONE",
+		1: "CLOSED",
+		2: "LOADING",
+		3: "LOADED",
+		4: "REVIEW",
+		5: "OPEN",
+	}
+	Restoration_Phase_value = map[string]int32{
+		"NONE":    0,
+		"CLOSED":  1,
+		"LOADING": 2,
+		"LOADED":  3,
+		"REVIEW":  4,
+		"OPEN":    5,
+	}
+)
+
+func (x Restoration_Phase) Enum() *Restoration_Phase {
+	p := new(Restoration_Phase)
+	*p = x
+	return p
+}
+
+func (x Restoration_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Restoration_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_restore_proto_enumTypes[0].Descriptor()
+}
+
+func (Restoration_Phase) Type() protoreflect.EnumType {
+	return &file_api_seampb_restore_proto_enumTypes[0]
+}
+
+func (x Restoration_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Restoration_Phase.Descriptor instead.
+func (Restoration_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_restore_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // RequestRecord says what became of a request ID. It is stored under a key.
 type RequestRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -95,16 +160,375 @@ func (x *RequestRecord) GetData() []byte {
 	return nil
 }
 
+// Load stores versions and records with the timestamps that they have. The range takes
+// those whose keys it holds, and its response's resume is its end. A repeat changes nothing.
+type Load struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        uint64                 `protobuf:"fixed64,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Versions      []*Item                `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	Records       []*RequestRecord       `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_api_seampb_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_api_seampb_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Load) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *Load) GetVersions() []*Item {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Load) GetRecords() []*RequestRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// Restoration is how far a restore has got with a range (R39).
+type Restoration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase Restoration_Phase      `protobuf:"varint,1,opt,name=phase,proto3,enum=seam.v1.Restoration_Phase" json:"phase,omitempty"`
+	// From LOADING on: the ID of the backup's manifest.
+	Backup uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	// From LOADING on: the range was cleared at this time. What it held before says nothing of what it holds now.
+	Cleared       int64 `protobuf:"fixed64,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_api_seampb_restore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_restore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_api_seampb_restore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Restoration) GetPhase() Restoration_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Restoration_NONE
+}
+
+func (x *Restoration) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *Restoration) GetCleared() int64 {
+	if x != nil {
+		return x.Cleared
+	}
+	return 0
+}
+
+// RestoreStep asks a range to enter a phase. The response describes the range, whether or not it could.
+type RestoreStep struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Phase  Restoration_Phase      `protobuf:"varint,1,opt,name=phase,proto3,enum=seam.v1.Restoration_Phase" json:"phase,omitempty"`
+	Backup uint64                 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	// LOADING: no timestamp in the backup is later.
+	Latest int64 `protobuf:"fixed64,3,opt,name=latest,proto3" json:"latest,omitempty"`
+	// LOADED: as the backup has them for the span. A range that reaches beyond the RangeOp's key or boundary stays as it is.
+	RequestThreshold int64 `protobuf:"fixed64,4,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
+	CallThreshold    int64 `protobuf:"fixed64,5,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
+	DatedThreshold   int64 `protobuf:"fixed64,6,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
+	Doubt            int64 `protobuf:"fixed64,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubtful         bool  `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// REVIEW: a salvage's report, compressed, for the first range to keep.
+	Report        []byte `protobuf:"bytes,9,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStep) Reset() {
+	*x = RestoreStep{}
+	mi := &file_api_seampb_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStep) ProtoMessage() {}
+
+func (x *RestoreStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
+func (*RestoreStep) Descriptor() ([]byte, []int) {
+	return file_api_seampb_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreStep) GetPhase() Restoration_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Restoration_NONE
+}
+
+func (x *RestoreStep) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetRequestThreshold() int64 {
+	if x != nil {
+		return x.RequestThreshold
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetCallThreshold() int64 {
+	if x != nil {
+		return x.CallThreshold
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetDatedThreshold() int64 {
+	if x != nil {
+		return x.DatedThreshold
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetDoubt() int64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
+func (x *RestoreStep) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// RestoreStatus is a leader's account of what a restore needs to know.
+type RestoreStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Start       []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End         []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Restoration *Restoration           `protobuf:"bytes,3,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	// Before LOADING: a key has a value, or a transaction is under way.
+	Occupied bool `protobuf:"varint,4,opt,name=occupied,proto3" json:"occupied,omitempty"`
+	// Request IDs that have no record are answered with "outcome unknown".
+	InDoubt       bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Report        []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStatus) Reset() {
+	*x = RestoreStatus{}
+	mi := &file_api_seampb_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStatus) ProtoMessage() {}
+
+func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
+func (*RestoreStatus) Descriptor() ([]byte, []int) {
+	return file_api_seampb_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RestoreStatus) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetOccupied() bool {
+	if x != nil {
+		return x.Occupied
+	}
+	return false
+}
+
+func (x *RestoreStatus) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *RestoreStatus) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 var File_api_seampb_restore_proto protoreflect.FileDescriptor
 
 const file_api_seampb_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/restore.proto\x12\aseam.v1\"c\n" +
+	"\x18api/seampb/restore.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"c\n" +
 	"\rRequestRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04dataB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x04data\x18\x04 \x01(\fR\x04data\"{\n" +
+	"\x04Load\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12)\n" +
+	"\bversions\x18\x02 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
+	"\arecords\x18\x03 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\"\xbf\x01\n" +
+	"\vRestoration\x120\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x1a.seam.v1.Restoration.PhaseR\x05phase\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x18\n" +
+	"\acleared\x18\x03 \x01(\x10R\acleared\"L\n" +
+	"\x05Phase\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06CLOSED\x10\x01\x12\v\n" +
+	"\aLOADING\x10\x02\x12\n" +
+	"\n" +
+	"\x06LOADED\x10\x03\x12\n" +
+	"\n" +
+	"\x06REVIEW\x10\x04\x12\b\n" +
+	"\x04OPEN\x10\x05\"\xb6\x02\n" +
+	"\vRestoreStep\x120\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x1a.seam.v1.Restoration.PhaseR\x05phase\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x16\n" +
+	"\x06latest\x18\x03 \x01(\x10R\x06latest\x12+\n" +
+	"\x11request_threshold\x18\x04 \x01(\x10R\x10requestThreshold\x12%\n" +
+	"\x0ecall_threshold\x18\x05 \x01(\x10R\rcallThreshold\x12'\n" +
+	"\x0fdated_threshold\x18\x06 \x01(\x10R\x0edatedThreshold\x12\x14\n" +
+	"\x05doubt\x18\a \x01(\x10R\x05doubt\x12\x1a\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x16\n" +
+	"\x06report\x18\t \x01(\fR\x06report\"\xbe\x01\n" +
+	"\rRestoreStatus\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x126\n" +
+	"\vrestoration\x18\x03 \x01(\v2\x14.seam.v1.RestorationR\vrestoration\x12\x1a\n" +
+	"\boccupied\x18\x04 \x01(\bR\boccupied\x12\x19\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x16\n" +
+	"\x06report\x18\x06 \x01(\fR\x06reportB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_restore_proto_rawDescOnce sync.Once
@@ -118,16 +542,28 @@ func file_api_seampb_restore_proto_rawDescGZIP() []byte {
 	return file_api_seampb_restore_proto_rawDescData
 }
 
-var file_api_seampb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_api_seampb_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_seampb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_seampb_restore_proto_goTypes = []any{
-	(*RequestRecord)(nil), // 0: seam.v1.RequestRecord
+	(Restoration_Phase)(0), // 0: seam.v1.Restoration.Phase
+	(*RequestRecord)(nil),  // 1: seam.v1.RequestRecord
+	(*Load)(nil),           // 2: seam.v1.Load
+	(*Restoration)(nil),    // 3: seam.v1.Restoration
+	(*RestoreStep)(nil),    // 4: seam.v1.RestoreStep
+	(*RestoreStatus)(nil),  // 5: seam.v1.RestoreStatus
+	(*Item)(nil),           // 6: seam.v1.Item
 }
 var file_api_seampb_restore_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: seam.v1.Load.versions:type_name -> seam.v1.Item
+	1, // 1: seam.v1.Load.records:type_name -> seam.v1.RequestRecord
+	0, // 2: seam.v1.Restoration.phase:type_name -> seam.v1.Restoration.Phase
+	0, // 3: seam.v1.RestoreStep.phase:type_name -> seam.v1.Restoration.Phase
+	3, // 4: seam.v1.RestoreStatus.restoration:type_name -> seam.v1.Restoration
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_restore_proto_init() }
@@ -135,18 +571,20 @@ func file_api_seampb_restore_proto_init() {
 	if File_api_seampb_restore_proto != nil {
 		return
 	}
+	file_api_seampb_item_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_restore_proto_rawDesc), len(file_api_seampb_restore_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_seampb_restore_proto_goTypes,
 		DependencyIndexes: file_api_seampb_restore_proto_depIdxs,
+		EnumInfos:         file_api_seampb_restore_proto_enumTypes,
 		MessageInfos:      file_api_seampb_restore_proto_msgTypes,
 	}.Build()
 	File_api_seampb_restore_proto = out.File

@@ -32,7 +32,7 @@ func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Con
 		if err := c.Connect(ctx); err != nil {
 			return errors.New(admin.Plain(strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")))
 		}
-		return run(ctx, s, c, raw)
+		return run(client.AsAdmin(ctx), s, c, raw)
 	})
 }
 

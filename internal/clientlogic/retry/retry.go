@@ -66,6 +66,10 @@ func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
 		s.Unanswered(request)
 	}
 	switch e.Code {
+	case seampb.Error_CLOSED:
+		if !s.doubt {
+			return Refused
+		}
 	case seampb.Error_INVALID_ARGUMENT, seampb.Error_TOO_OLD, seampb.Error_FUTURE:
 		// An invalid write is final even after a doubtful attempt: a replay is
 		// evaluated only if no earlier attempt was applied, and then fences them.

@@ -77,7 +77,7 @@ func (ctl *Controller) seekMerge() {
 		ctl.inviteLeft()
 	}
 	wanted := eager || byHand || now < t.invitedUntil && !ctl.replica.SizeStale() && ctl.unwilling() == ""
-	if !wanted || len(ctl.desc().End) == 0 {
+	if !wanted || len(ctl.desc().End) == 0 || ctl.state().Restoring() {
 		return
 	}
 	if now < t.askAt {
@@ -179,6 +179,8 @@ func (ctl *Controller) answerMergeQuestion(from uint64, question *wire.MergeTerm
 	case partner != 0 && partner != left.Id, !ctl.state().Steady(), ctl.changing(), !bytes.Equal(left.End, ctl.desc().Start),
 		ctl.seeksVoucher() && rangestate.Mergeable(left, ctl.desc()):
 		answer.Refusal, answer.Passing = "is in the middle of another change", true
+	case ctl.state().Restoring():
+		answer.Refusal = whyRestoring
 	case mover == placement.Blocked:
 		answer.Refusal = "is on other stores, and neither range can move"
 	case question.ByHand:
@@ -249,6 +251,8 @@ func (ctl *Controller) MergeStatus() string {
 		return fmt.Sprintf("absorbing range %d", ctl.state().Merge.Attempt.Right)
 	case len(ctl.desc().End) == 0:
 		return "the last range"
+	case ctl.state().Restoring():
+		return whyRestoring
 	case ctl.engagedTo() != 0:
 		return fmt.Sprintf("preparing to merge with range %d", t.partner)
 	case ctl.unwilling() != "":

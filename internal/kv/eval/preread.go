@@ -13,7 +13,7 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	a := attempt{w: w}
 	var err error
 	switch {
-	case !bounds.Contains(w.Key):
+	case !bounds.Contains(w.Key), w.Load != nil:
 		return nil
 	case w.Txn != nil:
 		return prereadLegs(b, tombstones, bounds, w.Txn)

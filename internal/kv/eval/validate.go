@@ -80,6 +80,8 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("a write that asks about a request ID does nothing else")
 	case w.Asks:
 		return validateSpan(w.Key, nil)
+	case w.Load != nil:
+		return validateLoad(w)
 	case w.Txn != nil:
 		return validateTxn(w)
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
@@ -151,6 +153,8 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 		if len(op.Key) > 0 || op.System == nil {
 			return invalid("an operation on the system keyspace needs its SystemOp, and an empty key")
 		}
+	case seampb.RangeOp_RESTORE, seampb.RangeOp_CLEAR_DOUBT:
+		return validateRestoreStep(op)
 	case seampb.RangeOp_SPLIT:
 		return validateKey(op.Key)
 	case seampb.RangeOp_MERGE:

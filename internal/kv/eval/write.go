@@ -31,6 +31,9 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	grown := b.Grown()
 	defer func() { s.grow(b.Grown() - grown) }()
 	a := attempt{b: b, s: s, bounds: bounds, proposed: proposed, w: w}
+	if w.Load != nil {
+		return false, a.load(out)
+	}
 	if w.Txn != nil {
 		return a.transact(out)
 	}

@@ -36,7 +36,7 @@ func Mergeable(left, right *seampb.Descriptor) bool {
 }
 
 func (s State) begin(c *wire.Change, at Position) State {
-	if !s.expectedBy(c) || !s.Steady() || !Mergeable(s.Range, c.Begin) {
+	if !s.expectedBy(c) || !s.Steady() || !Mergeable(s.Range, c.Begin) || s.Restoring() {
 		return s
 	}
 	next := s.edit()
@@ -52,7 +52,7 @@ func (s State) namedBy(a *wire.Attempt) bool {
 }
 
 // MayFreeze reports whether a Freeze would take effect.
-func (s State) MayFreeze(a *wire.Attempt) bool { return s.namedBy(a) && s.Steady() }
+func (s State) MayFreeze(a *wire.Attempt) bool { return s.namedBy(a) && s.Steady() && !s.Restoring() }
 
 // FrozenFor reports whether the range is frozen for that very attempt.
 func (s State) FrozenFor(a *wire.Attempt) bool {

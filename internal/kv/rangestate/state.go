@@ -59,6 +59,8 @@ func (s State) Apply(c *wire.Change, at Position) State {
 		return s.thaw(c.Thaw, at)
 	case s.Frozen != nil:
 		return s
+	case c.Restore != nil:
+		return s.restore(c.Restore)
 	case c.Split != nil:
 		return s.split(c, at)
 	case c.SettleSplit != 0, c.CloseSplit != 0:

@@ -29,6 +29,9 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 	if !r.gate.State().HasData() || r.diverged() || r.machine.Data.GCThreshold > h.Progress.GcThreshold {
 		return
 	}
+	if r.machine.Complete() < h.RangeState.Restoration.GetCleared() {
+		return
+	}
 	desc := h.RangeState.Range
 	earlier := r.machine.Desc().Generation < desc.Generation || r.rangeID == desc.Id && r.raft.Applied().Index <= h.Progress.Index
 	if !earlier {

@@ -48,6 +48,7 @@ func (c *Change) WellFormed() bool {
 		return true
 	})
 	return parts == 1 && understood(c) &&
+		(c.Restore == nil || c.Restore.Next != nil && c.Restore.Thresholds != nil) &&
 		(c.Split == nil || c.Split.Right != 0) && (c.Commit == nil || c.Commit.Right != nil && c.Commit.Freeze.wellFormed())
 }
 

@@ -124,7 +124,7 @@ func (x MemberChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Kind.Descriptor instead.
 func (MemberChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Identity is a store's first record.
@@ -375,8 +375,11 @@ type RangeState struct {
 	RequestMarks []*AgeMark         `protobuf:"bytes,50,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
 	Range        *seampb.Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The range that this one was split from.
-	Parent uint64       `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	Splits []*OpenSplit `protobuf:"bytes,3,rep,name=splits,proto3" json:"splits,omitempty"`
+	Parent      uint64              `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Restoration *seampb.Restoration `protobuf:"bytes,130,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	// Only in the first range of a cluster that was restored from a salvage.
+	SalvageReport []byte       `protobuf:"bytes,131,opt,name=salvage_report,json=salvageReport,proto3" json:"salvage_report,omitempty"`
+	Splits        []*OpenSplit `protobuf:"bytes,3,rep,name=splits,proto3" json:"splits,omitempty"`
 	// Set in the left range of a merge.
 	Merge *OpenMerge `protobuf:"bytes,4,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set in the right range of a merge.
@@ -450,6 +453,20 @@ func (x *RangeState) GetParent() uint64 {
 		return x.Parent
 	}
 	return 0
+}
+
+func (x *RangeState) GetRestoration() *seampb.Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
+func (x *RangeState) GetSalvageReport() []byte {
+	if x != nil {
+		return x.SalvageReport
+	}
+	return nil
 }
 
 func (x *RangeState) GetSplits() []*OpenSplit {
@@ -1387,6 +1404,7 @@ type Change struct {
 	Abort       *Attempt             `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
 	Thaw        *Attempt             `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
 	CloseMerge  *Attempt             `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
+	Restore     *Restore             `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
 	Members     *MemberChange        `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
 	Thresholds  *Thresholds          `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
 	GrantIds    *IDRequest           `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
@@ -1507,6 +1525,13 @@ func (x *Change) GetThaw() *Attempt {
 func (x *Change) GetCloseMerge() *Attempt {
 	if x != nil {
 		return x.CloseMerge
+	}
+	return nil
+}
+
+func (x *Change) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -1657,6 +1682,68 @@ func (x *Convert) GetRebuilt() int64 {
 	return 0
 }
 
+// Restore takes a range into the next phase of a restore.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Next  *seampb.Restoration    `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	// They are raised if it takes effect.
+	Thresholds    *Thresholds `protobuf:"bytes,2,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
+	SalvageReport []byte      `protobuf:"bytes,3,opt,name=salvage_report,json=salvageReport,proto3" json:"salvage_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Restore) GetNext() *seampb.Restoration {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Restore) GetThresholds() *Thresholds {
+	if x != nil {
+		return x.Thresholds
+	}
+	return nil
+}
+
+func (x *Restore) GetSalvageReport() []byte {
+	if x != nil {
+		return x.SalvageReport
+	}
+	return nil
+}
+
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1669,7 +1756,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1768,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[17]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1781,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1730,7 +1817,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1829,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[18]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1842,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Commit) GetFreeze() *Freeze {
@@ -1794,7 +1881,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1893,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[19]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1906,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberChange) GetKind() MemberChange_Kind {
@@ -1876,7 +1963,7 @@ type Thresholds struct {
 
 func (x *Thresholds) Reset() {
 	*x = Thresholds{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1975,7 @@ func (x *Thresholds) String() string {
 func (*Thresholds) ProtoMessage() {}
 
 func (x *Thresholds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[20]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1988,7 @@ func (x *Thresholds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thresholds.ProtoReflect.Descriptor instead.
 func (*Thresholds) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Thresholds) GetHistory() int64 {
@@ -1963,7 +2050,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2062,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[21]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2075,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_kv_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IDRequest) GetStore() uint64 {
@@ -2015,7 +2102,7 @@ type Incarnations_Member struct {
 
 func (x *Incarnations_Member) Reset() {
 	*x = Incarnations_Member{}
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2114,7 @@ func (x *Incarnations_Member) String() string {
 func (*Incarnations_Member) ProtoMessage() {}
 
 func (x *Incarnations_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_state_proto_msgTypes[22]
+	mi := &file_internal_kv_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2148,7 @@ var File_internal_kv_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1fapi/seampb/system_records.proto\"\xa4\x02\n" +
+	"\x1cinternal/kv/wire/state.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xa4\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12 \n" +
@@ -2080,12 +2167,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xff\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe0\x05\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
-	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12/\n" +
+	"\x06parent\x18\x02 \x01(\x04R\x06parent\x127\n" +
+	"\vrestoration\x18\x82\x01 \x01(\v2\x14.seam.v1.RestorationR\vrestoration\x12&\n" +
+	"\x0esalvage_report\x18\x83\x01 \x01(\fR\rsalvageReport\x12/\n" +
 	"\x06splits\x18\x03 \x03(\v2\x17.seam.wire.v1.OpenSplitR\x06splits\x12-\n" +
 	"\x05merge\x18\x04 \x01(\v2\x17.seam.wire.v1.OpenMergeR\x05merge\x12,\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x14.seam.wire.v1.FreezeR\x06frozen\x12\"\n" +
@@ -2175,7 +2264,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
 	"\x06spills\x18d \x01(\bR\x06spills\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\xa7\b\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\xd9\b\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2191,7 +2280,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x04thaw\x18\t \x01(\v2\x15.seam.wire.v1.AttemptR\x04thaw\x126\n" +
 	"\vclose_merge\x18\n" +
 	" \x01(\v2\x15.seam.wire.v1.AttemptR\n" +
-	"closeMerge\x124\n" +
+	"closeMerge\x120\n" +
+	"\arestore\x18\x82\x01 \x01(\v2\x15.seam.wire.v1.RestoreR\arestore\x124\n" +
 	"\amembers\x18\v \x01(\v2\x1a.seam.wire.v1.MemberChangeR\amembers\x128\n" +
 	"\n" +
 	"thresholds\x18\f \x01(\v2\x18.seam.wire.v1.ThresholdsR\n" +
@@ -2213,7 +2303,13 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05CLOSE\x10\x02\"A\n" +
 	"\aConvert\x12\x1c\n" +
 	"\tforgotten\x18\x01 \x01(\x10R\tforgotten\x12\x18\n" +
-	"\arebuilt\x18\x02 \x01(\x10R\arebuilt\"N\n" +
+	"\arebuilt\x18\x02 \x01(\x10R\arebuilt\"\x94\x01\n" +
+	"\aRestore\x12(\n" +
+	"\x04next\x18\x01 \x01(\v2\x14.seam.v1.RestorationR\x04next\x128\n" +
+	"\n" +
+	"thresholds\x18\x02 \x01(\v2\x18.seam.wire.v1.ThresholdsR\n" +
+	"thresholds\x12%\n" +
+	"\x0esalvage_report\x18\x03 \x01(\fR\rsalvageReport\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +
@@ -2261,7 +2357,7 @@ func file_internal_kv_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_kv_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_kv_wire_state_proto_goTypes = []any{
 	(Change_Dispute)(0),         // 0: seam.wire.v1.Change.Dispute
 	(MemberChange_Kind)(0),      // 1: seam.wire.v1.MemberChange.Kind
@@ -2282,61 +2378,67 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*Writes)(nil),              // 16: seam.wire.v1.Writes
 	(*Change)(nil),              // 17: seam.wire.v1.Change
 	(*Convert)(nil),             // 18: seam.wire.v1.Convert
-	(*Split)(nil),               // 19: seam.wire.v1.Split
-	(*Commit)(nil),              // 20: seam.wire.v1.Commit
-	(*MemberChange)(nil),        // 21: seam.wire.v1.MemberChange
-	(*Thresholds)(nil),          // 22: seam.wire.v1.Thresholds
-	(*IDRequest)(nil),           // 23: seam.wire.v1.IDRequest
-	(*Incarnations_Member)(nil), // 24: seam.wire.v1.Incarnations.Member
-	(*seampb.Descriptor)(nil),   // 25: seam.v1.Descriptor
-	(*seampb.SystemRecord)(nil), // 26: seam.v1.SystemRecord
-	(*seampb.Write)(nil),        // 27: seam.v1.Write
-	(*seampb.SystemUpdate)(nil), // 28: seam.v1.SystemUpdate
+	(*Restore)(nil),             // 19: seam.wire.v1.Restore
+	(*Split)(nil),               // 20: seam.wire.v1.Split
+	(*Commit)(nil),              // 21: seam.wire.v1.Commit
+	(*MemberChange)(nil),        // 22: seam.wire.v1.MemberChange
+	(*Thresholds)(nil),          // 23: seam.wire.v1.Thresholds
+	(*IDRequest)(nil),           // 24: seam.wire.v1.IDRequest
+	(*Incarnations_Member)(nil), // 25: seam.wire.v1.Incarnations.Member
+	(*seampb.Descriptor)(nil),   // 26: seam.v1.Descriptor
+	(*seampb.Restoration)(nil),  // 27: seam.v1.Restoration
+	(*seampb.SystemRecord)(nil), // 28: seam.v1.SystemRecord
+	(*seampb.Write)(nil),        // 29: seam.v1.Write
+	(*seampb.SystemUpdate)(nil), // 30: seam.v1.SystemUpdate
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
 	8,  // 1: seam.wire.v1.RangeState.request_marks:type_name -> seam.wire.v1.AgeMark
-	25, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
-	12, // 3: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
-	14, // 4: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
-	15, // 5: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
-	26, // 6: seam.wire.v1.RangeState.system:type_name -> seam.v1.SystemRecord
-	7,  // 7: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
-	6,  // 8: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
-	6,  // 9: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
-	24, // 10: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	25, // 11: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	25, // 12: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	4,  // 13: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	13, // 14: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	13, // 15: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	4,  // 16: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	27, // 17: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	19, // 18: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	25, // 19: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	13, // 20: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	20, // 21: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	13, // 22: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	13, // 23: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	13, // 24: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	21, // 25: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	22, // 26: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	23, // 27: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	28, // 28: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
-	7,  // 29: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 30: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 31: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	6,  // 32: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	18, // 33: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
-	15, // 34: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	25, // 35: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 36: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 37: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	26, // 2: seam.wire.v1.RangeState.range:type_name -> seam.v1.Descriptor
+	27, // 3: seam.wire.v1.RangeState.restoration:type_name -> seam.v1.Restoration
+	12, // 4: seam.wire.v1.RangeState.splits:type_name -> seam.wire.v1.OpenSplit
+	14, // 5: seam.wire.v1.RangeState.merge:type_name -> seam.wire.v1.OpenMerge
+	15, // 6: seam.wire.v1.RangeState.frozen:type_name -> seam.wire.v1.Freeze
+	28, // 7: seam.wire.v1.RangeState.system:type_name -> seam.v1.SystemRecord
+	7,  // 8: seam.wire.v1.RangeState.incarnations:type_name -> seam.wire.v1.Incarnations
+	6,  // 9: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
+	6,  // 10: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
+	25, // 11: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
+	26, // 12: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	26, // 13: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 14: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	13, // 15: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	13, // 16: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 17: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	29, // 18: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	20, // 19: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	26, // 20: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	13, // 21: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	21, // 22: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	13, // 23: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	13, // 24: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	13, // 25: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	19, // 26: seam.wire.v1.Change.restore:type_name -> seam.wire.v1.Restore
+	22, // 27: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	23, // 28: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	24, // 29: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	30, // 30: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
+	7,  // 31: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 32: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 33: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 34: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 35: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
+	27, // 36: seam.wire.v1.Restore.next:type_name -> seam.v1.Restoration
+	23, // 37: seam.wire.v1.Restore.thresholds:type_name -> seam.wire.v1.Thresholds
+	15, // 38: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	26, // 39: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 40: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 41: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }
@@ -2350,7 +2452,7 @@ func file_internal_kv_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_state_proto_rawDesc), len(file_internal_kv_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,9 +26,13 @@ var (
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read, a transaction and a range's operation")
 )
 
-// permit returns an error unless a request is within a grant.
+// permit returns an error unless a request is within a grant. It drops a false claim to be an operator's.
 func permit(g *certs.Grant, req *seampb.Request) error {
+	inside := g.Role == certs.Admin || g.Role == certs.Node
+	req.Admin = req.Admin && inside
 	switch op := req.RangeOp; {
+	case req.Write.GetLoad() != nil && !inside:
+		return errRangeOp
 	case changesRange(op) && g.Role != certs.Admin:
 		return errRangeOp
 	case req.Txn != nil && (op != nil || req.Read != nil || req.Write != nil):
@@ -51,6 +55,15 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 
 func changesRange(op *seampb.RangeOp) bool {
 	return op.GetKind() != seampb.RangeOp_DESCRIBE && op.GetKind() != seampb.RangeOp_HOLDS
+}
+
+// isAction reports whether a request is logged as an admin's. A restore takes each
+// step on every range, and the first range's stands for them all.
+func isAction(req *seampb.Request) bool {
+	if op := req.RangeOp; op.GetKind() == seampb.RangeOp_RESTORE {
+		return op.Restore != nil && len(op.Key) == 0
+	}
+	return changesRange(req.RangeOp) && !req.IsSystemOp()
 }
 
 func permitWrite(g *certs.Grant, w *seampb.Write) error {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 )
 
 // While it is coordinated, a transaction takes about txnBytes, and txnWeight times what its request does.
@@ -26,7 +27,11 @@ func (st *stream) coordinate(req *seampb.Request) {
 		st.s.refuseExcess(reqs, out)
 	default:
 		st.coordinating.Add(cost)
-		st.s.cfg.Coordinate(st.ctx, req.Txn, func(resp *seampb.Response) {
+		ctx := st.ctx
+		if req.Admin {
+			ctx = client.AsAdmin(ctx)
+		}
+		st.s.cfg.Coordinate(ctx, req.Txn, func(resp *seampb.Response) {
 			st.coordinating.Add(-cost)
 			st.account.Release(cost)
 			resp.Tag = req.Tag

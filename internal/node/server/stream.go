@@ -182,7 +182,7 @@ func (st *stream) sort(reqs, reads, writes []*seampb.Request) (_, _ []*seampb.Re
 		if req.Write.GetTxn() != nil && !st.mayBeNode() {
 			err = errStep
 		}
-		if changesRange(req.RangeOp) && !req.IsSystemOp() {
+		if isAction(req) {
 			st.s.logAction(st.ctx, "RangeOp", req.RangeOp, err)
 		}
 		switch {

@@ -39,7 +39,12 @@ func Open(location string) (Bucket, error) {
 
 // Locate turns what a user typed into a location that means the same to every process.
 func Locate(typed string) (string, error) {
-	if typed = strings.TrimPrefix(typed, "file://"); strings.Contains(typed, "://") {
+	switch typed = strings.TrimPrefix(typed, "file://"); {
+	case typed == "":
+		return "", errors.New("the folder's name is empty")
+	case strings.HasPrefix(typed, "~"):
+		return "", fmt.Errorf("the shell has not expanded %q: write the whole path", typed)
+	case strings.Contains(typed, "://"):
 		return typed, nil
 	}
 	return filepath.Abs(typed)

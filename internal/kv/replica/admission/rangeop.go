@@ -21,6 +21,12 @@ func (q *Queue) handleRangeOp(c Call) {
 		q.park(c, "the split is not done yet")
 	case seampb.RangeOp_SYSTEM:
 		q.handleSystemOp(c, op.System)
+	case seampb.RangeOp_RESTORE, seampb.RangeOp_CLEAR_DOUBT:
+		if status := q.leading.Restore(op); status != nil {
+			c.Respond(&seampb.Response{Restore: status})
+			return
+		}
+		q.park(c, "it is in the middle of a change")
 	case seampb.RangeOp_HOLDS:
 		q.listHolds(c, op)
 	case seampb.RangeOp_MERGE:

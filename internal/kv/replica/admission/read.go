@@ -73,6 +73,9 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	if read.Fix != nil && !sealed(v, read) || v.RangeState.GetDisputed() && !answersInDispute(read) {
 		return Reading{}, true, nil
 	}
+	if v.RangeState.WhyClosed(c.Request) != "" {
+		return Reading{}, true, nil
+	}
 	if code, why := r.check(v, read, now); why != "" {
 		return Reading{Call: c, Response: &seampb.Response{Error: &seampb.Error{Code: code, Message: why}}}, false, nil
 	}

@@ -85,6 +85,7 @@ func (q *Queue) Handle(c Call) {
 	}
 	request, v := c.Request, q.gate.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
+	closed := q.machine.State.WhyClosed(request)
 	switch {
 	case q.gate.State() >= lifecycle.Destroyed, q.gate.State().HasData() && !q.machine.Span().Contains(request.Key()):
 		q.host.Resubmit(c)
@@ -96,6 +97,10 @@ func (q *Queue) Handle(c Call) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
+	case followerRead && closed != "" && !q.raft.Serving(): // it may only be behind
+		q.refuse(c, seampb.Error_UNAVAILABLE, closed)
+	case closed != "" && q.raft.Serving() && (followerRead || q.raft.HasQuorum()):
+		q.refuse(c, seampb.Error_CLOSED, closed)
 	case followerRead:
 		q.handleFollowerRead(c)
 	case !q.gate.State().HasData() || !q.raft.Running():

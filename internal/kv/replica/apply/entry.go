@@ -78,6 +78,8 @@ func (m *Machine) Decode(s *Scratch, encoded []byte) (*wire.Writes, error) {
 // After an error the batch and the machine must be dropped.
 func (m *Machine) Apply(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
 	switch {
+	case e.Change.GetRestore() != nil:
+		return m.applyRestore(b, e)
 	case e.Change != nil:
 		return Result{Changed: m.applyChange(e.Change, e.Position)}, nil
 	case m.State.Frozen != nil:
@@ -102,7 +104,7 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 	for _, w := range e.Writes.Writes {
 		fate := Overtaken
 		switch {
-		case !m.span.Contains(w.Key):
+		case !m.span.Contains(w.Key), !m.State.Takes(w):
 		case m.Data.Handled-handled > MaxHandled:
 			fate = PutOff
 		default:
@@ -142,6 +144,18 @@ func (m *Machine) applyChange(c *wire.Change, at rangestate.Position) bool {
 	}
 	m.setState(old.Apply(c, at))
 	return m.State != old
+}
+
+// applyRestore takes the range into another phase. rangestate/restore.go has the protocol.
+func (m *Machine) applyRestore(b *mvcc.Batch, e *Entry) (Result, error) {
+	if !m.applyChange(e.Change, e.Position) {
+		return Result{}, nil
+	}
+	if m.raiseThresholds(e.Change.Restore.Thresholds); !m.State.Loading() {
+		return Result{Changed: true}, nil
+	}
+	m.spanDeletes.replace(b, m.rangeID, mvcc.Tombstones{})
+	return Result{Changed: true}, m.Data.Clear(b, m.span)
 }
 
 func (m *Machine) raiseThresholds(t *wire.Thresholds) {

@@ -38,6 +38,9 @@ func (a Attachment) Comparison(h *wire.SnapshotHeader) *mvcc.Comparison {
 
 // Complete returns the time up to which the replica has every write (R28).
 func (m *Machine) Complete() int64 {
+	if m.State.Loading() {
+		return 0
+	}
 	if unstored := m.Data.Holds.Holds().Unstored(); unstored != 0 {
 		return min(m.Data.Closed, unstored-1)
 	}

@@ -224,12 +224,13 @@ func (h *Handover) answerValues(store uint64, q *wire.Values) {
 		span := h.machine.Span().Intersect(keys.Span{Start: answer.Start, End: answer.End})
 		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, h.machine.Data.GCThreshold)
 		var read int
+		restoredSince := answer.WrittenBy < h.machine.State.Restoration.GetCleared()
 		return h.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
 			if len(answer.Hashes) == pageHashes || read >= pageBytes {
 				answer.End = bytes.Clone(item.Key)
 				return false
 			}
-			if read += len(item.Key) + len(item.Value); item.Modified <= answer.WrittenBy {
+			if read += len(item.Key) + len(item.Value); item.Modified <= answer.WrittenBy && !restoredSince {
 				answer.Hashes = append(answer.Hashes, hashValue(item))
 			}
 			return true

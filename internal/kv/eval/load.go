@@ -1,0 +1,98 @@
+package eval
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// A load is the one write that lands beneath the closed timestamp. Its range serves no
+// read until its GC threshold has passed every load (R39).
+
+// Occupied reports whether a range holds anything that Clear must not drop.
+func (s *State) Occupied(b *mvcc.Batch, bounds keys.Span) (occupied bool, err error) {
+	if s.Holds.Holds() != nil {
+		return true, nil
+	}
+	err = b.Scan(bounds, s.Tombstones, func([]byte, mvcc.Version) bool {
+		occupied = true
+		return false
+	})
+	return occupied, err
+}
+
+// Clear drops the history and the records of a range that is not occupied, since
+// they would hide older ones that are loaded. A collection puts the sizes right.
+func (s *State) Clear(b *mvcc.Batch, bounds keys.Span) error {
+	s.Tombstones, s.SizeStale = mvcc.Tombstones{}, s.SizeStale || s.StoredBytes > 0
+	return b.Clear(bounds)
+}
+
+func (a *attempt) load(out *seampb.Response) error {
+	for _, v := range a.w.Load.Versions {
+		if err := a.loadVersion(v); err != nil {
+			return err
+		}
+	}
+	for _, r := range a.w.Load.Records {
+		if err := a.loadRecord(r); err != nil {
+			return err
+		}
+	}
+	if out != nil {
+		out.Resume = bytes.Clone(a.bounds.End)
+	}
+	return nil
+}
+
+func (a *attempt) loadVersion(v *seampb.Item) error {
+	if !a.bounds.Contains(v.Key) {
+		return nil
+	}
+	err := a.b.Put(v.Key, mvcc.Version{Timestamp: v.Modified, Created: v.Created, Count: v.Version, Value: v.Value})
+	if errors.Is(err, mvcc.ErrOutOfOrder) { // a repeat
+		return nil
+	}
+	a.s.LiveBytes += mvcc.LiveSize(v.Key, v.Value)
+	return err
+}
+
+func (a *attempt) loadRecord(r *seampb.RequestRecord) error {
+	if !a.bounds.Contains(r.Key) {
+		return nil
+	}
+	id := mvcc.RecordID{Kind: mvcc.NamedRecord, ID: [seampb.RecordIDSize]byte(r.Id)}
+	_, repeat, err := a.b.Record(r.Key, id, r.Timestamp-1)
+	if err == nil && !repeat {
+		a.s.putRecord(a.b, mvcc.Record{Key: r.Key, ID: id, Timestamp: r.Timestamp, Data: r.Data})
+	}
+	return err
+}
+
+func validateLoad(w *seampb.Write) *seampb.Error {
+	switch {
+	case w.Txn != nil, len(w.RequestId) > 0, w.Mutation.SizeVT() > 0:
+		return invalid("a load is no other kind of write as well")
+	case slices.ContainsFunc(w.Load.Versions, func(v *seampb.Item) bool { return !v.Loadable() }),
+		slices.ContainsFunc(w.Load.Records, func(r *seampb.RequestRecord) bool { return !r.Loadable() }):
+		return invalid("the load holds something that no write could have left")
+	}
+	return nil
+}
+
+func validateRestoreStep(op *seampb.RangeOp) *seampb.Error {
+	switch s := op.Restore; {
+	case s == nil:
+	case s.Phase < seampb.Restoration_NONE || s.Phase > seampb.Restoration_OPEN:
+		return invalid("unknown phase of a restore %d", s.Phase)
+	case max(s.Latest, s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt) > maxBorn:
+		return invalid("the backup has a time that is no timestamp")
+	case len(s.Report) > seampb.MaxReportSize:
+		return invalid("the report has %d bytes; the limit is %d", len(s.Report), seampb.MaxReportSize)
+	}
+	return validateSpan(op.Key, op.Boundary)
+}

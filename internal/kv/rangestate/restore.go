@@ -1,0 +1,68 @@
+package rangestate
+
+import (
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A restore takes every range through the phases of seampb.Restoration, by an entry for each (R39).
+// Package ops/restore drives that. A split copies the phase, and no range merges until it is
+// open, so a key's phase changes only by those entries.
+
+// Phase returns how far a restore has got with the range.
+func (s State) Phase() seampb.Restoration_Phase { return s.GetRestoration().GetPhase() }
+
+// Loading reports whether versions may still arrive beneath the closed timestamp.
+func (s State) Loading() bool { return s.Phase() == seampb.Restoration_LOADING }
+
+// Restoring reports whether the range is closed to applications.
+func (s State) Restoring() bool {
+	return s.Phase() != seampb.Restoration_NONE && s.Phase() != seampb.Restoration_OPEN
+}
+
+// MayEnter reports whether a phase of a backup's restore is the range's next.
+func (s State) MayEnter(phase seampb.Restoration_Phase, backup uint64) bool {
+	if phase == seampb.Restoration_NONE {
+		return s.Phase() == seampb.Restoration_CLOSED
+	}
+	return phase == s.Phase()+1 && (phase <= seampb.Restoration_LOADING || backup == s.Restoration.Backup)
+}
+
+func (s State) restore(r *wire.Restore) State {
+	if s.Merge != nil || !s.MayEnter(r.Next.Phase, r.Next.Backup) {
+		return s
+	}
+	next := s.edit()
+	if next.Restoration = r.Next; s.Range.Id == FirstRange && len(r.SalvageReport) > 0 {
+		next.SalvageReport = r.SalvageReport
+	}
+	return next
+}
+
+// Takes reports whether a write in the log may be applied. It may have been admitted in an earlier phase.
+func (s State) Takes(w *seampb.Write) bool {
+	if w.Load != nil {
+		return s.Loading() && w.Load.Backup == s.Restoration.Backup
+	}
+	return !s.Restoring() || s.Phase() == seampb.Restoration_REVIEW
+}
+
+// WhyClosed says why a restore keeps the range from serving a request, or returns "".
+func (s State) WhyClosed(r *seampb.Request) string {
+	switch load := r.Write.GetLoad() != nil; {
+	case load && !s.Takes(r.Write):
+		return "it is not being loaded from this backup"
+	case load, !s.Restoring(), r.RangeOp != nil, r.Read.GetShape() == seampb.Read_BOUNDS && r.Read.Fix == nil:
+		return ""
+	case s.Phase() != seampb.Restoration_REVIEW:
+		return `the cluster is closed until "seam restore" has finished`
+	case r.Admin, endsTransaction(r.Write.GetTxn()):
+		return ""
+	}
+	return `the cluster has been restored, and serves only administrators until "seam open"`
+}
+
+// endsTransaction reports whether a step can only finish what an administrator has begun.
+func endsTransaction(step *seampb.TxnCommand) bool {
+	return step != nil && step.Kind != seampb.TxnCommand_PREPARE && step.Kind != seampb.TxnCommand_COMMIT
+}
