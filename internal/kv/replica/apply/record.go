@@ -65,7 +65,7 @@ func (m *Machine) Save(w MetaWriter, s *Scratch, at rangestate.Position) {
 	if m.Data.Tombstones.Len() != m.spanDeletes.saved.Len() {
 		m.spanDeletes.add(w, m.rangeID, m.Data.Tombstones)
 	}
-	if m.Data.Holds.Unsaved() {
+	if m.Data.Holds.Unsaved() || m.Data.Holds != m.holdRecords.saved {
 		m.saveHolds(w, s, m.Data.Holds)
 	}
 	m.saveProgress(w, s, at)
