@@ -33,6 +33,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [scan-buffers](scan-buffers.md) | What bounds the blocks that running scans hold? |
 | [access](access.md) | Who may do what, and how does trust end? |
 | [upgrades](upgrades.md) | How does a cluster move to a new format? |
+| [old-folders](old-folders.md) | How do the folders of 9dd52c34 open for ever? |
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
 | [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |

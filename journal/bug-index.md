@@ -249,6 +249,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The client's clock fell when a paused node resumed](bug-falling-clock.md) | |
 | [Wedged engines kept their memory, and could pile up](bug-wedged-engines-piled-up.md) | `wedged-engine-memory` |
 | [The defence against hostile fences starved honest scans](bug-wide-counts.md) | |
+| [A crash during an upgrade left a replica with stale holds](bug-holds-of-old-entries.md) | |
 | [Current scans of many ranges could keep failing](bug-wide-scans-after-a-stall.md) | |
 | [The newest disks keep out a rebooted node that last heard their copies](bug-witness-of-copies-kept-out.md) | `witness-of-copies-kept-out` |
 | [The word for old disks went ahead without nodes that were serving](bug-word-left-nodes-out.md) | |

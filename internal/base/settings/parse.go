@@ -37,7 +37,7 @@ func (s *Settings) Definitions() []Definition {
 		{"request.max-bytes", "room for one key's request IDs; past it they are kept in other ranges, and cost a transaction each", size{&s.RequestMaxBytes, 1 << 10}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
-		{"node.max-version", "the cluster stays at or below this version, so that an upgrade can be taken back; 0 is no limit", count{&s.NodeMaxVersion, 0}},
+		{"node.max-version", "the cluster stays at or below this version; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
 		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},

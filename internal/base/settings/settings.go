@@ -19,9 +19,8 @@ type Settings struct {
 	RequestMaxBytes int64         // request.max-bytes
 	NodeDeadAfter   time.Duration // node.dead-after
 	NodeSlowFactor  float64       // node.slow-factor; 0 is never
-	// node.max-version is off (0) by default, since a cluster that waits for an operator stays at an old version. Set
-	// it before an upgrade, to keep the way back open after the last node has the new program. No gain was measured,
-	// and no feature waits for a version yet (journal/upgrades.md).
+	// node.max-version keeps "seam upgrade" from passing a version. It is off (0) by default, as nothing else raises
+	// one. Set it to found a cluster that an earlier release can join. No gain was measured (journal/upgrades.md).
 	NodeMaxVersion int64 // node.max-version
 	NodeMemory     int64 // node.memory
 	SnapshotBudget int64 // snapshot.max-staged-bytes
