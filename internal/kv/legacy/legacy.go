@@ -14,6 +14,7 @@ package legacy
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -191,8 +192,10 @@ func Divide(half rangestate.State, data *eval.State, all *holds.Table) (rangesta
 
 // Join gives a merged range the marks of its halves, of which both or neither have one. Their data must be as it was before.
 func Join(merged, left, right rangestate.State, leftData, rightData *eval.State) (rangestate.State, error) {
-	if left.Legacy == nil {
+	if left.Legacy == nil && right.Legacy == nil {
 		return merged, nil
+	} else if left.Legacy == nil || right.Legacy == nil {
+		return merged, undecodable(errors.New("only one half of a merge has been converted"))
 	}
 	s, remains, err := oldState(leftData, left)
 	o, _, other := oldState(rightData, right)

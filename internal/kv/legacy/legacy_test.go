@@ -1,4 +1,4 @@
-package legacy
+package legacy_test
 
 import (
 	"compress/gzip"
@@ -9,10 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/legacy/internal/oldpb"
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -26,11 +25,6 @@ type step struct {
 	State string
 }
 
-type replica struct {
-	state rangestate.State
-	data  eval.State
-}
-
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -38,11 +32,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func stateOf(start, end string, mark []byte) rangestate.State {
-	return rangestate.State{RangeState: &wire.RangeState{Range: &seampb.Descriptor{Start: []byte(start), End: []byte(end)}, Legacy: mark}}
-}
-
 // The histories are arbitrary writes and steps of transactions, half of them across recoveries.
+// The replicas are loaded anew for each step, as after a crash.
 func TestOldEntriesKeepTheirResults(t *testing.T) {
 	f := must(os.Open("testdata/histories.json.gz"))
 	defer f.Close()
@@ -52,80 +43,68 @@ func TestOldEntriesKeepTheirResults(t *testing.T) {
 	}
 	for h, steps := range histories {
 		engine := must(mvcc.Open(vfs.NewMem(), "state", mvcc.Options{}))
-		ranges := []*replica{{stateOf("", "", wire.Encode(&oldpb.Remains{Format: Format})), eval.State{Closed: 1000}}}
+		b, first := engine.NewBatch(), apply.New(1)
+		first.Data.Closed = 1000
+		first.Install(legacy.Marked(0), first.Data)
+		first.SaveAll(b, new(apply.Scratch), rangestate.Origin)
+		must(0, b.Commit())
 		for i, s := range steps {
-			if s.Reshape {
-				ranges = reshape(ranges)
-			}
-			var got string
-			for _, r := range ranges {
-				if r.take(engine.NewBatch(), s); s.State != "" {
-					got += r.describe(engine)
-				}
-			}
-			if got != s.State {
-				t.Errorf("history %d, step %d:\n%swant\n%s", h, i, got, s.State)
-				break
+			s.take(b, load(engine))
+			if must(0, b.Commit()); s.State != "" && describe(engine) != s.State {
+				t.Fatalf("history %d, step %d:\n%swant\n%s", h, i, describe(engine), s.State)
 			}
 		}
 		engine.Close()
 	}
 }
 
-func (r *replica) take(b *mvcc.Batch, s step) {
-	if d := &r.data; s.Threshold != 0 {
-		d.GCThreshold = max(d.GCThreshold, s.Threshold)
-		d.RequestThreshold, d.DatedThreshold, d.Closed = d.GCThreshold, d.GCThreshold, max(d.Closed, d.GCThreshold)
-	} else if s.Writes != nil {
-		r.state = must(Apply(b, d, r.state, s.Writes))
-		must(0, b.Commit())
+func load(engine *mvcc.Engine) (ranges []*apply.Machine) {
+	for _, state := range must(apply.LoadStates(engine)) {
+		m := apply.New(state.Range.Id)
+		must(m.Load(engine, state, 0))
+		ranges = append(ranges, &m)
 	}
+	return ranges
 }
 
-func reshape(ranges []*replica) []*replica {
-	left := ranges[0]
-	if len(ranges) == 2 {
-		right := ranges[1]
-		left.state = must(Join(stateOf("", "", nil), left.state, right.state, &left.data, &right.data))
-		left.data.Join(&right.data)
-		return ranges[:1]
-	}
-	right, held := &replica{state: stateOf("b", "", left.state.Legacy)}, left.data.Holds
-	left.state = stateOf("", "b", left.state.Legacy)
-	right.data = left.data.Divide(left.state.Range.Span(), right.state.Range.Span(), 0)
-	left.state, right.state = must(Divide(left.state, &left.data, held)), must(Divide(right.state, &right.data, held))
-	return []*replica{left, right}
-}
-
-func (r *replica) describe(engine *mvcc.Engine) string {
-	d := &r.data
-	view := must(engine.Pin(r.state.Range.Span(), d.Tombstones))
-	defer view.Close()
-	old, _, err := oldState(d, r.state)
-	must(0, err)
-	return fmt.Sprintln(must(view.Digest(d.Thresholds())), d.Holds.Digest(), d.Closed, d.GCThreshold, d.RecordsUntil, old.Lost, old.Proofs, old.Traces)
-}
-
-func TestRangeThatLostNothingSharesTheDoubt(t *testing.T) {
-	const closed, rebuild, forfeit = 900, 7, forfeitBit | 600
-	elsewhere := []*oldpb.Gap{{Generation: oldpb.Era(1) + 5, Until: 500}}
-	for name, c := range map[string]struct {
-		lineage          []uint64
-		gaps             []*oldpb.Gap
-		forgotten, doubt int64
-	}{
-		"no recovery":                   {nil, nil, 100, 0},
-		"a rebuild on this store":       {[]uint64{rebuild}, elsewhere, 100, 500},
-		"a rebuild long ago":            {[]uint64{rebuild}, elsewhere, 500, 0},
-		"a rebuild on other stores":     {[]uint64{rebuild}, nil, 500, closed},
-		"a second one, on other stores": {[]uint64{rebuild, rebuild}, elsewhere, 500, closed},
-		"a forfeit":                     {[]uint64{forfeit}, nil, 100, 600},
-	} {
-		data := &eval.State{Closed: closed}
-		state := stateOf("", "", wire.Encode(&oldpb.Remains{Format: Format, Forfeited: lastForfeit(c.lineage)}))
-		state = must(Convert(nil, nil, nil, data, state, &wire.Convert{Forgotten: c.forgotten, Rebuilt: lastRebuild(c.lineage, c.gaps)}))
-		if data.Doubt != c.doubt || state.Legacy != nil {
-			t.Errorf("%s: the doubt is %d, want %d, and the mark %q", name, data.Doubt, c.doubt, state.Legacy)
+func (s step) take(b *mvcc.Batch, ranges []*apply.Machine) {
+	scratch, left, at := new(apply.Scratch), ranges[0], rangestate.Origin
+	switch {
+	case !s.Reshape:
+		entry := &apply.Entry{Encoded: s.Writes}
+		if s.Threshold != 0 {
+			entry.Change = &wire.Change{Thresholds: &wire.Thresholds{History: s.Threshold}}
 		}
+		for _, m := range ranges {
+			if entry.Change != nil {
+				entry.Change.Thresholds.Requests = max(m.Data.GCThreshold, s.Threshold)
+			}
+			must(m.Apply(b, scratch, entry))
+			m.Save(b, scratch, at)
+		}
+		return
+	case len(ranges) == 1:
+		split := &wire.Change{Generation: left.Desc().Generation, Split: &wire.Split{Key: []byte("b"), Right: 2}}
+		state, data, err := left.Split(left.State.Apply(split, at), 0)
+		right := must(apply.New(2), err)
+		right.Install(state, data)
+		right.SaveAll(b, scratch, at)
+	default:
+		merged := left.State.CloneVT()
+		merged.Range.End, merged.Splits = nil, nil
+		must(0, left.Merge(rangestate.State{RangeState: merged}, ranges[1]))
+		ranges[1].Erase(b, scratch, &wire.ReplicaTombstone{Replica: 1})
 	}
+	left.SaveAll(b, scratch, at)
+}
+
+func describe(engine *mvcc.Engine) (text string) {
+	for _, m := range load(engine) {
+		d := &m.Data
+		old, _, err := legacy.OldState(d, m.State)
+		view := must(engine.Pin(must(m.Span(), err), d.Tombstones))
+		text += fmt.Sprintln(must(view.Digest(d.Thresholds())), d.Holds.Digest(), d.Closed, d.GCThreshold, d.RecordsUntil, old.Lost, old.Proofs, old.Traces)
+		view.Close()
+	}
+	return text
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -136,6 +137,32 @@ func TestFolderThatARecoveryLeftOutStaysOut(t *testing.T) {
 		t.Errorf("the node that was left out: %v", err)
 	}
 	want.verify(t, c.Endpoints())
+}
+
+// The program of 9dd52c34 refuses a folder, untouched, if the fifth byte of CLUSTER is above 2.
+func TestFirstReleaseIsShutOutBeforeTheStoreChanges(t *testing.T) {
+	t.Parallel()
+	saved := disk.New()
+	unpack(t, "9dd52c34/forced", saved, "/data")
+	for step := range 30 {
+		d := saved.Crash(disk.Loss{})
+		d.Set(&disk.Trap{After: step})
+		n, err := node.Start(node.Config{FS: d, Dir: "/data/node0", Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		must(t, n.Close())
+		f, err := d.Wreck().Open("/data/node0/CLUSTER")
+		must(t, err)
+		cluster, err := io.ReadAll(f)
+		must(t, err)
+		_, before := saved.Usage("/data/node0/store")
+		if _, after := d.Wreck().Usage("/data/node0/store"); after != before {
+			if cluster[4] <= 2 {
+				t.Errorf("by step %d the store has changed, and CLUSTER has not", step)
+			}
+			return
+		}
+	}
+	t.Error("the store never changed")
 }
 
 var crashEvery = flag.Int("crash-every", 131, "cut the power at every so many steps of an upgrade")

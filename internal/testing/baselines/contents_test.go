@@ -151,6 +151,13 @@ func (c contents) verify(t *testing.T, endpoints []string) {
 	if count != len(c.Final) {
 		t.Errorf("there are %d keys, want %d", count, len(c.Final))
 	}
+	ranges, err := db.Ranges(t.Context(), nil, nil)
+	must(t, err)
+	for _, r := range ranges { // each takes new writes, even one that was frozen
+		key := append(slices.Clone(r.Start), "\x00new"...)
+		_, err := db.Commit(t.Context(), client.NewTxn().Put(key, key))
+		must(t, err)
+	}
 	operator := admin.New(endpoints, nil)
 	defer operator.Close()
 	if report, err := audit.Run(t.Context(), operator, audit.Options{StallTimeout: time.Minute}); err != nil || !report.OK || !report.Complete {
