@@ -41,6 +41,9 @@ Traces used to catch that. So every range of a recovered cluster gets the doubt,
 | 40 histories of 300 arbitrary steps, with the states that the original code reached. They cover 88% of the frozen statements. | Clipping traces when they are next read is not the same as clipping them at the split, for an empty span. |
 | A power cut at each of the first 600 steps (`-crash-every 1`, 205 s). | [Holds were not saved](bug-holds-of-old-entries.md). The five steps that CI samples had passed. |
 
+Reading found one more. A range is read for dated records only if `DatedSince` is set, and a collection that ran beside an old entry could unset that, as `DatedBytes` was not carried over.
+`TestCollectionDoesNotHideADatedRecordThatCameMeanwhile` failed until it was.
+
 ## Times
 
 Three nodes shared four cores with other work, and were killed under load. Each figure is from one run.

@@ -3,11 +3,14 @@ package legacy
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldpb"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 var OldState = oldState
@@ -42,5 +45,21 @@ func TestRangeThatLostNothingSharesTheDoubt(t *testing.T) {
 		if data.Doubt != c.doubt || state.Legacy != nil {
 			t.Errorf("%s: the doubt is %d, want %d, and the mark %q", name, data.Doubt, c.doubt, state.Legacy)
 		}
+	}
+}
+
+// Convert reads no range whose DatedSince is 0.
+func TestCollectionDoesNotHideADatedRecordThatCameMeanwhile(t *testing.T) {
+	engine, err := mvcc.Open(vfs.NewMem(), "state", mvcc.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	write := &oldpb.Write{Key: []byte("k"), Mutation: &oldpb.Mutation{Kind: oldpb.Mutation_PUT}, RequestId: []byte("id"), Dated: true, Born: 5}
+	before := eval.State{Closed: 1}
+	data := before
+	_, err = Apply(engine.NewBatch(), &data, Marked(0), wire.Encode(&oldpb.Writes{Proposed: 9, Writes: []*oldpb.Write{write}}))
+	if data.Recount(mvcc.Tally{}, &before); err != nil || data.DatedSince == 0 {
+		t.Errorf("DatedSince is %d, and the error %v", data.DatedSince, err)
 	}
 }

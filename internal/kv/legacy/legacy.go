@@ -147,7 +147,7 @@ func numbers(s *eval.State, o *oldeval.State) map[*int64]*int64 {
 		&s.Closed: &o.Closed, &s.GCThreshold: &o.GCThreshold, &s.RecordsUntil: &o.RecordsUntil, &s.Handled: &o.Handled,
 		&s.RequestThreshold: &o.RequestThreshold, &s.CallThreshold: &o.CallThreshold, &s.DatedThreshold: &o.DatedThreshold,
 		&s.LiveBytes: &o.LiveBytes, &s.GarbageBytes: &o.GarbageBytes, &s.GarbageSince: &o.GarbageSince,
-		&s.RequestsSince: &o.RequestsSince, &s.DatedSince: &o.DatedSince, &s.NamedBytes: &o.NamedBytes,
+		&s.RequestsSince: &o.RequestsSince, &s.DatedSince: &o.DatedSince, &s.NamedBytes: &o.NamedBytes, &s.DatedBytes: &o.DatedBytes,
 		&s.StoredBytes: &o.StoredBytes, &s.DeletedBytes: &o.DeletedBytes, &s.DeletedSince: &o.DeletedSince, &s.VacantAt: &o.VacantAt,
 	}
 }
