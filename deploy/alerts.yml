@@ -196,3 +196,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value }} of its peers only through another node."
           action: Requests are served, but the loss of that other node may stop them. Look at the network and the firewalls.
+
+      - alert: SeamCollectionPaused
+        expr: seam_system_stale == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the cluster's settings and pins, so it collects no history and its disk fills."
+          action: Run "seam status". The first range has no majority, or this node cannot reach its leader.
+
+      - alert: SeamPinOld
+        expr: max by (job) (seam_oldest_pin_age_seconds) > 6 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A pin has kept all history for {{ $value | humanizeDuration }}.
+          action: Run "seam pin list", and drop what is not needed. "seam status" shows how much space the history takes.

@@ -37,6 +37,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
 | [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
+| [system-keyspace](system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
+| [pins](pins.md) | How is history kept for a reader, without a request ever waiting for that? |
 | [halting](halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 

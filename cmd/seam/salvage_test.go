@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -43,6 +44,9 @@ func (s shell) holds(dir string, want map[string]string) {
 	must(s.T, err)
 	manifest, err := backup.ReadManifest(s.Context(), bucket)
 	must(s.T, err)
+	if kept, err := system.Decode(manifest.System); err != nil || !slices.Equal(kept.Settings, []string{"request.keep=48h"}) {
+		s.Errorf("the files have the system records %v: %v", manifest.System, err)
+	}
 	got := map[string]string{}
 	for _, span := range manifest.Spans {
 		must(s.T, backup.ReadSpan(s.Context(), bucket, span, func(c *backup.Chunk) error {
@@ -59,6 +63,7 @@ func (s shell) holds(dir string, want map[string]string) {
 
 // fill makes three ranges, and returns what all their replicas hold.
 func (s shell) fill() map[string]string {
+	s.ok("config", "set", "request.keep=48h")
 	s.ok("range", "split", "f", "m")
 	s.ok("put", "g", "kept")
 	s.ok("transfer", "a", "z", "70", "--request-id", "rent")

@@ -35,7 +35,7 @@ func (ctl *Controller) worthRaising(history int64) bool {
 // raiseThresholds reports whether it proposed to.
 func (ctl *Controller) raiseThresholds() bool {
 	h, aged := ctl.requestThresholds(), ctl.env.Peers.Expired(HistoryKept(ctl.env.Settings()))
-	switch history := min(aged, ctl.env.HistoryFloor()); {
+	switch history := min(aged, ctl.env.GCLimit()); {
 	case ctl.worthRaising(history):
 		h = cmp.Or(h, &wire.Thresholds{})
 		h.History = history

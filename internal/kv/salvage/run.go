@@ -25,6 +25,8 @@ type Result struct {
 	Files   []string
 	// Unreadable are the sources that were passed over for damage.
 	Unreadable []*Source
+	// System is the system keyspace, if a replica of the first range is left.
+	System []*seampb.SystemRecord
 }
 
 var errUnreadable = errors.New("a source is unreadable")
@@ -43,6 +45,7 @@ func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 }
 
 func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
+	r.System = systemOf(r.Sources[0], survivors)
 	requests := assign(r.Sources, survivors)
 	if err := r.settle(requests, stores); err != nil {
 		return err
@@ -54,9 +57,23 @@ func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
 	return err
 }
 
+// systemOf returns the system records as of the last entry that is taken from a source.
+func systemOf(source *Source, survivors []*Survivor) (records []*seampb.SystemRecord) {
+	for _, s := range survivors {
+		for _, r := range s.Replicas {
+			for _, stage := range r.Stages {
+				if s.Store == source.Store && stage.State.Range.Id == source.Range && stage.Index <= source.Through {
+					records = stage.State.System
+				}
+			}
+		}
+	}
+	return records
+}
+
 // Finishing returns the request that writes the manifest.
 func (r *Result) Finishing(cluster string, about *backup.Salvage) *FinishRequest {
-	m := &backup.Manifest{Number: 1, Cluster: cluster, Salvage: about}
+	m := &backup.Manifest{Number: 1, Cluster: cluster, Salvage: about, System: r.System}
 	for _, s := range r.Sources {
 		if s.Support == Support_NONE {
 			m.Spans = append(m.Spans, &backup.Span{Start: s.Start, End: s.End, Doubtful: true})

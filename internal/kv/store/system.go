@@ -38,7 +38,7 @@ func (s *Store) loadSystem() error {
 func (s *Store) SystemPoll() *seampb.SystemOp {
 	c, keep := s.System(), controller.HistoryKept(s.Settings())
 	horizon := s.env.Peers.Expired(keep)
-	if c.Floor() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Swap(false) {
+	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Swap(false) {
 		horizon = 0
 	}
 	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PinsKey}}

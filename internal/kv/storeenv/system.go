@@ -15,13 +15,13 @@ type System struct {
 	HorizonWanted atomic.Bool
 }
 
-// HistoryFloor is the latest that a GC threshold may be (R38).
-func (e *Env) HistoryFloor() int64 {
+// GCLimit is the latest that a GC threshold may be (R38).
+func (e *Env) GCLimit() int64 {
 	c := e.System.Copy.Load()
 	if c == nil {
 		return math.MaxInt64
 	}
-	return max(c.Floor(), e.Peers.Expired(system.Unpinnable))
+	return max(c.GCLimit(), e.Peers.Expired(system.Unpinnable))
 }
 
 // SystemStale reports whether the settings or the pins may have changed some time ago, unknown to the store.

@@ -9,7 +9,7 @@ type model struct {
 	covers       [2]bool
 	merged       bool
 	threshold    [2]int8
-	// allowed is the highest floor that a copy has shown for each key, and allowedBoth for their merged span.
+	// allowed is the highest limit that a copy has shown for each key, and allowedBoth for their merged span.
 	allowed     [2]int8
 	allowedBoth int8
 }
@@ -18,7 +18,7 @@ type rules struct{ spans, checkAtCreation, checkAtMerge bool }
 
 const lastTime = 4
 
-func (m model) floor(key int) int8 {
+func (m model) limit(key int) int8 {
 	if m.covers[key] {
 		return min(m.horizon, m.pin)
 	}
@@ -29,8 +29,8 @@ func (m model) next(r rules) (states []model) {
 	step := func(change func(*model)) {
 		n := m
 		change(&n)
-		n.allowed = [2]int8{max(n.allowed[0], n.floor(0)), max(n.allowed[1], n.floor(1))}
-		n.allowedBoth = max(n.allowedBoth, min(n.floor(0), n.floor(1)))
+		n.allowed = [2]int8{max(n.allowed[0], n.limit(0)), max(n.allowed[1], n.limit(1))}
+		n.allowedBoth = max(n.allowedBoth, min(n.limit(0), n.limit(1)))
 		states = append(states, n)
 	}
 	step(func(n *model) { n.pin, n.covers = 0, [2]bool{} })

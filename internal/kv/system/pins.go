@@ -12,8 +12,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// No GC threshold passes the floor, which is the earliest of the horizon and the pins. A pin is created only at or after
-// the floor, so the floor never falls, and a copy of any age is safe to collect by (R38). A pin covers every key, so a
+// No GC threshold passes the GC limit, which is the earliest of the horizon and the pins. A pin is created only at or after
+// the GC limit, so the GC limit never falls, and a copy of any age is safe to collect by (R38). A pin covers every key, so a
 // merge, which takes the later of two thresholds, needs no rule of its own (journal/pins.md).
 const (
 	// MaxPinAge is how long after its timestamp a pin may last.
@@ -42,8 +42,8 @@ func (c *Copy) oldestPin() int64 {
 	return c.Pins[0].Timestamp
 }
 
-// Floor is the latest that a GC threshold may be.
-func (c *Copy) Floor() int64 { return min(c.Horizon, c.oldestPin()) }
+// GCLimit is the latest that a GC threshold may be.
+func (c *Copy) GCLimit() int64 { return min(c.Horizon, c.oldestPin()) }
 
 // Spares reports whether a read that is older than history.keep must be served all the
 // same, since a pin covers it, or one may that the copy does not show yet.
@@ -70,7 +70,7 @@ func (c *Copy) AddPin(p *seampb.Pin) (*seampb.SystemUpdate_Put, error) {
 		return nil, ErrPinExists
 	case len(c.Pins) >= MaxPins:
 		return nil, ErrTooManyPins
-	case p.Timestamp < c.Floor():
+	case p.Timestamp < c.GCLimit():
 		return nil, ErrCollected
 	}
 	pins := append(slices.Clone(c.Pins), p)

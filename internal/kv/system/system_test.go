@@ -55,7 +55,7 @@ func after(t *testing.T, c *Copy, puts ...*put) *Copy {
 	return next
 }
 
-func TestFloorNeverFalls(t *testing.T) {
+func TestGCLimitNeverFalls(t *testing.T) {
 	at := func(now int64) func(time.Duration) int64 {
 		return func(d time.Duration) int64 { return now - int64(d) }
 	}
@@ -65,14 +65,14 @@ func TestFloorNeverFalls(t *testing.T) {
 	}
 	create, _ := c.AddPin(&seampb.Pin{Name: "p", Timestamp: 15, Created: 30, Expires: 40})
 	raise := c.Upkeep(20, at(0)).Puts[0]
-	if lost := after(t, after(t, c, raise), create); lost.Floor() != 20 || lost.Pin("p") != nil {
+	if lost := after(t, after(t, c, raise), create); lost.GCLimit() != 20 || lost.Pin("p") != nil {
 		t.Errorf("a pin that the horizon overtook: %+v", lost)
 	}
 	c = after(t, after(t, c, create), raise)
-	if c = after(t, c, c.Upkeep(20, at(39)).Puts...); c.Floor() != 15 || c.Upkeep(0, at(39)) != nil {
+	if c = after(t, c, c.Upkeep(20, at(39)).Puts...); c.GCLimit() != 15 || c.Upkeep(0, at(39)) != nil {
 		t.Errorf("a pin that came first: %+v", c)
 	}
-	if c = after(t, c, c.Upkeep(0, at(40)).Puts...); c.Floor() != 20 {
+	if c = after(t, c, c.Upkeep(0, at(40)).Puts...); c.GCLimit() != 20 {
 		t.Errorf("after it expired: %+v", c)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testing/sim"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -257,5 +258,38 @@ func TestTrailIsBoundedAndImported(t *testing.T) {
 	expect(t, trail, "long ago", "history.keep=1h", `["499/`, `"the end"`)
 	if strings.Contains(trail, `["000/`) || strings.Count(trail, "import") != 1 {
 		t.Errorf("the oldest delete is still there, or the import is not there once:\n%.2000s", trail)
+	}
+}
+
+func TestOtherRangesServeWithoutTheFirst(t *testing.T) {
+	t.Parallel()
+	config := sim.Config{Seed: 1, Nodes: 3, Pins: true, Still: true, Settings: settings.Default(), Keys: []string{"z"}}
+	config.Settings.HistoryKeep, config.Settings.RangeMergeAfter, config.Settings.NodeMemory = time.Second, time.Hour, 1<<20
+	c := sim.New(config)
+	defer c.Close()
+	do := func(req *seampb.Request) *seampb.Response {
+		resp := c.Do(req, 20*time.Second, nil).Wait()
+		if resp.Error != nil || c.Err() != nil {
+			t.Fatal(req, resp, c.Err())
+		}
+		return resp
+	}
+	do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte("m")}})
+	// lag overwrites a key for 40 seconds, and returns how far collection is then behind.
+	lag := func() time.Duration {
+		for range 40 {
+			do(&seampb.Request{Write: &seampb.Write{Key: []byte("z"), Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT}}})
+			c.RunFor(time.Second)
+		}
+		return time.Duration(c.Clock() - do(&seampb.Request{RangeOp: &seampb.RangeOp{Key: []byte("z")}}).Replica.GcThreshold)
+	}
+	before := lag()
+	c.Drop(func(p sim.Packet) bool {
+		return slices.ContainsFunc(p.Batch.Messages, func(m *wire.Message) bool { return m.Range == 1 })
+	})
+	during := lag()
+	c.Heal()
+	if after := lag(); before > 20*time.Second || during < 40*time.Second || after > 20*time.Second {
+		t.Errorf("collection was %v behind, then %v without the first range, and then %v", before, during, after)
 	}
 }

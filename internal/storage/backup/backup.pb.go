@@ -34,7 +34,9 @@ type Manifest struct {
 	// They tile the keys, in order.
 	Spans []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Set if the files were written by a salvage.
-	Salvage       *Salvage `protobuf:"bytes,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	Salvage *Salvage `protobuf:"bytes,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	// The cluster's settings, pins and audit trail, unless the first range was lost.
+	System        []*seampb.SystemRecord `protobuf:"bytes,5,rep,name=system,proto3" json:"system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *Manifest) GetSpans() []*Span {
 func (x *Manifest) GetSalvage() *Salvage {
 	if x != nil {
 		return x.Salvage
+	}
+	return nil
+}
+
+func (x *Manifest) GetSystem() []*seampb.SystemRecord {
+	if x != nil {
+		return x.System
 	}
 	return nil
 }
@@ -474,12 +483,13 @@ var File_internal_storage_backup_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\n" +
-	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\"\x9b\x01\n" +
+	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xca\x01\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12*\n" +
 	"\x05spans\x18\x03 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\x121\n" +
-	"\asalvage\x18\x04 \x01(\v2\x17.seam.backup.v1.SalvageR\asalvage\"a\n" +
+	"\asalvage\x18\x04 \x01(\v2\x17.seam.backup.v1.SalvageR\asalvage\x12-\n" +
+	"\x06system\x18\x05 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\"a\n" +
 	"\aSalvage\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12 \n" +
@@ -529,21 +539,23 @@ var file_internal_storage_backup_backup_proto_goTypes = []any{
 	(*Extent)(nil),               // 3: seam.backup.v1.Extent
 	(*Chunk)(nil),                // 4: seam.backup.v1.Chunk
 	(*Index)(nil),                // 5: seam.backup.v1.Index
-	(*seampb.Item)(nil),          // 6: seam.v1.Item
-	(*seampb.RequestRecord)(nil), // 7: seam.v1.RequestRecord
+	(*seampb.SystemRecord)(nil),  // 6: seam.v1.SystemRecord
+	(*seampb.Item)(nil),          // 7: seam.v1.Item
+	(*seampb.RequestRecord)(nil), // 8: seam.v1.RequestRecord
 }
 var file_internal_storage_backup_backup_proto_depIdxs = []int32{
 	2, // 0: seam.backup.v1.Manifest.spans:type_name -> seam.backup.v1.Span
 	1, // 1: seam.backup.v1.Manifest.salvage:type_name -> seam.backup.v1.Salvage
-	3, // 2: seam.backup.v1.Span.chunks:type_name -> seam.backup.v1.Extent
-	6, // 3: seam.backup.v1.Chunk.versions:type_name -> seam.v1.Item
-	7, // 4: seam.backup.v1.Chunk.records:type_name -> seam.v1.RequestRecord
-	2, // 5: seam.backup.v1.Index.spans:type_name -> seam.backup.v1.Span
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 2: seam.backup.v1.Manifest.system:type_name -> seam.v1.SystemRecord
+	3, // 3: seam.backup.v1.Span.chunks:type_name -> seam.backup.v1.Extent
+	7, // 4: seam.backup.v1.Chunk.versions:type_name -> seam.v1.Item
+	8, // 5: seam.backup.v1.Chunk.records:type_name -> seam.v1.RequestRecord
+	2, // 6: seam.backup.v1.Index.spans:type_name -> seam.backup.v1.Span
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_backup_backup_proto_init() }
