@@ -434,6 +434,8 @@ type StatusResponse struct {
 	UnderReplicated uint32 `protobuf:"varint,5,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	// Ranges that cannot serve, and spans that no known range holds.
 	Unavailable uint32 `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// Some of the answering node's replicas refuse applications, because of a restore.
+	Closed bool `protobuf:"varint,130,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Ranges on fewer zones or machines than the cluster offers.
 	BadlySpread uint32 `protobuf:"varint,30,opt,name=badly_spread,json=badlySpread,proto3" json:"badly_spread,omitempty"`
 	// Ranges that serve reads and deletes, but refuse to add data.
@@ -519,6 +521,13 @@ func (x *StatusResponse) GetUnavailable() uint32 {
 		return x.Unavailable
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 func (x *StatusResponse) GetBadlySpread() uint32 {
@@ -2106,14 +2115,15 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissingJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\x0f\n" +
-	"\rStatusRequest\"\xb6\x03\n" +
+	"\rStatusRequest\"\xcf\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.seam.v1.NodeStatusR\x05nodes\x12\x16\n" +
 	"\x06ranges\x18\x04 \x01(\rR\x06ranges\x12)\n" +
 	"\x10under_replicated\x18\x05 \x01(\rR\x0funderReplicated\x12 \n" +
-	"\vunavailable\x18\x06 \x01(\rR\vunavailable\x12!\n" +
+	"\vunavailable\x18\x06 \x01(\rR\vunavailable\x12\x17\n" +
+	"\x06closed\x18\x82\x01 \x01(\bR\x06closed\x12!\n" +
 	"\fbadly_spread\x18\x1e \x01(\rR\vbadlySpread\x12\x12\n" +
 	"\x04full\x18\x1f \x01(\rR\x04full\x12,\n" +
 	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12.\n" +

@@ -1540,9 +1540,10 @@ type RangeOp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RangeOp_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.RangeOp_Kind" json:"kind,omitempty"`
 	// May be empty, except in a SPLIT.
-	Key           []byte       `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	System        *SystemOp    `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
-	Boundary      []byte       `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	Key      []byte    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	System   *SystemOp `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
+	Boundary []byte    `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	// An empty one marks a SPLIT as part of a restore.
 	Restore       *RestoreStep `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
 	Store         uint64       `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -18,3 +18,12 @@ func (r *RequestRecord) Loadable() bool {
 
 // MaxReportSize bounds a RestoreStep's report.
 const MaxReportSize = 256 << 10
+
+// Span returns the range's keys.
+func (s *RestoreStatus) Span() keys.Span { return keys.Span{Start: s.Start, End: s.End} }
+
+// Phase returns the range's.
+func (s *RestoreStatus) Phase() Restoration_Phase { return s.GetRestoration().GetPhase() }
+
+// Closed reports whether a range refuses applications in the phase.
+func (p Restoration_Phase) Closed() bool { return p != Restoration_NONE && p != Restoration_OPEN }

@@ -31,6 +31,8 @@ type statusJSON struct {
 	// Missing are the stores that hold no replica and are not listed, but have not been declared gone.
 	Missing []string `json:"missing,omitempty"`
 	systemJSON
+	// Closed is set while a restore keeps applications out.
+	Closed bool `json:"closed,omitempty"`
 }
 
 type findingJSON struct {
@@ -97,7 +99,7 @@ func describeNode(n *seampb.NodeStatus) nodeJSON {
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
-	status := statusJSON{r.Cluster, r.Version, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil, describeSystem(r)}
+	status := statusJSON{r.Cluster, r.Version, []nodeJSON{}, r.Ranges, r.UnderReplicated, r.Unavailable, r.Full, r.BadlySpread, []findingJSON{}, nil, describeSystem(r), r.Closed}
 	for _, n := range r.Departed {
 		if n.State != seampb.NodeStatus_GONE {
 			status.Missing = append(status.Missing, fmt.Sprint(n.Store))
@@ -157,6 +159,9 @@ func (c statusJSON) write(w io.Writer) error {
 	}
 	if len(c.Findings) > shown {
 		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
+	}
+	if c.Closed {
+		fmt.Fprintln(t, `CLOSED: the cluster refuses applications until "seam restore" has finished, and after a salvage until "seam open".`)
 	}
 	c.writeUpgrade(t)
 	c.writeSystem(t)

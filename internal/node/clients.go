@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/publicapi"
 	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/ops/restore"
 )
 
 // local is the way from the etcd API's client to this node's own store.
@@ -70,6 +71,7 @@ func (n *Node) serveClients() error {
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
+	restore.RegisterRestoreServer(n.server.ForAdmins(), restoreService{n: n})
 	n.serveSystem()
 	n.wg.Go(func() {
 		defer close(n.allTaken)

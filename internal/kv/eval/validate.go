@@ -156,7 +156,9 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 	case seampb.RangeOp_RESTORE, seampb.RangeOp_CLEAR_DOUBT:
 		return validateRestoreStep(op)
 	case seampb.RangeOp_SPLIT:
-		return validateKey(op.Key)
+		if op.Restore == nil { // a backup's span may begin at the bound of a span delete
+			return validateKey(op.Key)
+		}
 	case seampb.RangeOp_MERGE:
 		if err := validateSpan(op.Boundary, nil); err != nil { // a range may have split at the bound of a span delete
 			return err

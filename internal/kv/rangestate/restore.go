@@ -16,9 +16,7 @@ func (s State) Phase() seampb.Restoration_Phase { return s.GetRestoration().GetP
 func (s State) Loading() bool { return s.Phase() == seampb.Restoration_LOADING }
 
 // Restoring reports whether the range is closed to applications.
-func (s State) Restoring() bool {
-	return s.Phase() != seampb.Restoration_NONE && s.Phase() != seampb.Restoration_OPEN
-}
+func (s State) Restoring() bool { return s.Phase().Closed() }
 
 // MayEnter reports whether a phase of a backup's restore is the range's next.
 func (s State) MayEnter(phase seampb.Restoration_Phase, backup uint64) bool {

@@ -66,6 +66,8 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 		return agrees(m) && slices.Equal(c.records(m), []uint64{p.stores[m.Store].Incarnation})
 	}
 	switch state := c.final(); {
+	case state.Restoration.GetPhase() == seampb.Restoration_LOADING:
+		return verdict{Support_MINORITY, "it was being restored, and may lack any key"}
 	case c.wrong:
 		return verdict{Support_MINORITY, "its best replica has failed a consistency check"}
 	case p.superseded(state.Range):

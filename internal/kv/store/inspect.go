@@ -122,6 +122,8 @@ type Stats struct {
 	Unrecorded, Waiting int
 	// Halted replicas have met an entry that they cannot apply.
 	Halted int
+	// Closed replicas refuse applications, because of a restore.
+	Closed int
 	// Relayed counts the peers that answer only through a third store.
 	Relayed int
 	// DataBytes is what the replicas store, less the history that will expire, which is HistoryBytes.
@@ -166,6 +168,9 @@ func (s *Store) Stats() Stats {
 			stats.Wrong++
 		} else if v.RangeState.GetDisputed() {
 			stats.Disputed++
+		}
+		if v.RangeState.Restoring() {
+			stats.Closed++
 		}
 		if v.Halted != "" {
 			stats.Halted++

@@ -60,7 +60,7 @@ func changesRange(op *seampb.RangeOp) bool {
 // isAction reports whether a request is logged as an admin's. A restore takes each
 // step on every range, and the first range's stands for them all.
 func isAction(req *seampb.Request) bool {
-	if op := req.RangeOp; op.GetKind() == seampb.RangeOp_RESTORE {
+	if op := req.RangeOp; op.GetKind() == seampb.RangeOp_RESTORE || op.GetRestore() != nil {
 		return op.Restore != nil && len(op.Key) == 0
 	}
 	return changesRange(req.RangeOp) && !req.IsSystemOp()

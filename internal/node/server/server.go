@@ -76,6 +76,8 @@ type Config struct {
 	Disk func() (total, free int64)
 	// Coordinate runs a client's transaction, and responds once.
 	Coordinate func(ctx context.Context, _ *seampb.TxnRequest, respond func(*seampb.Response))
+	// Closed, if set, reports whether a restore has closed any of the node's replicas.
+	Closed func() bool
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
 	Relay func(*seampb.Read, *seampb.Response)
 }

@@ -106,6 +106,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 	}
 	resp := s.judge(members.View())
 	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
+	resp.Closed = s.cfg.Closed != nil && s.cfg.Closed()
 	if s.cfg.System != nil {
 		resp.System = s.cfg.System()
 	}

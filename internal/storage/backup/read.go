@@ -18,16 +18,13 @@ var decompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
 
 // ReadSpan calls fn, which may keep what it is given, for each chunk of a span. It has checked the whole chunk by then.
 func ReadSpan(ctx context.Context, b Bucket, s *Span, fn func(*Chunk) error) error {
-	if err := s.validate(); err != nil {
-		return err
-	}
 	check := checker{span: s}
 	var versions, records uint64
-	for _, extent := range s.Chunks {
+	for i := range s.Chunks {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		chunk, err := readChunk(ctx, b, s.File, extent)
+		chunk, err := ReadChunk(ctx, b, s, i)
 		if err != nil {
 			return err
 		}
@@ -56,7 +53,14 @@ func Verify(ctx context.Context, b Bucket, s *Span) error {
 
 func discard(*Chunk) error { return nil }
 
-func readChunk(ctx context.Context, b Bucket, file string, e *Extent) (*Chunk, error) {
+// ReadChunk returns one of a span's chunks, if it has the checksum that the span names.
+func ReadChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
+	if i >= len(s.GetChunks()) {
+		return nil, errors.New("the span has no such chunk")
+	} else if err := s.validate(); err != nil {
+		return nil, err
+	}
+	file, e := s.File, s.Chunks[i]
 	compressed, err := read(ctx, b, file, int64(e.Offset), int64(e.Length))
 	if err != nil {
 		return nil, err

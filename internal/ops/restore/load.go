@@ -1,0 +1,62 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// loadBytes is the size at which a load takes no more. It is one entry of a log, and its worker does nothing else meanwhile.
+const loadBytes = 256 << 10
+
+// Loader is Files for a process that can reach the bucket.
+type Loader struct {
+	Bucket backup.Bucket
+	// Backup is the manifest's ID.
+	Backup uint64
+	Send   Send
+}
+
+// Verify checks a span's part of its file.
+func (l Loader) Verify(ctx context.Context, s *backup.Span) error {
+	return backup.Verify(ctx, l.Bucket, s)
+}
+
+// Load returns once the ranges have committed a chunk.
+func (l Loader) Load(ctx context.Context, s *backup.Span, chunk int) error {
+	c, err := backup.ReadChunk(ctx, l.Bucket, s, chunk)
+	if err != nil {
+		return err
+	}
+	if err := sendAll(ctx, l.Send, c.Versions, func(v []*seampb.Item) *seampb.Load { return &seampb.Load{Backup: l.Backup, Versions: v} }); err != nil {
+		return err
+	}
+	slices.SortStableFunc(c.Records, func(a, b *seampb.RequestRecord) int { return bytes.Compare(a.Key, b.Key) })
+	return sendAll(ctx, l.Send, c.Records, func(r []*seampb.RequestRecord) *seampb.Load { return &seampb.Load{Backup: l.Backup, Records: r} })
+}
+
+type entry interface {
+	GetKey() []byte
+	SizeVT() int
+}
+
+// sendAll takes entries in the order of their keys. Those beyond the end of the range that answers are sent again.
+func sendAll[E entry](ctx context.Context, send Send, entries []E, load func([]E) *seampb.Load) error {
+	for len(entries) > 0 {
+		n := 0
+		for size := 0; n < len(entries) && size < loadBytes; n++ {
+			size += entries[n].SizeVT()
+		}
+		resp, err := send(ctx, &seampb.Request{Write: &seampb.Write{Key: entries[0].GetKey(), Mutation: &seampb.Mutation{}, Load: load(entries[:n])}})
+		if err != nil {
+			return err
+		}
+		entries = entries[sort.Search(n, func(i int) bool { return !keys.Before(entries[i].GetKey(), resp.Resume) }):]
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+// Package restore fills an empty cluster from a backup's files, and opens it (R39).
+//
+// It keeps no state. Each range's phase says how far it has got, and every step is safe to repeat, so
+// a restore that was interrupted is simply run again. It reads no clock, and starts goroutines only if
+// Config.Parallel says so, which lets the simulator run it.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// These leave the cluster as it was.
+var (
+	ErrNotEmpty    = errors.New("the cluster is not empty, and a restore needs a new one")
+	ErrOtherBackup = errors.New("the cluster holds another backup, or part of one, and a restore needs a new cluster")
+	ErrRestored    = errors.New("the cluster is not empty: it has already been restored from these files, and is open")
+)
+
+// Files reads a backup, here or on a node.
+type Files interface {
+	Verify(context.Context, *backup.Span) error
+	Load(ctx context.Context, s *backup.Span, chunk int) error
+}
+
+// Config is what a restore works with. The last three are optional.
+type Config struct {
+	Manifest *backup.Manifest
+	Send     Send
+	Files    Files
+	// Parallel is how many spans are worked on at once.
+	Parallel int
+	// Prepare runs once the ranges are split, and before they are loaded.
+	Prepare func(context.Context) error
+	// Progress is called by one goroutine at a time.
+	Progress func(step string, done, total int)
+}
+
+type run struct {
+	Config
+	id uint64
+}
+
+// Run returns with the cluster open or, if the files are a salvage's, serving administrators.
+func Run(ctx context.Context, cfg Config) error {
+	r := run{cfg, cfg.Manifest.ID()}
+	ranges, err := r.Send.Look(ctx, keys.Span{})
+	if err != nil {
+		return err
+	}
+	if err := r.judge(ctx, ranges); err != nil {
+		return err
+	}
+	if spans := unloaded(r.Manifest.Spans, ranges); len(spans) > 0 {
+		for _, step := range []func(context.Context, []*backup.Span) error{r.verify, r.begin, r.split, r.load} {
+			if err := step(ctx, spans); err != nil {
+				return err
+			}
+		}
+	}
+	return r.finish(ctx)
+}
+
+// judge refuses a cluster that cannot take the backup. It reopens what an earlier run had closed in vain.
+func (r run) judge(ctx context.Context, ranges []*seampb.RestoreStatus) error {
+	open := true
+	for _, s := range ranges {
+		switch {
+		case s.Phase() >= seampb.Restoration_LOADING && s.Restoration.Backup != r.id:
+			return ErrOtherBackup
+		case s.Occupied:
+			return r.abandon(ctx, s)
+		}
+		open = open && s.Phase() == seampb.Restoration_OPEN
+	}
+	if open {
+		return ErrRestored
+	}
+	return nil
+}
+
+func (r run) abandon(ctx context.Context, occupied *seampb.RestoreStatus) error {
+	why := fmt.Errorf("%w: there are keys or transactions in %v", ErrNotEmpty, occupied.Span())
+	ranges, err := r.Send.Look(ctx, keys.Span{})
+	for _, s := range ranges {
+		if err == nil && s.Phase() == seampb.Restoration_CLOSED {
+			_, err = r.Send.walk(ctx, s.Span(), seampb.RangeOp_RESTORE, &seampb.RestoreStep{Phase: seampb.Restoration_NONE}, nil)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run the command again, which reopens any range that it has closed: %w", why, err)
+	}
+	return why
+}
+
+// unloaded returns the spans of which some range is not yet loaded.
+func unloaded(spans []*backup.Span, ranges []*seampb.RestoreStatus) (left []*backup.Span) {
+	ranges = slices.DeleteFunc(slices.Clone(ranges), func(s *seampb.RestoreStatus) bool { return s.Phase() >= seampb.Restoration_LOADED })
+	for _, s := range spans {
+		for len(ranges) > 0 && !keys.Before(s.Start, ranges[0].End) {
+			ranges = ranges[1:]
+		}
+		if len(ranges) > 0 && ranges[0].Span().Overlaps(s.Bounds()) {
+			left = append(left, s)
+		}
+	}
+	return left
+}
+
+// verify comes first, so that bad files leave the cluster fit for good ones.
+func (r run) verify(ctx context.Context, spans []*backup.Span) error {
+	count := r.counter("checking the files", chunksIn(spans))
+	return inParallel(ctx, r.Parallel, spans, func(ctx context.Context, s *backup.Span) error {
+		defer count(len(s.Chunks))
+		return r.Files.Verify(ctx, s)
+	})
+}
+
+// begin clears no range until all are closed and empty. The first range decides between two backups.
+func (r run) begin(ctx context.Context, _ []*backup.Span) error {
+	for _, phase := range []seampb.Restoration_Phase{seampb.Restoration_CLOSED, seampb.Restoration_LOADING} {
+		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.Manifest.Latest()})
+		if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
+			return r.abandon(ctx, stuck.status)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// split gives each span a range. It halves the keyspace again and again, so that many leaders share the work.
+func (r run) split(ctx context.Context, _ []*backup.Span) error {
+	spans := r.Manifest.Spans
+	order := make([]int, len(spans)-1)
+	for i := range order {
+		order[i] = i + 1
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return bits.TrailingZeros(uint(b)) - bits.TrailingZeros(uint(a)) })
+	count := r.counter("splitting ranges", len(order))
+	err := inParallel(ctx, r.Parallel, order, func(ctx context.Context, i int) error {
+		defer count(1)
+		return r.Send.split(ctx, spans[i].Start)
+	})
+	if err != nil || r.Prepare == nil {
+		return err
+	}
+	return r.Prepare(ctx)
+}
+
+func (r run) load(ctx context.Context, spans []*backup.Span) error {
+	count := r.counter("loading", chunksIn(spans))
+	return inParallel(ctx, r.Parallel, spans, func(ctx context.Context, s *backup.Span) error {
+		first, err := r.Send.ask(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: s.Start})
+		for i := 0; err == nil && i < len(s.Chunks); i++ {
+			if first.Phase() < seampb.Restoration_LOADED { // or an earlier run had loaded the whole span
+				err = r.Files.Load(ctx, s, i)
+			}
+			count(1)
+		}
+		if err != nil {
+			return err
+		}
+		return r.Send.enter(ctx, s.Bounds(), &seampb.RestoreStep{
+			Phase: seampb.Restoration_LOADED, Backup: r.id, Doubtful: s.Doubtful, Doubt: s.Doubt,
+			RequestThreshold: s.RequestThreshold, CallThreshold: s.CallThreshold, DatedThreshold: s.DatedThreshold,
+		})
+	})
+}
+
+func (r run) finish(ctx context.Context) error {
+	var spans []keys.Span
+	for _, s := range r.Manifest.Spans {
+		spans = append(spans, s.Bounds())
+	}
+	step := &seampb.RestoreStep{Phase: seampb.Restoration_REVIEW, Backup: r.id}
+	if r.Manifest.Salvage != nil {
+		if err := r.Send.enter(ctx, spans[0], &seampb.RestoreStep{Phase: step.Phase, Backup: r.id, Report: packReport(r.Manifest.Salvage.Report)}); err != nil {
+			return err
+		}
+	}
+	err := inParallel(ctx, r.Parallel, spans, func(ctx context.Context, s keys.Span) error { return r.Send.enter(ctx, s, step) })
+	if err != nil || r.Manifest.Salvage != nil {
+		return err
+	}
+	return r.Send.Open(ctx, r.Parallel)
+}
+
+func chunksIn(spans []*backup.Span) (n int) {
+	for _, s := range spans {
+		n += len(s.Chunks)
+	}
+	return n
+}
+
+// counter begins a step, and returns what adds to its progress.
+func (r run) counter(step string, total int) func(int) {
+	if r.Progress == nil {
+		return func(int) {}
+	}
+	var mu sync.Mutex
+	done := 0
+	r.Progress(step, 0, total)
+	return func(n int) {
+		mu.Lock()
+		defer mu.Unlock()
+		done += n
+		r.Progress(step, done, total)
+	}
+}
+
+// inParallel stops at the first error.
+func inParallel[T any](ctx context.Context, width int, items []T, fn func(context.Context, T) error) (err error) {
+	if width <= 1 {
+		for i := 0; i < len(items) && err == nil; i++ {
+			err = fn(ctx, items[i])
+		}
+		return err
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(width)
+	for _, item := range items {
+		g.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return fn(ctx, item)
+		})
+	}
+	return g.Wait()
+}
