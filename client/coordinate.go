@@ -45,6 +45,7 @@ var wireCodes = []struct {
 	{ErrInvalid, seampb.Error_INVALID_ARGUMENT},
 	{ErrRefused, seampb.Error_REFUSED},
 	{ErrOverloaded, seampb.Error_OVERLOADED},
+	{errRestoring, seampb.Error_CLOSED},
 	{ErrUnavailable, seampb.Error_UNAVAILABLE},
 	{ErrClosed, seampb.Error_UNAVAILABLE},
 }

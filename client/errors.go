@@ -51,6 +51,9 @@ var (
 	ErrClosed = errors.New("client closed")
 )
 
+// errRestoring is an ErrUnavailable that the client does not retry, since a restore takes long.
+var errRestoring = fmt.Errorf("%w", ErrUnavailable)
+
 // IsRetryable reports whether a request that failed with err changed nothing
 // and may succeed if it is made again.
 func IsRetryable(err error) bool {
@@ -72,6 +75,8 @@ func errorOf(e *seampb.Error) error {
 		kind = ErrTooOld
 	case seampb.Error_FUTURE:
 		kind = ErrFuture
+	case seampb.Error_CLOSED:
+		kind = errRestoring
 	case seampb.Error_REFUSED:
 		kind = ErrRefused
 	}
