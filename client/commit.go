@@ -19,7 +19,6 @@ var (
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] would read more than can be kept for its
 	// repeats: 2 MiB, counting both branches and 256 bytes for each key, or 3.6 MiB with its own size. It is also an ErrInvalid.
-	// With no request ID, the same limits apply to the values of the keys that are added to [WithTotal].
 	ErrReadsTooLarge = fmt.Errorf("%w: the transaction reads too much to be kept with its request ID", ErrInvalid)
 	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
 	// which it read could not be fetched. The message says when, and which branch ran. It is also an

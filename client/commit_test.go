@@ -240,6 +240,17 @@ func TestTotalOfAPaddedCounter(t *testing.T) {
 	}
 }
 
+func TestUnnamedTransactionIsNotDeclinedForTheTotalsOfItsOtherBranch(t *testing.T) {
+	c, key := books(t)
+	for _, name := range []string{"b", "u"} {
+		must(c.Put(t.Context(), key(name), make([]byte, client.MaxValueSize)))
+	}
+	txn := client.NewTxn().PutIfAbsent(key("a"), nil).Else().Transfer(key("b"), key("u"), 1, client.WithTotal())
+	if _, err := c.Commit(t.Context(), txn); err != nil {
+		t.Error(err)
+	}
+}
+
 // A LegError is an answer, whose caller believes what the legs of Else found.
 func TestLostReadsDoNotPassForAnAnswer(t *testing.T) {
 	c, key := books(t)

@@ -1098,8 +1098,10 @@ type Sighting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Leg   uint32                 `protobuf:"varint,1,opt,name=leg,proto3" json:"leg,omitempty"`
 	// It has its key only if the leg is a span.
-	Item          *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
-	ValueOmitted  bool  `protobuf:"varint,3,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
+	Item         *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
+	ValueOmitted bool  `protobuf:"varint,3,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
+	// What an omitted value is as a counter, if it is one.
+	Counter       int64 `protobuf:"zigzag64,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1155,13 @@ func (x *Sighting) GetValueOmitted() bool {
 		return x.ValueOmitted
 	}
 	return false
+}
+
+func (x *Sighting) GetCounter() int64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
 }
 
 type TxnReply struct {
@@ -1501,11 +1510,12 @@ const file_api_seampb_legs_proto_rawDesc = "" +
 	"\x05guard\x18\x01 \x03(\x11R\x05guard\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12/\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x12R\acounter\"d\n" +
+	"\acounter\x18\x04 \x01(\x12R\acounter\"~\n" +
 	"\bSighting\x12\x10\n" +
 	"\x03leg\x18\x01 \x01(\rR\x03leg\x12!\n" +
 	"\x04item\x18\x02 \x01(\v2\r.seam.v1.ItemR\x04item\x12#\n" +
-	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\"\xc2\x02\n" +
+	"\rvalue_omitted\x18\x03 \x01(\bR\fvalueOmitted\x12\x18\n" +
+	"\acounter\x18\x04 \x01(\x12R\acounter\"\xc2\x02\n" +
 	"\bTxnReply\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.seam.v1.TxnReply.StatusR\x06status\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.seam.v1.OutcomeR\aoutcome\x12\x10\n" +

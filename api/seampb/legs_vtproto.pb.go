@@ -324,6 +324,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.Leg = m.Leg
 	r.Item = m.Item.CloneVT()
 	r.ValueOmitted = m.ValueOmitted
+	r.Counter = m.Counter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -885,6 +886,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if this.ValueOmitted != that.ValueOmitted {
+		return false
+	}
+	if this.Counter != that.Counter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1821,6 +1825,11 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Counter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Counter)<<1)^uint64((m.Counter>>63))))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ValueOmitted {
 		i--
 		if m.ValueOmitted {
@@ -2385,6 +2394,9 @@ func (m *Sighting) SizeVT() (n int) {
 	}
 	if m.ValueOmitted {
 		n += 2
+	}
+	if m.Counter != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Counter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4417,6 +4429,27 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ValueOmitted = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Counter = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6899,6 +6932,27 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ValueOmitted = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Counter = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -183,12 +183,12 @@ func checkStep(s *seampb.Step) error {
 }
 
 // reportOf says what a step needs of its leg's vote. What is too large for that can be read from the
-// history, except by a repeat, which may come later than that lasts (R32), and except for an add's total.
+// history, except by a repeat, which may come later than that lasts (R32).
 func (p *plan) reportOf(s *seampb.Step) seampb.Leg_Report {
 	switch {
 	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
 		return seampb.Leg_NOTHING
-	case s.WantValue && (len(p.txn.RequestId) > 0 && !p.txn.Generated || p.txn.Whole || s.Kind == seampb.Step_ADD):
+	case s.WantValue && (len(p.txn.RequestId) > 0 && !p.txn.Generated || p.txn.Whole):
 		return seampb.Leg_WHOLE
 	case s.End != nil:
 		return seampb.Leg_NOTHING

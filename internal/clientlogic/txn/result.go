@@ -83,17 +83,18 @@ func (r *reader) itemsOf(l *seampb.Leg) (items []*seampb.Item) {
 }
 
 func (r *reader) report(s *seampb.Step, l *seampb.Leg, result *seampb.StepResult) {
+	var omitted int64
 	for _, seen := range r.outcome.Sightings {
 		if seen.Leg == l.Index {
-			result.Before, result.ValueOmitted = seen.Item, seen.ValueOmitted && s.WantValue
+			result.Before, result.ValueOmitted, omitted = seen.Item, seen.ValueOmitted && s.WantValue, seen.Counter
 		}
 	}
 	if item := result.Before; !s.WantValue && item.GetValue() != nil {
 		result.Before = metadataOf(item)
 	}
 	if s.Kind == seampb.Step_ADD {
-		counter, _ := strconv.ParseInt(string(result.Before.GetValue()), 10, 64) // absent is 0
-		result.Total = counter + s.Delta
+		counter, _ := strconv.ParseInt(string(result.Before.GetValue()), 10, 64) // absent or omitted is 0
+		result.Total = cmp.Or(counter, omitted) + s.Delta
 	}
 }
 

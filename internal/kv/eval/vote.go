@@ -91,11 +91,15 @@ func (a *attempt) pollKey(set *holds.Set, b *ballot, found *seampb.Outcome) (blo
 		}
 	}
 	if l.Report != seampb.Leg_NOTHING && present.Live() {
-		omit := l.Report == seampb.Leg_VALUE && len(present.Value) > maxReportedValue
-		if omit || l.Report == seampb.Leg_METADATA {
+		seen := &seampb.Sighting{Leg: l.Index, ValueOmitted: l.Report == seampb.Leg_VALUE && len(present.Value) > maxReportedValue}
+		if seen.ValueOmitted {
+			seen.Counter, _ = counterOf(present)
+		}
+		if seen.ValueOmitted || l.Report == seampb.Leg_METADATA {
 			present.Value = nil
 		}
-		a.sight(found, &seampb.Sighting{Leg: l.Index, Item: present.Item(), ValueOmitted: omit})
+		seen.Item = present.Item()
+		a.sight(found, seen)
 	}
 	return false, nil
 }
