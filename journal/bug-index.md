@@ -220,7 +220,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Small steps could leave gigabytes on every replica](bug-small-steps-with-large-outcomes.md) | |
 | [A leader passed on data that its own log named as wrong](bug-snapshot-past-a-logged-verdict.md) | |
 | [A dated span delete applied twice after a recovery](bug-span-delete-after-a-recovery.md) | |
-| [A dated span delete loses its answer with a busy key's IDs](bug-span-delete-over-a-busy-key.md) | `span-delete-over-a-busy-key` |
+| [A dated span delete loses its answer with a busy key's IDs](bug-span-delete-over-a-busy-key.md) | |
 | [A span delete went unanswered, and the judge called right answers wrong](bug-span-delete-repeats-waited.md) | |
 | [A copied spare got a fork through its vetting](bug-spare-vouches-for-a-fork.md) | |
 | [A hung disk seemed mended whenever the processor was busy](bug-stalled-disk-seemed-mended.md) | |
@@ -232,7 +232,10 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [One forced removal missed another](bug-suspended-forced-removal.md) | |
 | [Tests that failed on a crowded machine](bug-tests-on-a-crowded-machine.md) | |
 | [A power cut and a restart could cost a sound store](bug-torn-log-was-needed-twice.md) | |
-| [A transaction is declined for the totals of the branch that it does not take](bug-totals-of-the-other-branch.md) | `totals-of-the-other-branch` |
+| [A transaction is declined for the totals of the branch that it does not take](bug-totals-of-the-other-branch.md) | |
+| [One request ID paid three times](bug-redated-id.md) | |
+| [etcd deletes removed values that they never returned](bug-drain.md) | |
+| [Node's etcd3 paid twice](bug-etcd3-paid-twice.md) | |
 | [A trace confirmed a limited caller's guess](bug-trace-confirmed-a-guess.md) | |
 | [Traces took the room of request IDs](bug-traces-took-the-room-of-request-ids.md) | |
 | [Transactions of one age barred each other](bug-transactions-of-one-age.md) | |

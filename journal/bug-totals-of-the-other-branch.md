@@ -4,6 +4,6 @@
 
 **The cause.** An add that wants its total [asks for the whole value](f16-padded-counter.md), and a leg votes before the branch is known.
 
-**It is open,** and no fix was tried. A vote could carry the counter in place of the value, but votes are made as the log is applied, so that changes the protocol.
+**The fix.** A vote that omits a long value carries its counter. The value is then fetched from the history like any other, and only for the branch that ran.
 
-**The test** is `TestUnnamedTransactionIsNotDeclinedForTheTotalsOfItsOtherBranch` in `client`, which is expected to fail.
+**The test** is `TestUnnamedTransactionIsNotDeclinedForTheTotalsOfItsOtherBranch` in `client`, which was expected to fail until then.

@@ -2,6 +2,7 @@
 
 A request ID ages by monotonic time that its range writes in its log, and never by comparing timestamps with a clock. A retry that was born before the
 oldest records is refused, and reported as unknown. One key's records are bounded: IDs that carry a date are forgotten early, and others are refused.
+That bound [has since been replaced](bug-redated-id.md), because a retry that lost its date paid again.
 
 ## The problems
 
