@@ -44,7 +44,8 @@ A response is still lost with its connection, at its deadline, or if its client 
 
 ## The tests
 
-`TestWriteWhoseResponseWouldBeTooLargeChangesNothing` was seen to fail before the fix. `TestEveryMessageIsReturnedOrStays` and `TestConnectionIsNotDroppedForItsReservation` each fail with their guard taken out.
+`TestWriteWhoseResponseWouldBeTooLargeChangesNothing` and `TestEveryMessageIsReturnedOrStays` were seen to fail before the fix. In two runs the second lost 67 and 37 of 120 single keys, and once 30 by spans.
+`TestConnectionIsNotDroppedForItsReservation` and `TestCrowdedConnectionLosesNoResponseThatWasReserved` each fail with their guard taken out.
 
 ## Changed fault tests
 

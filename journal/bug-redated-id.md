@@ -76,7 +76,7 @@ A transfer with an undated ID now stores one record, and not three. Its repeat t
 ## The tests
 
 `TestOneRequestIDPaysOnceWhateverItsDates` fails at 9dd52c34. `TestBusyKeyForgetsNoRequestID` compares every kind of write on a key that spills with the same on one that does not.
-`eval/requests_test.go` has the mark, the doubt and the old records. Seven new mutants take out the guards.
+`eval/requests_test.go` has the mark, the doubt and the old records. Nine new mutants take out the guards.
 
 ## Changed fault tests
 

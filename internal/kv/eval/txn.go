@@ -86,7 +86,7 @@ func (a *attempt) holdOn(l *seampb.Leg, mode seampb.Hold_Mode) holds.Hold {
 }
 
 // resolve drops the attempt's holds, and applies them if it has committed (R26).
-// One that is forged counts as an abort. It cannot be refused, since a recovery would bring it again for ever.
+// One that is forged counts as an abort. It cannot be refused, since a leader would send it again for ever.
 func (a *attempt) resolve(outcome *seampb.Outcome) error {
 	var few [4]holds.Hold
 	taken := a.s.Holds.Take(holds.IDOf(a.w), few[:0])

@@ -75,7 +75,7 @@ func (c *conn) deafen(m *method) {
 	}
 	c.deaf = true
 	for _, call := range c.calls {
-		if call.method == m && !call.answering && !call.changes.Load() {
+		if call.method == m && !call.answering && !call.changes {
 			call.finish(errNotReading)
 		}
 	}

@@ -40,7 +40,6 @@ type Call struct {
 	timeout  time.Duration
 	deadline time.Time   // zero if there is none
 	closed   atomic.Bool // the stream; set under c.mu
-	changes  atomic.Bool // it has called Reserve
 
 	// The rest is guarded by c.mu.
 	in     []byte // received, and not yet taken
@@ -52,6 +51,7 @@ type Call struct {
 	// announced and weight are its parts of the ledger.
 	announced, weight int
 	reservation       memory.Reservation
+	changes           bool // it has called Reserve
 
 	answering bool // the response's headers are sent
 	window    int64

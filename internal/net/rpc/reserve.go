@@ -39,14 +39,16 @@ func reserve(ctx context.Context, bytes int, take func(*memory.Account, int64) (
 	if call == nil {
 		return true
 	}
-	if call.changes.Store(true); bytes == 0 {
-		return true
-	}
 	call.c.mu.Lock()
 	defer call.c.mu.Unlock()
-	if call.reservation.Close(); !call.closed.Load() {
-		call.reservation, ok = take(call.c.ledger.account, int64(bytes))
+	if call.closed.Load() { // perhaps with a status that says that nothing has changed
+		return false
 	}
+	call.reservation.Close()
+	if call.changes = true; bytes == 0 {
+		return true
+	}
+	call.reservation, ok = take(call.c.ledger.account, int64(bytes))
 	return ok
 }
 
@@ -56,7 +58,7 @@ func (call *Call) dropped(size int) *status.Status {
 	switch {
 	case size <= smallMessage || !call.c.crowds():
 		return nil
-	case !call.changes.Load():
+	case !call.changes:
 		return errNotReading
 	case int64(size) > 2*call.reservation.Bytes()+smallAnswer:
 		return errAnswerLost

@@ -15,14 +15,18 @@ import (
 
 // unjudgedWrite tries the nodes in turn, behind the back of the oracle, for which one
 // name is one call.
-func unjudgedWrite(s *Script, w *seampb.Write) (response *seampb.Response) {
+func unjudgedWrite(s *Script, w *seampb.Write) *seampb.Response {
+	return unjudgedRequest(s, &seampb.Request{Write: w})
+}
+
+func unjudgedRequest(s *Script, request *seampb.Request) (response *seampb.Response) {
 	for i := range 100 {
 		n := s.Nodes[i%len(s.Nodes)]
 		if n.Store() == nil {
 			continue
 		}
 		response = nil
-		submit(n, &seampb.Request{Write: w.CloneVT()}, func(r *seampb.Response) { response = r })
+		submit(n, request.CloneVT(), func(r *seampb.Response) { response = r })
 		s.RunUntil(time.Minute, func() bool { return response != nil })
 		if e := response.GetError(); e == nil || e.Code > seampb.Error_UNKNOWN_OUTCOME {
 			break

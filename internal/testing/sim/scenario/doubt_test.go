@@ -1,0 +1,38 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+func TestDoubtfulSpanStaysApartUntilRequestKeepHasPassed(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.RequestKeep, config.Settings.RangeMergeAfter = 5*time.Minute, 10*time.Second
+	s := open(config)
+	defer finish(t, s)
+	do(t, s, "split z~")
+	for phase := seampb.Restoration_CLOSED; phase <= seampb.Restoration_OPEN; phase++ {
+		for _, key := range []string{"", "z~"} {
+			step := &seampb.RestoreStep{Phase: phase, Backup: 1, Doubtful: key != ""}
+			unjudgedRequest(s, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: []byte(key), Restore: step}})
+		}
+	}
+	expect := func(ranges int, doubtful bool) {
+		t.Helper()
+		if got := len(s.Nodes[3].Store().Replicas()); got != ranges {
+			t.Errorf("there are %d ranges, want %d", got, ranges)
+		}
+		for key, want := range map[string]bool{"z}": false, "z~a": doubtful, "z~z": doubtful} {
+			if got := namedAdd(s, key, "new"); (got.Error != nil) != want || want && got.Error.Code != seampb.Error_FORGOTTEN {
+				t.Errorf("%s got %v", key, got)
+			}
+		}
+	}
+	do(t, s, "split z~m", "crash A,B,C kill", "start A,B,C", "join", "run 2s", "leave C", "run 3m", "transfer z~ D")
+	expect(2, true)
+	do(t, s, "run 8m")
+	expect(1, false)
+}
