@@ -1,0 +1,77 @@
+#!/bin/bash
+# Times a salvage and a restore on this machine, and checks that every key comes back with its value and timestamps.
+#
+#   salvage-time.sh ACCOUNTS [flags for seam start]
+#
+# Three nodes take a ledger. Two lose their disks, the third is salvaged, and three new nodes are restored.
+# The clusters take turns in a folder under DATA, and need about 0.8 GB for each million accounts. The files
+# go under FILES, and need 0.2 GB. SEAM names the program, and PORT the first of 12 ports.
+set -euo pipefail
+accounts=$1 seam=${SEAM:-bin/seam} port=${PORT:-7000}
+shift
+flags=("$@") pids=()
+data=$(mktemp -d "${DATA:-${TMPDIR:-/tmp}}/salvage-time.XXXXXX")
+files=$(mktemp -d "${FILES:-/dev/shm}/salvage-time.XXXXXX")
+counters=$(mktemp -d /dev/shm/salvage-time.XXXXXX)
+export SEAM_INSECURE=1 SEAM_ENDPOINTS TIMEFORMAT=%1R
+
+# destroy NODE... kills nodes, and deletes their folders.
+destroy() {
+	for i; do
+		kill -9 "${pids[i]}" || true
+		wait "${pids[i]}" || true
+		unset "pids[i]"
+		rm -rf "${data:?}/$i"
+	done 2>/dev/null
+}
+
+cleanup() {
+	(($? == 0)) || tail -n 5 "$data"/*.log >&2
+	destroy "${!pids[@]}"
+	rm -rf "$data" "$files" "$counters"
+}
+trap cleanup EXIT
+
+# found NODE... starts a cluster, and aims the commands at it.
+found() {
+	SEAM_ENDPOINTS=$(for i; do echo "127.0.0.1:$((port + 2 * i))"; done | paste -sd,)
+	for i; do
+		"$seam" start --insecure --data "$data/$i" --sync-counter-dir "$counters" --machine "machine$i" --join "$SEAM_ENDPOINTS" \
+			--listen "127.0.0.1:$((port + 2 * i))" --http "127.0.0.1:$((port + 2 * i + 1))" "${flags[@]}" >"$data/$i.log" 2>&1 &
+		pids[i]=$!
+	done
+	for _ in {1..50}; do
+		"$seam" init >"$data/init.log" 2>&1 && return
+		sleep 0.2
+	done
+	false
+}
+
+# contents prints a checksum of all keys, values, timestamps and version counts, and how many bytes that covers.
+contents() {
+	local at
+	at=$("$seam" pin create contents --ttl 1h --json | grep -oP '"timestamp":"\K[0-9]+')
+	"$seam" scan "" "" --at "$at" --json | cksum
+}
+
+found 0 1 2
+"$seam" bench ledger --accounts "$accounts" --ranges $((accounts / 200000 + 1)) --rate 5000 --duration 5s --request-ids --json >"$data/ledger.log" 2>&1
+"$seam" check >"$data/check.log" # so the survivor has every write
+before=$(contents)
+destroy 0 1
+
+salvage=$({ time "$seam" salvage --to "$files" --yes >"$data/salvage.log" 2>&1; } 2>&1)
+echo "salvage: $salvage s, to $(du -sh "$files" | cut -f1) of files"
+destroy 2
+
+found 3 4 5
+restore=$({ time "$seam" restore --from "$files" >"$data/restore.log" 2>&1; } 2>&1)
+echo "restore: $restore s. $(grep ^Restored "$data/restore.log")"
+"$seam" open >"$data/open.log"
+"$seam" check >"$data/check.log"
+after=$(contents)
+if [[ $after != "$before" ]]; then
+	echo "WRONG: the contents were $before, and are $after"
+	exit 1
+fi
+echo "$accounts accounts took $(awk "BEGIN { print $salvage + $restore }") s in all, and the contents are the same ($after)"
