@@ -32,6 +32,7 @@ var archives = []struct {
 	has       []string
 }{
 	{"9dd52c34/killed", "aa39abb3a05d8ed8", []string{"holds", "decisions", "open merges", "frozen ranges", "staged files", "unapplied entries"}},
+	{"9dd52c34/frozen", "34c6cb7e82a4c1bc", []string{"holds", "decisions", "open merges", "frozen ranges", "unapplied entries"}},
 	{"9dd52c34/recovered", "6d39da080cd09609", []string{"replicas with gaps", "replicas with traces"}},
 	{"9dd52c34/forced", "f5e8b7c7d3691d8f", []string{"replicas with gaps", "replicas with traces"}},
 }
@@ -174,7 +175,7 @@ func TestPowerCutDuringAnUpgradeIsHarmless(t *testing.T) {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			t.Parallel()
 			d := disk.New()
-			want := unpack(t, archives[0].name, d, "/data")
+			want := unpack(t, archives[step/2%2].name, d, "/data")
 			d.Set(&disk.Trap{After: step, Loss: disk.Loss{Power: true, Luck: float64(step%2) / 2, Seed: uint64(step)}})
 			c := start(t, d, "/data", forever)
 			if d.Wreck() == nil {

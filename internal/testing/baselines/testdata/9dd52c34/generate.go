@@ -3,7 +3,7 @@
 //	out=$PWD/internal/testing/baselines/testdata/9dd52c34 old=$(mktemp -d)
 //	git archive 9dd52c34 | tar -x -C $old && cd $old
 //	mkdir cmd/generate && cp $out/generate.go cmd/generate
-//	go build -o seam ./cmd/seam && go run ./cmd/generate $old/seam $out killed recovered forced
+//	go build -o seam ./cmd/seam && go run ./cmd/generate $old/seam $out killed frozen recovered forced
 //
 // It needs Linux, tar and zstd. Each run saves other bytes, so do not replace the archives.
 package main
@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -97,7 +98,7 @@ func generate(name string) bool {
 		check(r.db.Split(ctx, []byte(key)))
 	}
 	r.work(1, "id/")
-	nodes := map[string]func() []*local.Node{"killed": r.killed, "recovered": r.recovered, "forced": r.forced}[name]()
+	nodes := map[string]func() []*local.Node{"killed": r.killed, "frozen": r.frozen, "recovered": r.recovered, "forced": r.forced}[name]()
 	if nodes == nil {
 		return false
 	}
@@ -233,7 +234,15 @@ func (r *run) killed() []*local.Node {
 		check(err)
 		r.Final[string(item.Key)] = string(item.Value)
 	}
+	return r.dieUnderLoad("merging/", "merging/right", func(f map[string]int) bool { return f["logged merges"] > 0 })
+}
 
+// frozen dies while two accounts are frozen for a merge that no log has decided.
+func (r *run) frozen() []*local.Node {
+	return r.dieUnderLoad("account/4", "account/6", func(f map[string]int) bool { return f["logged merges"] == 0 && f["open merges"] >= 2 })
+}
+
+func (r *run) dieUnderLoad(left, right string, wanted func(found map[string]int) bool) []*local.Node {
 	first := len(r.Requests)
 	load, stop := context.WithCancel(ctx)
 	var wg sync.WaitGroup
@@ -245,11 +254,11 @@ func (r *run) killed() []*local.Node {
 	}
 	wg.Go(func() {
 		for load.Err() == nil {
-			r.db.Split(load, []byte("merging/right"))
-			r.db.Merge(load, []byte("merging/"))
+			r.db.Split(load, []byte(right))
+			r.db.Merge(load, []byte(left))
 		}
 	})
-	ripe := r.killWhenRipe()
+	ripe := r.killWhenRipe(wanted)
 	stop()
 	wg.Wait()
 	for _, q := range r.Requests[first:] {
@@ -263,14 +272,14 @@ func (r *run) killed() []*local.Node {
 	return r.Nodes()
 }
 
-func (r *run) killWhenRipe() (ripe bool) {
+func (r *run) killWhenRipe(wanted func(found map[string]int) bool) (ripe bool) {
 	defer r.each((*local.Node).Kill)
 	for range 12 {
 		time.Sleep(time.Duration(10+rand.IntN(20)) * time.Millisecond)
 		r.each((*local.Node).Pause)
 		time.Sleep(20 * time.Millisecond)
-		f := survey(r.Nodes()[:2])
-		if log.Print(f); min(f["holds"], f["decisions"], f["open merges"], f["frozen ranges"], f["unapplied entries"]) > 0 {
+		f := survey(r.Nodes())
+		if log.Print(f); min(f["holds"], f["decisions"], f["open merges"], f["frozen ranges"], f["unapplied entries"]) > 0 && wanted(f) {
 			return true
 		}
 		r.each((*local.Node).Resume)
@@ -389,6 +398,9 @@ func survey(nodes []*local.Node) map[string]int {
 				count("replicas with gaps", len(p.Lost) > 0)
 				count("replicas with traces", len(p.Traces) > 0)
 				count("replicas", true)
+				for i := p.Index + 1; i <= l.LastIndex(); i++ {
+					count("logged merges", must(raftgroup.ChangeIn(must(l.Entries(nil, i, i+1, 0))[0])).GetCommit() != nil)
+				}
 			})
 			scan(mvcc.Fleeting, func(value []byte) {
 				count("holds", value[0] == 'h')
