@@ -125,12 +125,39 @@ func look(c Cluster, spans []keys.Span, fresh bool, needed time.Duration) (piece
 		rest = max(rest, time.Duration(resp.Rest))
 		return true
 	}
+	if len(spans) > 1 {
+		if spans, err = beginTogether(c, w, spans); err != nil {
+			return nil, 0, err
+		}
+	}
 	for _, w.Span = range spans {
 		if err := c.Walk(w); err != nil {
 			return nil, 0, err
 		}
 	}
 	return pieces, rest, nil
+}
+
+// beginTogether walks the first range of every span at once, and returns what is left of them.
+func beginTogether(c Cluster, w Walk, spans []keys.Span) (left []keys.Span, _ error) {
+	reads := make([]*seampb.Read, len(spans))
+	for i, span := range spans {
+		reads[i] = w.Read(span)
+	}
+	responses, err := c.Ask(reads...)
+	if err != nil {
+		return nil, err
+	}
+	for i, span := range spans {
+		rest, more, err := Remainder(span, responses[i])
+		if err != nil {
+			return nil, err
+		}
+		if w.Take(span, responses[i]); more {
+			left = append(left, rest)
+		}
+	}
+	return left, nil
 }
 
 // divide says which pieces to fence.
