@@ -2715,9 +2715,8 @@ type RoutesResponse struct {
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every store that the routes name.
 	Addresses []*Address `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The cluster's clock, or 0 if the node is unsure of it. Its guess is for a recovery, and may be wrong.
-	Now        int64 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
-	GuessedNow int64 `protobuf:"varint,9,opt,name=guessed_now,json=guessedNow,proto3" json:"guessed_now,omitempty"`
+	// The cluster's clock, or 0 if the node is unsure of it.
+	Now int64 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
 	// The ID of the cluster that these routes are of.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The answer to vouch. A node that is cut off from its cluster gives none.
@@ -2776,13 +2775,6 @@ func (x *RoutesResponse) GetAddresses() []*Address {
 func (x *RoutesResponse) GetNow() int64 {
 	if x != nil {
 		return x.Now
-	}
-	return 0
-}
-
-func (x *RoutesResponse) GetGuessedNow() int64 {
-	if x != nil {
-		return x.GuessedNow
 	}
 	return 0
 }
@@ -3332,19 +3324,18 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\v_high_water\"G\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xc2\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xa7\x02\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x03R\x03now\x12\x1f\n" +
-	"\vguessed_now\x18\t \x01(\x03R\n" +
-	"guessedNow\x12\x18\n" +
+	"\x03now\x18\x03 \x01(\x03R\x03now\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
 	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01\x121\n" +
 	"\n" +
 	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWater\x12*\n" +
 	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocessB\v\n" +
-	"\t_admitted\"\x8d\x01\n" +
+	"\t_admittedJ\x04\b\t\x10\n" +
+	"\"\x8d\x01\n" +
 	"\tHighWater\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x10R\x04mark\x12*\n" +

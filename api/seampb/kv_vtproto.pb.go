@@ -671,7 +671,6 @@ func (m *RoutesResponse) CloneVT() *RoutesResponse {
 	}
 	r := new(RoutesResponse)
 	r.Now = m.Now
-	r.GuessedNow = m.GuessedNow
 	r.Cluster = m.Cluster
 	r.HighWater = m.HighWater.CloneVT()
 	r.Process = m.Process.CloneVT()
@@ -1827,9 +1826,6 @@ func (this *RoutesResponse) EqualVT(that *RoutesResponse) bool {
 		return false
 	}
 	if p, q := this.Admitted, that.Admitted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	if this.GuessedNow != that.GuessedNow {
 		return false
 	}
 	if !this.HighWater.EqualVT(that.HighWater) {
@@ -4139,11 +4135,6 @@ func (m *RoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.GuessedNow != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuessedNow))
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.Admitted != nil {
 		i--
 		if *m.Admitted {
@@ -5255,9 +5246,6 @@ func (m *RoutesResponse) SizeVT() (n int) {
 	}
 	if m.Admitted != nil {
 		n += 2
-	}
-	if m.GuessedNow != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuessedNow))
 	}
 	if m.HighWater != nil {
 		l = m.HighWater.SizeVT()
@@ -10739,25 +10727,6 @@ func (m *RoutesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Admitted = &b
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuessedNow", wireType)
-			}
-			m.GuessedNow = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GuessedNow |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
@@ -16750,25 +16719,6 @@ func (m *RoutesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Admitted = &b
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuessedNow", wireType)
-			}
-			m.GuessedNow = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GuessedNow |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)

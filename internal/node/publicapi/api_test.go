@@ -98,7 +98,7 @@ func TestCallsOverHTTP(t *testing.T) {
 		`transfer {"from":"a","to":"b","amount":70,"min":0,"request_id":"more"}`, `422 "reason":"BELOW_MIN"`,
 		`transfer {"from":"a","to":"b","amount":1,"min":0,"request_id":"rent"}`, `400 "reason":"REQUEST_ID_REUSED"`,
 		`get?key=a`, `200 {"key":"a","value":"30","modified":T,"created":T,"version":"2"}`,
-		`get?key=a&at=1`, `400 "reason":"TIMESTAMP_TOO_OLD"`,
+		`get?key=a&at=9000000000000000000`, `400 "reason":"TIMESTAMP_IN_FUTURE"`,
 		`request-status?request_id=rent`, `200 {"state":"APPLIED","timestamp":T}`,
 		`request-status?request_id=more`, `200 "DECLINED"`,
 		`request-status?request_id=open`, `200 "ABSENT"`,
@@ -181,6 +181,15 @@ func TestLimitsAreCheckedBeforeTheChange(t *testing.T) {
 		`commit {"operations":[{"scan":{"prefix":"q/"}},{"delete_span":{"prefix":"q/"}}]}`, `400 reads too much`,
 		`batch-get {"keys":["q/0","q/1","q/2","q/3","q/4","q/5","q/6","q/7","q/8"]}`, `400 ask for fewer keys`,
 	)
+	// A batch runs only as many transactions as it can answer.
+	take := `{"operations":[{"get":{"key":"q/0"}},{"add":{"key":"taken","amount":1}}]}`
+	_, body := c.call(`batch-commit {"transactions":[` + strings.Repeat(take+",", 11) + take + `]}`)
+	answered := strings.Count(body, `"committed"`)
+	if answered > 8 || answered+strings.Count(body, "OVERLOADED") != 12 {
+		t.Errorf("%d transactions of 12 were answered, in %d bytes", answered, len(body))
+	}
+	c.play(`get?key=taken`, fmt.Sprintf(`200 "value":"%d"`, answered))
+
 	// Every page fits gRPC's default limit, and shows the state at the first.
 	api, req, seen := apipb.NewSeamClient(c.Conn(0)), &apipb.ScanRequest{Prefix: "q/"}, ""
 	for more := true; more; more = req.PageToken != "" {

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 )
-
-var errBatchFull = fail(apipb.Error_OVERLOADED, "the batch has read %d MiB already; send this transaction again", maxAnswer>>20)
 
 func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apipb.TransferResponse, error) {
 	p := forWriting(ctx)
@@ -35,33 +32,40 @@ func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apip
 }
 
 func (s *service) Commit(ctx context.Context, r *apipb.Transaction) (*apipb.CommitResponse, error) {
-	outcome := s.commitEach(ctx, r)[0]
-	if outcome.Error != nil {
-		return nil, failure{outcome.Error}
+	outcomes, err := s.commitEach(ctx, r)
+	if err != nil {
+		return nil, err
+	} else if outcomes[0].Error != nil {
+		return nil, failure{outcomes[0].Error}
 	}
-	return outcome.Committed, nil
+	return outcomes[0].Committed, nil
 }
 
 func (s *service) BatchCommit(ctx context.Context, r *apipb.BatchCommitRequest) (*apipb.BatchCommitResponse, error) {
 	if len(r.Transactions) > maxBatch {
 		return nil, invalid("the batch has %d transactions, and the limit is %d", len(r.Transactions), maxBatch)
 	}
-	return &apipb.BatchCommitResponse{Outcomes: s.commitEach(ctx, r.Transactions...)}, nil
+	outcomes, err := s.commitEach(ctx, r.Transactions...)
+	return &apipb.BatchCommitResponse{Outcomes: outcomes}, err
 }
 
 // commitEach starts a transaction that reads only once there is room for its answer.
-func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction) []*apipb.BatchCommitResponse_Outcome {
+func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction) ([]*apipb.BatchCommitResponse_Outcome, error) {
 	outcomes, held := make([]*apipb.BatchCommitResponse_Outcome, len(requests)), claimFor(ctx)
 	defer held.release()
-	var wg sync.WaitGroup
-	var answered atomic.Int64
-	var noRoom error
+	parsed, reads := make([]*transaction, len(requests)), int64(0)
 	for i, r := range requests {
-		t := parseTransaction(ctx, r)
+		parsed[i] = parseTransaction(ctx, r)
+		reads += parsed[i].room
+	}
+	if err := promiseAnswer(ctx, min(reads, maxAnswer)+int64(len(requests))*outcomeBytes); err != nil {
+		return nil, err
+	}
+	var wg sync.WaitGroup
+	var noRoom error
+	for i, t := range parsed {
 		if t.err == nil && t.room > 0 {
-			if answered.Load() >= maxAnswer {
-				noRoom = errBatchFull
-			} else if noRoom == nil {
+			if noRoom == nil {
 				noRoom = held.reserve(ctx, t.room)
 			}
 			t.err = noRoom
@@ -73,15 +77,13 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 		wg.Add(1)
 		s.c.GoCommit(ctx, t.txn, func(got client.TxnResult, err error) {
 			defer wg.Done()
-			if outcomes[i] = outcomeOf(r, got, err); t.room > 0 {
-				size := min(int64(outcomes[i].SizeVT()), t.room)
-				answered.Add(size)
-				held.giveBack(t.room - size)
+			if outcomes[i] = outcomeOf(requests[i], got, err); t.room > 0 {
+				held.giveBack(max(t.room-int64(outcomes[i].SizeVT()), 0))
 			}
 		}, t.id)
 	}
 	wg.Wait()
-	return outcomes
+	return outcomes, nil
 }
 
 // A transaction has a leg for each condition, and then for each operation of either branch.
@@ -137,7 +139,7 @@ func (t *transaction) add(operation *apipb.Operation) {
 		t.txn.DeleteSpan(span.Start, span.End)
 	case *apipb.Operation_Add_:
 		add := op.Add
-		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min), optionIf(add.ReturnTotal, client.WithTotal()))
+		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min), onlyIf(add.ReturnTotal, client.WithTotal()))
 	default:
 		t.refuse("an operation needs one of get, put, delete, add, scan and delete_span")
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/net/rpc"
 )
 
 const (
@@ -16,11 +17,13 @@ const (
 	maxAnswer = 8 << 20
 	// itemBytes is about what an item takes beside its key and its value.
 	itemBytes = 256
+	// outcomeBytes bounds that of a transaction, but for what it reads.
+	outcomeBytes = 2 << 10
 	// A write waits for room for its answer for up to reserveWithin.
 	reserveWithin, reserveEvery = 2 * time.Second, time.Millisecond
 )
 
-var errNoMemory = fail(apipb.Error_OVERLOADED, "the node holds too many large requests and responses; try again")
+var errNoMemory = fail(apipb.Error_OVERLOADED, "the node has no room for so large a request or answer now; try again")
 
 func sizeOf(item client.Item) int64 { return int64(len(item.Key) + len(item.Value) + itemBytes) }
 
@@ -41,16 +44,27 @@ func (c *claim) take(bytes int64) error {
 	return nil
 }
 
-// reserve comes before a write, and makes room for the largest answer that it could have.
+// reserve comes before a write, and makes room for the most that it could read, within maxAnswer for the call.
 // Most need far less, so it waits for memory that is spare, and pushes nobody out.
 func (c *claim) reserve(ctx context.Context, bytes int64) error {
-	for began := time.Now(); bytes > 0 && !c.account.TakeSpare(bytes); {
+	err := await(ctx, func() bool { return c.bytes.Load()+bytes <= maxAnswer && c.account.TakeSpare(bytes) })
+	if err == nil {
+		c.bytes.Add(bytes)
+	}
+	return err
+}
+
+// promiseAnswer comes before a call's first write, so that its response is not dropped once the claim has ended.
+func promiseAnswer(ctx context.Context, most int64) error {
+	return await(ctx, func() bool { return rpc.ReserveSpare(ctx, int(most/2)) }) // which allows for twice as much
+}
+
+func await(ctx context.Context, room func() bool) error {
+	for began := time.Now(); !room(); {
 		if time.Since(began) > reserveWithin || !sleep.For(ctx, reserveEvery) {
-			c.account.NoteRefusal()
 			return errNoMemory
 		}
 	}
-	c.bytes.Add(bytes)
 	return nil
 }
 

@@ -174,10 +174,10 @@ func floorOf(least *int64) (option client.WriteOption) {
 	return option
 }
 
-// optionIf returns an option, or one that says nothing.
-func optionIf[O any](wanted bool, option O) (none O) {
+// onlyIf returns a value, or the zero one. A zero option says nothing.
+func onlyIf[T any](wanted bool, value T) (none T) {
 	if wanted {
-		return option
+		return value
 	}
 	return none
 }

@@ -107,7 +107,7 @@ func (s *service) Scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 	}
 	resp, size, held := new(apipb.ScanResponse), 0, claimFor(ctx)
 	defer held.release()
-	options := []client.ReadOption{when, client.Limit(limit + 1), optionIf(r.KeysOnly, client.KeysOnly()), optionIf(r.Snapshot, client.Snapshot())}
+	options := []client.ReadOption{when, client.Limit(limit + 1), onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot())}
 	for page, err := range s.c.Pages(ctx, span.Start, span.End, options...) {
 		if err != nil {
 			return nil, failureOf(err)

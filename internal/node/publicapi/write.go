@@ -10,7 +10,7 @@ import (
 func (s *service) Put(ctx context.Context, r *apipb.PutRequest) (*apipb.WriteResponse, error) {
 	p := forWriting(ctx)
 	op := client.OpPut(p.key("key", r.Key, r.KeyBytes), p.value(r.Value, r.ValueBytes),
-		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), optionIf(r.ReturnPrevious, client.WithPrevious()))
+		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -20,7 +20,7 @@ func (s *service) Put(ctx context.Context, r *apipb.PutRequest) (*apipb.WriteRes
 func (s *service) Delete(ctx context.Context, r *apipb.DeleteRequest) (*apipb.WriteResponse, error) {
 	p := forWriting(ctx)
 	op := client.OpDelete(p.key("key", r.Key, r.KeyBytes),
-		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), optionIf(r.ReturnPrevious, client.WithPrevious()))
+		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -28,12 +28,12 @@ func (s *service) Delete(ctx context.Context, r *apipb.DeleteRequest) (*apipb.Wr
 }
 
 func (s *service) write(ctx context.Context, op client.Op, previous bool) (*apipb.WriteResponse, error) {
-	if previous {
-		held := claimFor(ctx)
-		defer held.release()
-		if err := held.reserve(ctx, client.MaxValueSize); err != nil {
-			return nil, err
-		}
+	held, room := claimFor(ctx), onlyIf(previous, int64(client.MaxValueSize))
+	defer held.release()
+	if err := promiseAnswer(ctx, room); err != nil {
+		return nil, err
+	} else if previous && held.reserve(ctx, room) != nil {
+		return nil, errNoMemory
 	}
 	got, err := s.c.Do(ctx, op)
 	if err != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/kv/salvage"
 )
 
 // While it is coordinated, a transaction takes about txnBytes, and txnWeight times what its request does.
@@ -21,6 +22,8 @@ func (st *stream) coordinate(req *seampb.Request) {
 		why = "the node is stopping"
 	}
 	switch {
+	case st.s.ended.Load():
+		st.s.refuse(reqs, out, seampb.Error_REFUSED, salvage.ErrEnded.Error())
 	case why != "":
 		st.s.refuse(reqs, out, seampb.Error_UNAVAILABLE, why)
 	case !st.account.TakeBeside(st.coordinating.Load(), cost):
@@ -46,5 +49,5 @@ func (s *Server) whyNotCoordinate() string {
 	if members == nil || !s.withStore(func(Store) {}) {
 		return "the node's store is not running"
 	}
-	return s.refusal(members.View())
+	return members.View().Refusal()
 }

@@ -31,7 +31,6 @@ import (
 type Store interface {
 	ID() uint64
 	Time() (now int64, sure bool)
-	GuessTime() int64
 	Submit(reqs []*seampb.Request, to Responder)
 	// Witness fills in a word, if the store has one to give.
 	Witness(*seampb.Question, *seampb.Word)

@@ -38,7 +38,6 @@ type fakeStore struct {
 }
 
 func (f *fakeStore) Time() (int64, bool) { return 42, !f.unsure.Load() }
-func (f *fakeStore) GuessTime() int64    { return 42 }
 func (f *fakeStore) Slow() bool          { return false }
 func (f *fakeStore) Lagging() bool       { return false }
 func (f *fakeStore) Hung() bool          { return f.hung.Load() }

@@ -259,7 +259,6 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 		Cluster: members.ClusterID(),
 		Process: members.Process(),
 	}
-	s.withStore(func(st Store) { resp.GuessedNow = st.GuessTime() })
 	view, named := members.View(), map[uint64]bool{}
 	if p := req.Vouch; p != nil && s.serving(members, members.Process().Store) == nil {
 		m, _ := view.Member(p.Store)
