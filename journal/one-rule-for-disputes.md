@@ -36,4 +36,4 @@ Copies that come to agree no longer take back a difference that the log has. The
 | `TestDisputeOverValuesAloneHoldsUpNoTransactionAndNoPut`, `TestDisputedRangeAcknowledgesNoPutThatAReplicaHasNoTimeFor` | `TestDisputeStopsWritesAndTransactionsUntilAReplicaIsKept`; and `expectUndecided` requires a put to be refused too |
 | `TestLeaderInDoubtAcknowledgesNoResolveThatAReplicaHasNoTimeFor` | It now allows no acknowledgement at all, and repeats the Resolves after the dispute. |
 | `TestReplacedDiskLeavesADisputeItsRightReplica`, `TestDisputedRangeOutlastsTwoRestartsInTurn`, `copy_is_no_second_opinion` | They made a replica fall behind by writes during the dispute, which are refused now. The script restores an old disk instead. |
-| those that ended a dispute by a removal or by writes: `dispute_keeps_a_copy`, `wrong_replicas_all_differ`, three in `vouch_test.go`, `TestReplicaWithNoRoomForACopySaysSoAndIsNoDeadEnd`, `TestStoreThatIsSetAsideEndsNoDispute`, the scenario `disputed` | They name the replica to keep. |
+| those that ended a dispute by a removal or by writes: `dispute_keeps_a_copy`, `wrong_replicas_all_differ`, three in `vouch_test.go`, `TestReplicaWithNoRoomForACopySaysSoAndIsNoDeadEnd`, `TestStoreThatIsSetAsideEndsNoDispute`, the scenario `disputed` | They name the replica to keep. A wiped node is no longer refilled during a dispute, so the scenario expects two disputed replicas, and the node's test gets its copy from a voter that has fallen behind. |

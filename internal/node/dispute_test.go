@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
@@ -34,7 +35,7 @@ func misstore(t *testing.T, dir string, key []byte) {
 // about who was right, so the dispute stands until an operator names the replica to keep.
 func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Config{})
+	c := testcluster.Start(t, testcluster.Config{Settings: func(s *settings.Settings) { s.LogMaxEntries = 8 }})
 	kv, key := connect(t, c.Endpoints(), nil), []byte("k")
 	_, err := kv.Put(t.Context(), key, []byte("right"))
 	must(t, err)
@@ -46,7 +47,11 @@ func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 	_, err = c.Admin(0).Drain(t.Context(), &seampb.DrainRequest{})
 	must(t, err)
 	must(t, kv.TransferLeader(t.Context(), key, c.Node(1).StoreID()))
-	c.Wipe(2)
+	for range 100 { // so that node 2 needs a snapshot
+		_, err = kv.Put(t.Context(), []byte("other"), nil)
+		must(t, err)
+		time.Sleep(20 * time.Millisecond)
+	}
 	c.Restart(2)
 	for i := range 3 {
 		eventually(t, "the parties to keep their copies", func() bool {

@@ -322,7 +322,7 @@ func disputedScript() Script {
 			func() error { return r.writeAll(100) },
 			func() error { return r.garble(wrong, blindSpot, insist(put)) },
 			func() error { r.kill(refilled); return errors.Join(refilled.Wipe(), r.start(refilled)) },
-			insist(r.reaches(nodes, disputedGauge, len(nodes))),
+			insist(r.reaches(nodes[:2], disputedGauge, 2)),
 			func() error {
 				ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
 				defer cancel()
