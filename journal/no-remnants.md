@@ -35,6 +35,8 @@ The known-bug test, `TestWrongLeaderIsFoundOutByAReplicaThatNobodyAnswered`, fai
 Several scripts and tests drop all of the right half's messages to one node, and had passed only because a remnant was saved unnoticed. Addressing the answer to the asker's range broke others.
 It is a store's word about a span, which may lie in several ranges, so it now names no range, and all but one of them run unchanged.
 
+Three mutants of the voter's word then survived, since the comparison now waits too and hid them. They name other tests, in which the comparison has ended or plays no part.
+
 ## Changed fault tests
 
 | test | what became of it |

@@ -35,6 +35,9 @@ No script's transcript changed. The traces of 18 seeds in six bands, which hash 
 Five differed at first, all with transactions. The first guess was the order in which blocked writes are retried. It was a line that the conversion of old ranges had just added, which reset the age of every hold at every split.
 The split had left it out. With it put back for the comparison, 17 traces are equal. The last seed damages a disk, and differs between two runs of one binary.
 
+All 155 mutants in these packages and of R12, R16 and R22 were run. `unlimited-scans` survived, as it does at 9dd52c34, and now has a test of its own.
+`TestRestrictionWaitsForAReaderInTheGate` can no longer look at the gate's lock, and gives the restriction 100 ms to overtake the reader. Its mutants are still caught.
+
 Two things differ on purpose. If applying fails, all of that entry's calls are reported as unknown. And a write whose key a split has taken is retried at once, even if its entry had run out of time.
 
 ## What it costs

@@ -3,10 +3,10 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -49,11 +49,22 @@ func TestOnlyANewerReplicaStandsInForTheLastCopy(t *testing.T) {
 	c.run(time.Second)
 	s := c.stores[1]
 	before := s.Replicas()[0].Route.Range.Generation
-	if s.supersedes(keys.Span{}, before) {
+	answers := func() (answered bool) {
+		c.tap = func(b *wire.Batch) {
+			answered = answered || slices.ContainsFunc(b.Messages, func(m *wire.Message) bool { return m.Control.GetCustodyAnswer() != nil })
+		}
+		asker := c.stores[0].workerOf(1)
+		asker.Post(func() {
+			asker.Send(s.ID(), asker.store.env.Control(1, &wire.Control{CustodyQuestion: &wire.Custody{Range: 1, Generation: before}}))
+		})
+		c.run(time.Second)
+		return answered
+	}
+	if answers() {
 		t.Error("it stands in for a replica of its own generation")
 	}
 	c.ask(split("m"))
-	if c.run(time.Second); !s.supersedes(keys.Span{}, before) {
+	if c.run(time.Second); !answers() {
 		t.Error("the two halves do not stand in for the whole")
 	}
 }

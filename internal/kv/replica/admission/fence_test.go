@@ -140,3 +140,22 @@ func TestNodeLendsNoFreedomToALimitedCallersScan(t *testing.T) {
 		}
 	}
 }
+
+type caller struct {
+	nobody
+	unlimited bool
+}
+
+func (c caller) Unlimited() bool { return c.unlimited }
+
+func TestScanIsUnlimitedOnlyForACallerThatMayWriteEveryKey(t *testing.T) {
+	for _, test := range []struct {
+		to               Responder
+		forAnother, want bool
+	}{{caller{unlimited: true}, false, true}, {caller{unlimited: true}, true, false}, {caller{}, false, false}, {nobody{}, false, false}} {
+		c := Call{To: test.to, Request: &seampb.Request{Read: &seampb.Read{Fix: &seampb.Fix{Limited: test.forAnother}}}}
+		if c.unlimited() != test.want {
+			t.Errorf("%+v", test)
+		}
+	}
+}
