@@ -42,8 +42,10 @@ A voter that is merely dead, or whose address has a new store, is not dropped ea
 - `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` fails at 9dd52c34 in both its cases, with a balance of 20.
 - `TestNoQuorumMissesAWriteWhileAMajorityOfDisksSurvives` tries every set of holders, forgetful, gone and heard voters, from two voters to five.
 - In [the model](recovery-model.md), "one restored and one gone" was a limit, and now holds. So do shrinking to two, and two of five restored. It breaks without either new guard, "rest are wide" and "wide is all".
-  Three guards no longer break it when they are taken out: two of the survey's, and learning a commit from a descriptor. They stay, and tests of the store hold them.
+  Two guards no longer break it when they are taken out: "survey afresh" and "learn from descriptors". They stay, and tests of the store hold them.
+  "Survey sees committed" was guessed to be a third, but a sole voter needs it.
 - In 100 seeds of the simulator, 5 storms and 182 of 326 rehearsals ended stranded. Each was salvaged, and the oracle found every acknowledged write.
+- On three real processes with 1,001 ranges and no spare, all had dropped a gone voter 1.0 s after the command. The other two then served after rebooting together. A refusal took 1.3 s.
 
 ## Promises that changed
 
@@ -67,7 +69,7 @@ All of them give up availability to keep P9.
 
 None was mended, since each mend that was found weakens a proof against old disks.
 
-- **`copy-outran-the-newest-disk`** costs a salvage. The counter could pass over a copy's syncs until some range has recorded that copy. But a wide quorum counts the copy before the copy hears of it.
+- **`copy-outran-the-newest-disk`** costs a salvage, which had the last write in one run of its test's story. The counter could pass over a copy's syncs until some range has recorded that copy. But a wide quorum counts the copy before the copy hears of it.
 - **`witness-of-copies-kept-out`** keeps its exit, which is to stop one node for a moment.
 - **Two disks that were restored in separate power cuts** cost a salvage. To forgive the first once it is recorded would miss a second from the same power cut, whose proof comes late.
   To tell the two apart, each trust would have to name the others of its quorum, in records that [are too long already](bug-many-reboots.md).

@@ -216,3 +216,7 @@ is that promise. The store therefore waits for the acknowledgement.
 - A survey is one step, and asks a fixed set of stores. All learn at once that a store is gone, though none has to act on it. At most one is gone.
 - One message at a time is delivered late. A reply that is never counted stands for a lost one.
 - States are told apart by a 63-bit hash.
+
+## Since the stricter count
+
+A gone voter no longer excuses a bare majority, so one restored and one gone is no limit any more. [lost-majority.md](lost-majority.md#the-evidence) has what changed in the model.

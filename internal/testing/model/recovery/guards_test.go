@@ -132,6 +132,7 @@ var removals = []removal{
 	{"excuse gone", excuseGone, scenario{voters: abcde, losable: "A", live: true, budget: budget{gone: 1}}},
 	{"rest are wide", restAreWide, scenario{voters: abc, victims: "A", losable: "B", budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1}}},
 	{"survey first", surveyFirst, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "A", budget: budget{restores: 1, campaigns: 1}}},
+	{"survey sees committed", surveySeesCommitted, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "A", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
 	{"survey by key", surveyByKey, scenario{voters: "A", spare: "B", twoRanges: true, plan: plan(add('B'), joint("AB"), leave),
 		victims: "A", budget: budget{merges: 1, records: 1, restores: 1, campaigns: 1, snapshots: 1}}},
 
@@ -164,7 +165,6 @@ var removals = []removal{
 var spares = []removal{
 	{"learn from descriptors", learnFromDescriptors, scenario{voters: abc, learners: "D", plan: swap, losable: abc, live: true, oneAway: true, budget: budget{gone: 1, writes: 1}}},
 	{"survey afresh", surveyAfresh, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "AB", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
-	{"survey sees committed", surveySeesCommitted, scenario{voters: "A", learners: "B", plan: plan(joint("AB"), leave), victims: "A", budget: budget{restores: 1, campaigns: 2, writes: 1}}},
 	{"split heeds tombstone", splitHeedsTombstone, scenario{voters: abc, learners: "D", plan: swap, planRight: true, live: true, budget: budget{splits: 1, campaigns: 2},
 		opening: opening(agree("Split", 1, "B"), "A sends B up to 1; R: A campaigns in term 2; R: A asks C for its vote; R: A wins; R: A sends B up to 1; R: A commits 1",
 			agree("R: joint(ABD)", 2, "B"), agree("R: leave", 3, "B"))}},
