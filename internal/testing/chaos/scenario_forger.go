@@ -161,9 +161,11 @@ func (f *forger) oddValue(rng *rand.Rand, kind protoreflect.Kind) protoreflect.V
 	case protoreflect.BytesKind:
 		theirs := []byte(f.laneKey(0, "account", rng.Int64N(accountsInLane)))
 		return protoreflect.ValueOfBytes([][]byte{{}, f.ownKey(rng), f.ownKey(rng), []byte(f.near + "~"), theirs, []byte(f.prefix + "~"), {0xff}}[rng.IntN(7)])
+	case protoreflect.StringKind:
+		return protoreflect.ValueOfString(string(f.ownKey(rng)))
 	case protoreflect.Uint32Kind:
 		return protoreflect.ValueOfUint32(uint32(n))
-	case protoreflect.Sint32Kind:
+	case protoreflect.Sint32Kind, protoreflect.Int32Kind:
 		return protoreflect.ValueOfInt32(int32(n))
 	case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
 		return protoreflect.ValueOfUint64(uint64(n))
