@@ -3,14 +3,14 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The five lanes are storms, replays, disks, scenarios and callers. They run side by side, and each takes
+# The six lanes are storms, replays, disks, scenarios, salvages and callers. They run side by side, and each takes
 # about twelve minutes on four cores. Run it from the project's root. The lane disks needs root
 # and strace. OUT gets each run's log, and the evidence of those that fail.
 set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios callers
+(($# > 0)) || set -- storms replays disks scenarios salvages callers
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -53,6 +53,13 @@ disks() {
 scenarios() {
 	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
 		play "$name" scenario "$name"
+	done
+}
+
+salvages() {
+	replay salvage --nodes 4 --duration 90s --largest-value 1400000 --faults kill,replace,pause --salvage
+	for name in reboot two-of-five two-of-three three-of-five old-disk old-disks clock twice; do
+		play "salvage-$name" scenario "salvage-$name"
 	done
 }
 

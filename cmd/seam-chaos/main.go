@@ -124,6 +124,9 @@ func replayCommand() *cobra.Command {
 	// plain storm none. It is off by default, as it needs a special build and slows the nodes. Give it after a change
 	// to what threads share (journal/delayed-threads.md).
 	flags.StringSliceVar(&plan.Threads, "threads", nil, "delay threads at these `sites`, such as holds or replica/read.go:Read")
+	// --salvage has one record judged across a salvage and a restore. It is off by default, as the storm's own load then
+	// runs only in the second half. Give it after a change to either. No gain was measured (journal/restore.md).
+	flags.BoolVar(&plan.Salvage, "salvage", false, "lose two disks halfway, and go on in a cluster that is restored from the salvage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Replay(plan)
 		if err != nil {

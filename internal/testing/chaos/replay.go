@@ -33,6 +33,8 @@ type ReplayPlan struct {
 	LargestValue int
 	// Threads, if there are any, are the sites at which the nodes' threads are delayed.
 	Threads []string
+	// Salvage has the cluster lose two disks halfway. The callers go on in one that is restored from its salvage.
+	Salvage bool
 }
 
 // FurtherFaultNames lists the faults that only a replay has.
@@ -43,6 +45,9 @@ func FurtherFaultNames() []string { return slices.Sorted(maps.Keys(furtherFaults
 func Replay(p ReplayPlan) (Script, error) {
 	if p.Nodes < 1 || len(p.Faults) == 0 || p.LargestValue < 1 {
 		return Script{}, errors.New("a replay needs a node, a fault, and a size for its largest value")
+	}
+	if p.Salvage && p.Nodes < 3 {
+		return Script{}, errors.New("a replay with a salvage needs three nodes or more")
 	}
 	var deck []fault
 	for _, name := range p.Faults {
@@ -56,7 +61,8 @@ func Replay(p ReplayPlan) (Script, error) {
 		}
 		deck = append(deck, one...)
 	}
-	script := Script{nodes: p.Nodes, play: func(r *run) error { return p.play(r, deck) }}
+	script := Script{nodes: p.Nodes}
+	script.play = func(r *run) error { return p.play(r, deck, script) }
 	script.settings = override(StormSettings, []string{"range.max-bytes=128KiB", "range.min-bytes=16KiB", "range.check-every=3s",
 		"history.keep=" + replay.HistoryKeep.String(), "request.keep=" + replay.RequestKeep.String()})
 	if p.has(damageName) {
@@ -77,13 +83,19 @@ func (p ReplayPlan) has(faults ...string) bool {
 	return slices.ContainsFunc(faults, func(name string) bool { return slices.Contains(p.Faults, name) })
 }
 
-func (p ReplayPlan) play(r *run, deck []fault) error {
+func (p ReplayPlan) play(r *run, deck []fault, script Script) error {
 	cfg, err := p.config(r)
 	if err != nil {
 		return err
 	}
-	r.startWorkload()
 	recorder := replay.Start(r.ctx, cfg)
+	if p.Salvage {
+		if err := p.salvageHalfway(r, deck, script, recorder); err != nil {
+			return err
+		}
+		p.Duration = r.now() + p.Duration/2
+	}
+	r.startWorkload()
 	err = errors.Join(r.deal(deck, p.Duration), r.heal(), r.stopDelays())
 	recorder.Stop()
 	sleep(r.ctx, 5*time.Second) // for the writes that were never answered
@@ -106,10 +118,39 @@ func (p ReplayPlan) play(r *run, deck []fault) error {
 	return err
 }
 
+// salvageHalfway loses two disks. The first has been down for a while by the time that the
+// second goes, so the others have all that was committed, and nothing may be lost.
+func (p ReplayPlan) salvageHalfway(r *run, deck []fault, script Script, recorder *replay.Recorder) error {
+	err := errors.Join(r.deal(deck, p.Duration/2), r.heal(), r.awaitWhole())
+	old, victims := r.cluster, r.random(1).Perm(p.Nodes)
+	r.kill(old.Node(victims[0]))
+	sleep(r.ctx, 3*time.Second)
+	if recorder.Stop(); err != nil {
+		return err
+	}
+	sleep(r.ctx, 5*time.Second) // for the writes that were never answered
+	r.kill(old.Node(victims[1]))
+	if _, err := r.salvage(); err != nil {
+		return err
+	}
+	if alarms := r.alarms(p.has(damageName)); len(alarms) > 0 {
+		return errors.New(alarms[0].What)
+	}
+	r.kill(old.Nodes()...)
+	if err := errors.Join(r.restoreInto(script), r.seam(r.ctx, nil, "doubt", "clear", "", "")); err != nil {
+		return err
+	}
+	cfg, err := p.config(r)
+	if err == nil {
+		recorder.Resume(cfg)
+	}
+	return err
+}
+
 func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 	cfg = replay.Config{
 		Endpoints: r.endpoints, TLS: r.secure, Admin: r.goClients[0].Client, Seed: r.cfg.Seed, Began: r.began,
-		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.has("clock-most", "clock-all"),
+		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.Salvage || p.has("clock-most", "clock-all"),
 		Etcd: func(endpoint int, f func(etcdserverpb.KVClient)) {
 			if e := r.etcd[endpoint]; e.withdrawn.TryRLock() {
 				defer e.withdrawn.RUnlock()

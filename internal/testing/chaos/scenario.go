@@ -77,6 +77,16 @@ var Scenarios = []Scenario{
 	{"alone", Manual, oneSize(aloneScript()), "the last replica that is left answers reads of the past by itself, also after a restart"},
 	{"undecided", Manual, withLedger(outage.undecided), "a rebooted node waits for a dead one, which cannot be declared gone, until it returns"},
 
+	// Majorities that are lost for good, under payments, splits and merges.
+	{"salvage-reboot", Quick, oneSize(salvageScript(deadAndRebooted)), "one disk dies and another machine reboots, and a salvage and a restore lose nothing"},
+	{"salvage-two-of-five", System, oneSize(salvageScript(twoOfFive)), "two die after a third fell behind; only what the report names is lost, and no repeat pays twice"},
+	{"salvage-two-of-three", System, oneSize(salvageScript(twoOfThree)), "the same with one survivor; the lost nodes then turn up, and serve no client of the new cluster"},
+	{"salvage-clock", System, oneSize(withSkew(salvageScript(slowSurvivor))), "the same with a survivor whose clock is an hour behind (needs Go)"},
+	{"salvage-three-of-five", Manual, oneSize(salvageScript(threeOfFive)), "the same with ranges that have no replica left"},
+	{"salvage-old-disk", Manual, oneSize(salvageScript(deadAndOldDisk)), "the same with a dead node beside an old copy of a disk"},
+	{"salvage-old-disks", Manual, oneSize(salvageScript(twoOldDisks)), "the same with two old copies"},
+	{"salvage-twice", Manual, oneSize(salvageScript(twoOfFive, twoOfFive)), "the restored cluster loses a majority too"},
+
 	// Threads that are held between two statements.
 	{"threads-gate", Manual, oneSize(threadsScript(gateAim)), "a storm that delays reads between their check and their data"},
 	{"threads-engine", Manual, oneSize(threadsScript(engineAim)), "a storm that delays the engine's cache, buffers and tables"},

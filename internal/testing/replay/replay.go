@@ -95,6 +95,7 @@ type Recorder struct {
 	cfg     Config
 	ctx     context.Context
 	entries []string
+	streams uint64
 	serial  atomic.Int64
 	stopped atomic.Bool
 	callers sync.WaitGroup
@@ -124,7 +125,14 @@ func Start(ctx context.Context, cfg Config) *Recorder {
 	if cfg.OddKeys {
 		r.entries = oddEntries(r.newCaller(0).Rand)
 	}
-	stream := uint64(0)
+	r.Resume(cfg)
+	return r
+}
+
+// Resume sets the callers going after Stop, on a cluster that must hold all that they have written.
+func (r *Recorder) Resume(cfg Config) {
+	r.cfg = cfg
+	r.stopped.Store(false)
 	for _, role := range []struct {
 		callers int
 		pause   time.Duration
@@ -143,8 +151,8 @@ func Start(ctx context.Context, cfg Config) *Recorder {
 		{3, 250 * time.Millisecond, caller.reshape},
 	} {
 		for range role.callers {
-			stream++
-			c := r.newCaller(stream)
+			r.streams++
+			c := r.newCaller(r.streams)
 			r.callers.Go(func() {
 				for !r.stopped.Load() && c.pause(2*role.pause) {
 					role.do(c)
@@ -152,7 +160,6 @@ func Start(ctx context.Context, cfg Config) *Recorder {
 			})
 		}
 	}
-	return r
 }
 
 // Stop waits until each caller has learnt the fate of its last write. The faults must have ended.
