@@ -28,7 +28,7 @@ type salvageService struct {
 func (s salvageService) instance() (*instance, error) {
 	switch in := s.n.instance.Load(); {
 	case in == nil:
-		return nil, status.Error(codes.Unavailable, "the node's store is not running")
+		return nil, status.Error(codes.Aborted, "the node's store is not running")
 	case in.members().ClusterID() == "":
 		return nil, status.Error(codes.FailedPrecondition, "the node is in no cluster")
 	default:
@@ -43,7 +43,7 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 	}
 	d := &salvage.Description{Cluster: in.members().ClusterID(), Boot: in.store.Boot(), Members: map[uint64]string{}}
 	if d.Survivor, err = in.store.Survivor(); err != nil {
-		return nil, err
+		return nil, status.Error(codes.Aborted, err.Error())
 	}
 	view := in.members().View()
 	for _, m := range view.Members {

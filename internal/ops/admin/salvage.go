@@ -106,10 +106,16 @@ func ask[Req, Resp any](ctx context.Context, s *Salvage, addr string,
 	return call(s.client, addr, func(conn *grpc.ClientConn) (Resp, error) { return method(salvage.NewSalvageClient(conn), ctx, req) })
 }
 
+// describe waits for a node whose store is opening, as it does just after an earlier run has ended it.
 func (s *Salvage) describe(ctx context.Context, addr string) (*salvage.Description, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeWithin)
 	defer cancel()
-	return ask(ctx, s, addr, salvage.SalvageClient.Describe, &salvage.DescribeRequest{})
+	for {
+		d, err := ask(ctx, s, addr, salvage.SalvageClient.Describe, &salvage.DescribeRequest{})
+		if Code(err) != codes.Aborted || !sleep.For(ctx, surveyPause) {
+			return d, err
+		}
+	}
 }
 
 // eachSurvivor calls fn for all at once.
