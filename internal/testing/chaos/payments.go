@@ -176,8 +176,9 @@ func (b *books) mayLose(p *payment, key string) bool {
 // mayBeUnknown reports whether a repeat of a payment may be told that its outcome is unknown.
 func (b *books) mayBeUnknown(p *payment) bool {
 	return b.mayLose(p, p.receipts[0]) || slices.ContainsFunc(b.losses, func(l loss) bool {
-		support, _ := l.doubts(p.receipts[0])
-		return p.at == 0 && support != "" || l.lists(p.receipts) && (p.at == 0 || len(l.lossy) > 0)
+		support, until := l.doubts(p.receipts[0])
+		unproven := p.at == 0 || p.kind == namedSweep && until < p.at // a salvage trusts no span delete in a doubtful tail
+		return unproven && support != "" || l.lists(p.receipts) && (p.at == 0 || len(l.lossy) > 0)
 	})
 }
 
@@ -230,7 +231,7 @@ func (b *books) repeat(p *payment, caller int) (outcome string) {
 	switch at, err := b.send(ctx, p, caller); {
 	case errors.Is(err, client.ErrForgotten) && b.mayBeUnknown(p):
 		return "unknown"
-	case err != nil, p.at != 0 && at != p.at:
+	case err != nil, p.at != 0 && at != p.at && !b.mayLose(p, p.receipts[0]): // a deposed leader's tail may have an earlier attempt
 		b.fail("a repeat of %+v was answered at %d: %v", *p, at, err)
 		return "wrong"
 	case p.at == 0:
