@@ -98,6 +98,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A clock that was earlier than the certificates shut its node out](bug-clock-before-the-certificates.md) | |
 | [A Close that outlived a restore left half transfers](bug-close-outlived-a-restore.md) | |
 | [Commands and the console stayed with a revoked node](bug-commands-stayed-with-a-revoked-node.md) | |
+| [A salvage missed the decisions of a range that was being merged away](bug-salvage-missed-merged-decisions.md) | |
 | [A wrong leader was copied over both followers before any check](bug-copied-before-a-check.md) | |
 | [An install could rest on a table that was never sealed](bug-copied-table-was-not-sealed.md) | |
 | [A stranger closed a port with 200 hellos a second](bug-costly-curve.md) | |

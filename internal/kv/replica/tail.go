@@ -17,6 +17,11 @@ func (r *Replica) Replay(b *mvcc.Batch, tail []raftgroup.Entry, visit func(index
 		return nil, fmt.Errorf("range %d has had no leader since the upgrade, and cannot be salvaged yet", r.rangeID)
 	}
 	m, scratch := r.machine.Clone(), new(apply.Scratch)
+	for _, e := range tail { // what a merge brings in is applied data too, and may have decisions
+		if c := e.Change.GetCommit(); c != nil && r.holdsRight(c) {
+			visit(r.raft.Applied().Index, nil, &r.host.Local(c.Right.Id).machine.Clone().Data)
+		}
+	}
 	visit(r.raft.Applied().Index, nil, &m.Data)
 	for _, e := range tail {
 		writes, err := m.Decode(scratch, e.Writes)
