@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -161,9 +162,14 @@ type size struct {
 	least int64
 }
 
+// decimalComma is one that does not group thousands. ParseBytes drops every comma, and so reads 1,5 as 15.
+var decimalComma = regexp.MustCompile(`^0?,|,(\d{0,2}|\d{4,})(\D|$)`)
+
 func (v size) set(text string) error {
 	n, err := humanize.ParseBytes(text)
 	switch {
+	case err == nil && decimalComma.MatchString(text):
+		return fmt.Errorf("%q has a decimal comma: write a point, as in 1.5GiB", text)
 	case err != nil || n > most:
 		return fmt.Errorf("%q is not a size such as 64KiB", text)
 	case int64(n) < v.least:
