@@ -129,6 +129,7 @@ func (e *Endpoint) accept(c *Conn) error {
 	if c.Peer, err = readHello(c); err != nil {
 		if errors.As(err, new(versionError)) {
 			writeHello(c, new(Hello)) // so that the peer can report our version
+			e.port.refusals.Do(func() { e.port.log.Warn("refused a peer", "from", c.RemoteAddr(), "err", err) })
 		}
 		return err
 	}

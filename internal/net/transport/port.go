@@ -36,7 +36,7 @@ type Port struct {
 	certs *certs.Source // nil for plain text
 	log   *slog.Logger
 
-	// refusals limits the warnings about certificates.
+	// refusals limits the warnings about certificates and versions.
 	refusals rate.Sometimes
 
 	// clients is closed once the port has stopped listening, and has handed over every connection that it took.
