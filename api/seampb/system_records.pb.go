@@ -698,7 +698,7 @@ func (x *SystemUpdate_Put) GetIfAbsent() bool {
 	return false
 }
 
-// Trim deletes a prefix's oldest records until the rest fit. It spares those that the update names.
+// Trim deletes a prefix's records until the rest fit, the oldest of its largest group first. It spares those that the update names.
 type SystemUpdate_Trim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`

@@ -8,6 +8,7 @@ package system
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"strings"
 
@@ -63,19 +64,35 @@ func (r Records) Apply(u *seampb.SystemUpdate) (_ Records, changed bool) {
 		next, named[p.Key] = next.put(p), true
 	}
 	for _, t := range u.Trims {
-		excess := next.Under(t.Prefix).Bytes() - int(t.MaxBytes)
-		next = slices.DeleteFunc(next, func(record *seampb.SystemRecord) bool {
-			if excess <= 0 || named[record.Key] || !strings.HasPrefix(record.Key, t.Prefix) {
-				return false
-			}
-			excess -= Records{record}.Bytes()
-			return true
-		})
+		next = next.trim(t, named)
 	}
 	if next.Bytes() > MaxBytes || slices.EqualFunc(r, next, (*seampb.SystemRecord).EqualVT) {
 		return r, false
 	}
 	return next, true
+}
+
+// trim changes r in place. Keys that agree up to their last slash are a group, and the largest group gives up its oldest first.
+func (r Records) trim(t *seampb.SystemUpdate_Trim, spared map[string]bool) Records {
+	under := r.Under(t.Prefix)
+	excess := under.Bytes() - int(t.MaxBytes)
+	if excess <= 0 {
+		return r
+	}
+	sizes, newer := map[string]int{}, map[*seampb.SystemRecord]int{}
+	for _, record := range slices.Backward(under) {
+		group, _ := path.Split(record.Key)
+		newer[record] = sizes[group]
+		sizes[group]++
+	}
+	slices.SortStableFunc(under, func(a, b *seampb.SystemRecord) int { return newer[b] - newer[a] })
+	gone := map[*seampb.SystemRecord]bool{}
+	for _, record := range under {
+		if excess > 0 && !spared[record.Key] {
+			gone[record], excess = true, excess-Records{record}.Bytes()
+		}
+	}
+	return slices.DeleteFunc(r, func(record *seampb.SystemRecord) bool { return gone[record] })
 }
 
 // put changes r in place. It copies the key and the value, which may be part of a large buffer.

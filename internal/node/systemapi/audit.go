@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -72,11 +73,16 @@ func (s *Service) log(message string, e *seampb.AuditEntry) {
 }
 
 // Audit prepares an entry. The function that it returns has that written soon, and never waits.
-// Entries of one minute that agree in all but the address are one, on whichever nodes they are made.
+// Entries of one minute that agree in all but the port are one, on whichever nodes they are made.
 func (s *Service) Audit(trail Trail, id uint64, by *seampb.Actor, action, detail string) (record func()) {
 	e := s.entry(by, action, detail)
 	e.By, e.From = strings.Clone(e.By), strings.Clone(e.From) // they may be part of a request's buffer
-	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, id, e.Time/int64(time.Minute), e.By, action, detail)))
+	group := string(trail)
+	if trail == SpanDeletes { // so that a caller who archives all day pushes out only its own
+		host, _, _ := net.SplitHostPort(e.From)
+		group += fmt.Sprintf("%08x/", uint32(xxhash.Sum64String(e.By+"\n"+host)))
+	}
+	key := fmt.Sprintf("%s%016x", group, xxhash.Sum64(fmt.Appendln(nil, id, e.Time/int64(time.Minute), e.By, action, detail)))
 	return func() {
 		u := &s.unwritten
 		u.mu.Lock()

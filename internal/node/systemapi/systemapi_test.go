@@ -261,6 +261,27 @@ func TestTrailIsBoundedAndImported(t *testing.T) {
 	}
 }
 
+func TestArchivalDoesNotPushOutAnotherCallersDelete(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Secure: true})
+	ctx, admin := t.Context(), seampb.NewSystemClient(dial(t, c, 0, certs.Admin))
+	operator := connect(t, client.Config{Endpoints: c.Endpoints(), TLS: c.TLS(certs.Admin)})
+	archiver := connect(t, client.Config{Endpoints: c.Endpoints(), TLS: c.TLS(certs.Client)})
+	must(operator.DeleteSpan(ctx, []byte("acct/"), []byte("acct0")))
+	for i := range 500 {
+		start := fmt.Appendf(nil, "%03d/%0400d", i, 0)
+		if must(archiver.DeleteSpan(ctx, start, append(start, 'z'))); i%25 == 0 {
+			trailOf(ctx, admin)
+		}
+	}
+	trail := trailOf(ctx, admin)
+	for span, want := range map[string]bool{`["acct/", "acct0")`: true, `["499/`: true, `["000/`: false} {
+		if strings.Contains(trail, span) != want {
+			t.Errorf("%s is in the trail: %v", span, !want)
+		}
+	}
+}
+
 func TestOtherRangesServeWithoutTheFirst(t *testing.T) {
 	t.Parallel()
 	config := sim.Config{Seed: 1, Nodes: 3, Pins: true, Still: true, Settings: settings.Default(), Keys: []string{"z"}}
