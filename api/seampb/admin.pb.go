@@ -31,6 +31,7 @@ const (
 	Finding_FULL             Finding_Effect = 1
 	Finding_UNDER_REPLICATED Finding_Effect = 2
 	Finding_BADLY_SPREAD     Finding_Effect = 3
+	Finding_IN_DOUBT         Finding_Effect = 4
 )
 
 // Enum value maps for Finding_Effect.
@@ -40,12 +41,14 @@ var (
 		1: "FULL",
 		2: "UNDER_REPLICATED",
 		3: "BADLY_SPREAD",
+		4: "IN_DOUBT",
 	}
 	Finding_Effect_value = map[string]int32{
 		"UNAVAILABLE":      0,
 		"FULL":             1,
 		"UNDER_REPLICATED": 2,
 		"BADLY_SPREAD":     3,
+		"IN_DOUBT":         4,
 	}
 )
 
@@ -101,6 +104,8 @@ const (
 	Trouble_REFUSING Trouble_Kind = 9
 	// From any replica: it is not refilled or removed until it has kept a copy of its data, and cannot.
 	Trouble_NO_COPY Trouble_Kind = 10
+	// From leaders: their ranges answer a request ID that has no record with "outcome unknown".
+	Trouble_IN_DOUBT Trouble_Kind = 110
 	// They are WAITING, and have yet to record their own store's restart.
 	Trouble_RESTARTED Trouble_Kind = 170
 )
@@ -119,6 +124,7 @@ var (
 		8:   "DISPUTED",
 		9:   "REFUSING",
 		10:  "NO_COPY",
+		110: "IN_DOUBT",
 		170: "RESTARTED",
 	}
 	Trouble_Kind_value = map[string]int32{
@@ -133,6 +139,7 @@ var (
 		"DISPUTED":   8,
 		"REFUSING":   9,
 		"NO_COPY":    10,
+		"IN_DOUBT":   110,
 		"RESTARTED":  170,
 	}
 )
@@ -2129,22 +2136,23 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12.\n" +
 	"\x06system\x18\x8c\x01 \x01(\v2\x15.seam.v1.SystemStatusR\x06system\x12/\n" +
 	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\x12\x18\n" +
-	"\aversion\x18\" \x01(\rR\aversionJ\x04\b#\x10$\"\xcd\x01\n" +
+	"\aversion\x18\" \x01(\rR\aversionJ\x04\b#\x10$\"\xdb\x01\n" +
 	"\aFinding\x12/\n" +
 	"\x06effect\x18\x01 \x01(\x0e2\x17.seam.v1.Finding.EffectR\x06effect\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
-	"\x06ranges\x18\x04 \x03(\x04R\x06ranges\"K\n" +
+	"\x06ranges\x18\x04 \x03(\x04R\x06ranges\"Y\n" +
 	"\x06Effect\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
-	"\fBADLY_SPREAD\x10\x03\"\x9e\x02\n" +
+	"\fBADLY_SPREAD\x10\x03\x12\f\n" +
+	"\bIN_DOUBT\x10\x04\"\xac\x02\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x12\n" +
-	"\x04term\x18P \x01(\x04R\x04term\"\xa5\x01\n" +
+	"\x04term\x18P \x01(\x04R\x04term\"\xb3\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
@@ -2161,7 +2169,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bDISPUTED\x10\b\x12\f\n" +
 	"\bREFUSING\x10\t\x12\v\n" +
 	"\aNO_COPY\x10\n" +
-	"\x12\x0e\n" +
+	"\x12\f\n" +
+	"\bIN_DOUBT\x10n\x12\x0e\n" +
 	"\tRESTARTED\x10\xaa\x01\"\x83\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +

@@ -588,6 +588,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Complete = m.Complete
 	r.Timeouts = m.Timeouts
 	r.NoCopy = m.NoCopy
+	r.InDoubt = m.InDoubt
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1709,6 +1710,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.InDoubt != that.InDoubt {
+		return false
 	}
 	if this.Unrecorded != that.Unrecorded {
 		return false
@@ -3724,6 +3728,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.OldDisks) > 0 {
 		var pksize2 int
 		for _, num := range m.OldDisks {
@@ -5164,6 +5180,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.InDoubt {
+		n += 3
 	}
 	if m.Unrecorded {
 		n += 3
@@ -10231,6 +10250,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unrecorded", wireType)
@@ -16225,6 +16264,26 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unrecorded", wireType)

@@ -44,7 +44,7 @@ func (r *Replica) newView() *lifecycle.View {
 		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
 		StoredBytes: r.machine.Data.SnapshotBytes(), DataBytes: r.machine.Data.DataBytes(), HistoryBytes: r.machine.Data.GarbageBytes,
-		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(),
+		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(), InDoubt: r.machine.Data.InDoubt(),
 	}
 	r.env.Peers.MayClose(v.Closed)
 	if old := r.View(); old != nil && old.Closed == v.Closed {

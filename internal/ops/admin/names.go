@@ -104,5 +104,5 @@ func FindDown(status *seampb.StatusResponse, name string) (*seampb.NodeStatus, e
 
 // Effect words what a finding means for its ranges.
 func Effect(f *seampb.Finding) string {
-	return [...]string{"unavailable", "full", "under-replicated", "badly spread"}[f.Effect]
+	return [...]string{"unavailable", "full", "under-replicated", "badly spread", "in doubt"}[f.Effect]
 }

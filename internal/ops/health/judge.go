@@ -208,6 +208,9 @@ func (j *judge) judgeServing(rangeID uint64, leader *Node, voters []uint64, shor
 		j.Full++
 		j.find(seampb.Finding_FULL, rangeID, "most of the replicas are on full disks")
 	}
+	if leader.has(seampb.Trouble_IN_DOUBT, rangeID) {
+		j.find(seampb.Finding_IN_DOUBT, rangeID, `new request IDs get "outcome unknown" there. "seam doubt list" shows the spans, and "seam doubt clear" ends that`)
+	}
 	if short {
 		j.find(seampb.Finding_UNDER_REPLICATED, rangeID, cmp.Or(strings.Join(faults, "; "), "more replicas have yet to be added"))
 	}

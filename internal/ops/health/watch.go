@@ -93,6 +93,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 			refusal.term = info.Route.Term
 			lasting = append(lasting, refusal)
 		}
+		if info.InDoubt && info.Route.GetLeader() == store {
+			note(seampb.Trouble_IN_DOUBT, 0, 0, 0)
+		}
 		if info.Full {
 			note(seampb.Trouble_FULL, 0, 0, 0)
 		}

@@ -68,6 +68,8 @@ type View struct {
 	Trusted bool
 	// Serving is set on a leader that has applied an entry of its own term.
 	Serving bool
+	// InDoubt is that of the range's data (R32).
+	InDoubt bool
 	// FrozenDurably is set once the freeze would survive a power cut.
 	FrozenDurably bool
 	// Epoch counts changes of state and bounds, so a background job can tell that
