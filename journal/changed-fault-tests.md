@@ -1025,3 +1025,13 @@ They now name index 1. The test's two demands are as they were. A tester who did
 A follower waits 30 ms for what it lacks, and then refuses, as the brief allows. The test already repeated such a read for ten seconds if the follower lacked the revision. It now does so too if the follower lacks a transaction's Resolve.
 Every answer must still be the model's, and a hold that stays still fails it.
 A tester who did not write the change agreed that the test was wrong, and found it as strict about answers. The script `txn_reads` still fails if a follower does not ask for the Resolve.
+
+## Upgrades
+
+A tester who did not write [these changes](upgrades.md#changed-fault-tests) compared them with 9dd52c34.
+
+| change | verdict |
+| --- | --- |
+| The scenario `upgrade` | Stricter, but for one step. A node went back only once all had the later build, and no longer while the rest had the earlier one. It now does both. Load, settings, pauses and the kill are as they were. |
+| `TestClusterVersionRisesOnlyWhenAllCan` | Stricter. It still waits for the new version on every node, and keeps both refusals of an older build. |
+| Durability of compressed entries in the simulator | As strict. A store counts only if it has synced the whole of an entry that expands to the write's nonce, and other tests leave that off. |

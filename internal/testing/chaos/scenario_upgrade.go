@@ -60,6 +60,7 @@ func (r *run) upgrade(later string, harm func(...*local.Node)) error {
 	}
 	return inOrder(
 		func() error { return sleep(r.ctx, 3*time.Second) },
+		replace(nodes[0], later), replace(nodes[0], earlier),
 		replace(nodes[0], later), replace(nodes[1], later),
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
