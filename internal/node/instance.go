@@ -81,7 +81,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	if id := saved.Identity(); id != nil && cfg.Cluster != "" && id.Cluster != cfg.Cluster {
 		return nil, fmt.Errorf("it is from another cluster: it belongs to %s, and --cluster is %s", id.Cluster, cfg.Cluster)
 	}
-	if err := (membership.Folder{FS: cfg.FS, Dir: cfg.Dir}).RaiseFormat(saved); err != nil {
+	if err := (membership.Folder{FS: cfg.FS, Dir: cfg.Dir}).RaiseFormat(saved, cfg.Settings.NodeMaxVersion); err != nil {
 		return nil, err
 	}
 	in.store, err = store.Start(store.Config{

@@ -135,10 +135,14 @@ func (f Folder) Save(records *Records) error { return writeFile(f.FS, f.Dir, rec
 func (f Folder) Bind(id *Identity) error { return writeFile(f.FS, f.Dir, identityFile, id) }
 
 // RaiseFormat has the builds that wrote earlier files refuse the folder, before they touch its store.
-// It must come before the store is opened.
-func (f Folder) RaiseFormat(s *Saved) error {
+// It must come before the store is opened. most is node.max-version, by which an operator keeps the way back open.
+func (f Folder) RaiseFormat(s *Saved, most int64) error {
 	if s.identity == nil || s.records.Version >= version.Salvage {
 		return nil
+	}
+	if most == int64(version.Transactions) {
+		return fmt.Errorf("%w, %d, where node.max-version keeps it. This upgrade needs a full stop and cannot be taken back: "+
+			"read docs/upgrading.md, and start without that setting", ErrVersion, most)
 	}
 	return f.Bind(s.identity)
 }
