@@ -6,6 +6,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -22,13 +23,6 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 	if data.Holds, err = convertHolds(data.Holds); err != nil {
 		return state, err
 	}
-	if data.DatedSince != 0 { // or it has no dated records, and need not be read
-		if err := undate(b, commit, data, view); err != nil {
-			return state, err
-		}
-	}
-	data.EndDated(b, state.Range.Span())
-
 	// Even a range that lost nothing may lack a record: it dropped its hold on the request ID if the home lost the decision.
 	recovered := max(remains.Forfeited, c.GetRebuilt())
 	if c.GetRebuilt() == unknownTime {
@@ -37,19 +31,36 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 	for _, gap := range old.Lost {
 		recovered = max(recovered, gap.Until)
 	}
-	if data.RaiseDoubt(recovered); recovered <= c.GetForgotten() {
+	data.RaiseDoubt(recovered)
+	if data.DatedSince != 0 || data.RequestsSince != 0 && data.InDoubt() { // or it has none to convert, and need not be read
+		if err := convertRecords(b, commit, data, view, remains.Era); err != nil {
+			return state, err
+		}
+	}
+	if data.EndDated(b, state.Range.Span()); recovered <= c.GetForgotten() {
 		data.ClearDoubt()
 	}
 	return marked(state, nil), nil
 }
 
-// undate copies each dated record to where its request ID alone finds it. The originals expire unread.
-func undate(b *mvcc.Batch, commit func() error, data *eval.State, view *mvcc.View) error {
+// convertRecords copies each dated record to where its request ID alone finds it. The originals expire unread.
+//
+// It also hides the outcome of each transaction from before a recovery, which may have lost some of its writes.
+// Format 13 asked the ranges of those at every repeat. A record does not say which they are.
+func convertRecords(b *mvcc.Batch, commit func() error, data *eval.State, view *mvcc.View, era uint64) error {
 	return view.Records(func(r mvcc.Record) error {
-		if r.ID.Kind != mvcc.DatedRecord || r.Timestamp <= data.DatedThreshold {
+		dated := r.ID.Kind == mvcc.DatedRecord && r.Timestamp > data.DatedThreshold
+		if dated {
+			r = eval.Undate(r)
+		} else if r.ID.Kind != mvcc.NamedRecord || r.Timestamp <= data.RequestThreshold {
 			return nil
 		}
-		if data.PutRequestRecord(b, eval.Undate(r)); b.Large() {
+		if r.ID == eval.TransactionRecordID && oldeval.BeganBefore(r.Data, era) {
+			data.PutRequestRecord(b, eval.UnknownRecord(r.Key, r.Timestamp+1))
+		} else if dated {
+			data.PutRequestRecord(b, r)
+		}
+		if b.Large() {
 			return commit()
 		}
 		return nil

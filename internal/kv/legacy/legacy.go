@@ -54,7 +54,7 @@ func Adopt(e *mvcc.Engine, b *mvcc.Batch, lineage []uint64) (rebuilt int64, err 
 		if err := cmp.Or(decode(value, state), decode(progress[string(key[1:])], remains)); err != nil {
 			return err
 		}
-		remains.Format, remains.Forfeited = Format, lastForfeit(lineage)
+		remains.Format, remains.Forfeited, remains.Era = Format, lastForfeit(lineage), oldpb.Era(len(lineage))
 		state.Legacy, gaps = wire.Encode(remains), append(gaps, remains.Lost...)
 		b.SetMeta(key, wire.Encode(state))
 		return nil

@@ -12,6 +12,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/cli"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/local"
@@ -120,6 +124,27 @@ func TestRecoveryOlderThanRequestKeepLeavesNoDoubt(t *testing.T) {
 	}
 }
 
+func TestStatusShowsDoubtUntilItIsCleared(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	unpack(t, "9dd52c34/forced", vfs.Default, dir)
+	c := start(t, nil, dir, forever)
+	c.WaitStatus("every range to be in doubt", func(s *seampb.StatusResponse) bool {
+		return len(s.Findings) == 1 && s.Findings[0].Effect == seampb.Finding_IN_DOUBT && s.Findings[0].Count == s.Ranges
+	})
+	for _, run := range []struct {
+		args []string
+		want string
+	}{{[]string{"status"}, `IN DOUBT: .* "seam doubt list"`}, {[]string{"doubt", "clear", "", ""}, "no longer in doubt"}} {
+		var out strings.Builder
+		code := cli.Main(append(run.args, "--insecure", "--endpoints", c.Endpoints()[0]), &out, &out)
+		if code != 0 || !regexp.MustCompile(run.want).MatchString(out.String()) {
+			t.Fatalf("seam %q exits with %d, and prints %s", run.args, code, &out)
+		}
+	}
+	c.WaitStatus("no finding", func(s *seampb.StatusResponse) bool { return len(s.Findings) == 0 })
+}
+
 func TestFolderThatARecoveryLeftOutStaysOut(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -141,6 +166,15 @@ func TestFolderThatARecoveryLeftOutStaysOut(t *testing.T) {
 }
 
 // The program of 9dd52c34 refuses a folder, untouched, if the fifth byte of CLUSTER is above 2.
+func firstReleaseOpens(t *testing.T, fs vfs.FS) bool {
+	f, err := fs.Open("/data/node0/CLUSTER")
+	must(t, err)
+	defer f.Close()
+	cluster, err := io.ReadAll(f)
+	must(t, err)
+	return cluster[4] <= 2
+}
+
 func TestFirstReleaseIsShutOutBeforeTheStoreChanges(t *testing.T) {
 	t.Parallel()
 	saved := disk.New()
@@ -151,19 +185,31 @@ func TestFirstReleaseIsShutOutBeforeTheStoreChanges(t *testing.T) {
 		n, err := node.Start(node.Config{FS: d, Dir: "/data/node0", Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)})
 		must(t, err)
 		must(t, n.Close())
-		f, err := d.Wreck().Open("/data/node0/CLUSTER")
-		must(t, err)
-		cluster, err := io.ReadAll(f)
-		must(t, err)
 		_, before := saved.Usage("/data/node0/store")
 		if _, after := d.Wreck().Usage("/data/node0/store"); after != before {
-			if cluster[4] <= 2 {
+			if firstReleaseOpens(t, d.Wreck()) {
 				t.Errorf("by step %d the store has changed, and CLUSTER has not", step)
 			}
 			return
 		}
 	}
 	t.Error("the store never changed")
+}
+
+// The guide of 9dd52c34 says to start a new program like this, so that the old one can return.
+func TestMaxVersionKeepsAnOldFolderAsItIs(t *testing.T) {
+	t.Parallel()
+	d := disk.New()
+	unpack(t, "9dd52c34/killed", d, "/data")
+	cfg := node.Config{FS: d, Dir: "/data/node0", Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler), Settings: settings.Default()}
+	cfg.Settings.NodeMaxVersion = 1
+	n, err := node.Start(cfg)
+	if err == nil {
+		n.Close()
+	}
+	if !errors.Is(err, membership.ErrVersion) || !firstReleaseOpens(t, d) {
+		t.Errorf("the error is %v, and 9dd52c34 opens the folder: %v", err, firstReleaseOpens(t, d))
+	}
 }
 
 var crashEvery = flag.Int("crash-every", 131, "cut the power at every so many steps of an upgrade")

@@ -38,6 +38,15 @@ type request struct {
 	Timestamp int64
 	// Lost means that a recovery gave it up.
 	Declined, Lost bool
+	// unconfirmed marks a transaction from before a recovery. Its record cannot show that all its writes were kept.
+	unconfirmed bool
+}
+
+func (c contents) markUnconfirmed() {
+	for i := range slices.IndexFunc(c.Requests, func(q request) bool { return q.Lost }) {
+		q := &c.Requests[i]
+		q.unconfirmed = q.Kind == "transfer" || q.Kind == "archive"
+	}
 }
 
 // A version is what a key held at a timestamp.
@@ -74,6 +83,7 @@ func unpack(t *testing.T, archive string, disk vfs.FS, dir string) (c contents) 
 			folders = append(folders, name)
 		case path.Base(name) == "contents.json":
 			must(t, json.NewDecoder(files).Decode(&c))
+			c.markUnconfirmed()
 		default:
 			out, err := disk.Create(name, vfs.WriteCategoryUnspecified)
 			must(t, err)
@@ -117,7 +127,7 @@ func (q request) send(ctx context.Context, db *client.Client) (timestamp int64, 
 // answered reports whether a repeat may have such an answer.
 func (q request) answered(timestamp int64, err error) bool {
 	switch {
-	case q.Lost:
+	case q.Lost, q.unconfirmed:
 		return errors.Is(err, client.ErrUnknownOutcome)
 	case q.Declined:
 		return errors.Is(err, client.ErrBelowFloor)

@@ -68,3 +68,9 @@ func (s *State) GiveRemains(r *oldpb.Remains) {
 		r.Traces = append(r.Traces, &oldpb.Trace{Start: t.Start, End: t.End, Name: t.Name, OfKeys: t.OfKeys, Era: t.Era, Timestamp: t.Timestamp})
 	}
 }
+
+// BeganBefore reports whether a record is that of a transaction whose attempt began before an era.
+func BeganBefore(record []byte, era uint64) bool {
+	decided, _, err := decodeOutcome(record)
+	return err == nil && decided.Generation < era
+}

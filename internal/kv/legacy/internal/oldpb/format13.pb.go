@@ -627,7 +627,9 @@ type Remains struct {
 	// These two are added when the store is first opened. The format keeps the encoding from being empty.
 	Format uint32 `protobuf:"varint,110,opt,name=format,proto3" json:"format,omitempty"`
 	// When the cluster's last forfeit began. An idle range has no gap for it yet.
-	Forfeited     int64 `protobuf:"fixed64,111,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	Forfeited int64 `protobuf:"fixed64,111,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	// The era that the cluster's last recovery began.
+	Era           uint64 `protobuf:"varint,112,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *Remains) GetFormat() uint32 {
 func (x *Remains) GetForfeited() int64 {
 	if x != nil {
 		return x.Forfeited
+	}
+	return 0
+}
+
+func (x *Remains) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -2877,13 +2886,14 @@ var File_internal_kv_legacy_internal_oldpb_format13_proto protoreflect.FileDescr
 
 const file_internal_kv_legacy_internal_oldpb_format13_proto_rawDesc = "" +
 	"\n" +
-	"0internal/kv/legacy/internal/oldpb/format13.proto\x12\rseam.format13\"\xc3\x01\n" +
+	"0internal/kv/legacy/internal/oldpb/format13.proto\x12\rseam.format13\"\xd5\x01\n" +
 	"\aRemains\x12&\n" +
 	"\x04lost\x18? \x03(\v2\x12.seam.format13.GapR\x04lost\x12,\n" +
 	"\x06proofs\x18D \x03(\v2\x14.seam.format13.ProofR\x06proofs\x12,\n" +
 	"\x06traces\x18E \x03(\v2\x14.seam.format13.TraceR\x06traces\x12\x16\n" +
 	"\x06format\x18n \x01(\rR\x06format\x12\x1c\n" +
-	"\tforfeited\x18o \x01(\x10R\tforfeited\"y\n" +
+	"\tforfeited\x18o \x01(\x10R\tforfeited\x12\x10\n" +
+	"\x03era\x18p \x01(\x04R\x03era\"y\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

@@ -28,6 +28,7 @@ func (m *Remains) CloneVT() *Remains {
 	r := new(Remains)
 	r.Format = m.Format
 	r.Forfeited = m.Forfeited
+	r.Era = m.Era
 	if rhs := m.Lost; rhs != nil {
 		tmpContainer := make([]*Gap, len(rhs))
 		for k, v := range rhs {
@@ -907,6 +908,9 @@ func (this *Remains) EqualVT(that *Remains) bool {
 		return false
 	}
 	if this.Forfeited != that.Forfeited {
+		return false
+	}
+	if this.Era != that.Era {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2062,6 +2066,13 @@ func (m *Remains) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Forfeited != 0 {
 		i -= 8
@@ -4238,6 +4249,9 @@ func (m *Remains) SizeVT() (n int) {
 	if m.Forfeited != 0 {
 		n += 10
 	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5217,6 +5231,25 @@ func (m *Remains) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Forfeited = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10338,6 +10371,25 @@ func (m *Remains) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Forfeited = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
