@@ -82,6 +82,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [operator-commands](operator-commands.md) | What must be known before a node is drained, removed or declared gone? |
 | [truthful-status](truthful-status.md) | How does one node know why any range cannot serve? |
 | [rebuilding-a-range](rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? |
+| [salvage](salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
 | [lasting-faults](lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
 | [slow-machines](slow-machines.md) | How is a machine that is slow but alive noticed, and avoided, within seconds? |
 | [new-load](new-load.md) | How does a new load get from three servers to all of them? |

@@ -78,7 +78,7 @@ None was mended, since each mend that was found weakens a proof against old disk
 
 ### Deleted with what they tested
 
-Their text is at 9dd52c34. These are the faults that they played, for a salvage to be held to.
+Their text is at 9dd52c34. These are the faults that they played, for a salvage to be held to. [salvage.md](salvage.md#changed-fault-tests) names their successors.
 
 | fault | tests |
 | --- | --- |

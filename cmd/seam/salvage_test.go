@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -165,4 +167,45 @@ func TestSalvageOfALoneNodesCopiedFolder(t *testing.T) {
 		t.Errorf("the report is %+v", r)
 	}
 	s.holds(dir, want)
+}
+
+// An old copy of one folder is salvaged, by two commands at once, and restored. The other two originals then return.
+func TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients(t *testing.T) {
+	t.Parallel()
+	old, s := startCluster(t, local.Config{Nodes: 3})
+	want, dir, survivor := s.fill(), t.TempDir(), old.Node(0)
+	survivor.Kill()
+	copied, err := survivor.Copy()
+	must(t, err)
+	s.ok("put", "g", "only the originals have this")
+	old.Node(1).Kill()
+	old.Node(2).Kill()
+	must(t, errors.Join(survivor.Restore(copied), survivor.ForgetSyncCounter(), survivor.Start(t.Context())))
+	other := s.command("salvage", "--to", dir, "--yes")
+	must(t, other.Start())
+	if _, stderr, code := s.run("salvage", "--to", dir, "--yes"); other.Wait() != nil && code != 0 {
+		t.Fatalf("both commands failed: %s", stderr)
+	}
+	s.holds(dir, want)
+
+	restored, fresh := startCluster(t, local.Config{Nodes: 1})
+	fresh.restore(dir)
+	fresh.ok("open")
+	db, err := client.New(client.Config{Endpoints: restored.Endpoints()})
+	must(t, err)
+	defer db.Close()
+	_, err = db.Put(t.Context(), []byte("g"), []byte("new"))
+	must(t, err)
+
+	must(t, errors.Join(old.Node(1).Start(t.Context()), old.Node(2).Start(t.Context())))
+	eventually(t, "the originals served", func() bool {
+		out, _, _ := through(t, old.Node(1)).run("get", "g")
+		return strings.HasPrefix(out, "only")
+	})
+	fresh.prints("new\n", "get", "g")
+	if got, err := db.Get(t.Context(), []byte("g")); err != nil || string(got.Value) != "new" {
+		t.Errorf("the new cluster's client got %q, %v", got.Value, err)
+	}
+	s.salvage(t.TempDir(), "--yes")
+	through(t, old.Node(1)).fails(1, hasEnded, "get", "g")
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -70,12 +69,9 @@ type settledLegJSON struct {
 var fates = map[salvage.Fate]string{salvage.Undecided: "undecided", salvage.Presumed: "presumed", salvage.Partial: "partial"}
 
 func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
-	r := salvageJSON{Cluster: run.Cluster, Missing: []string{}, Doubtful: []doubtfulSpanJSON{}, Transactions: []attemptJSON{}}
+	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []attemptJSON{}}
 	for _, v := range run.Survivors {
 		r.Nodes = append(r.Nodes, survivorJSON{v.Store, run.Addrs[v.Store]})
-	}
-	for _, addr := range slices.Sorted(maps.Keys(run.Silent)) {
-		r.Missing = append(r.Missing, run.Silent[addr].Error())
 	}
 	for _, s := range result.Sources {
 		if !s.Doubtful() {

@@ -50,6 +50,9 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 		if addr := m.Facts.GetAddr(); addr != "" && m.Status != placement.Gone {
 			d.Members[m.Store] = addr
 		}
+		if m.Status == placement.Live || m.Unusable {
+			d.Live = append(d.Live, m.Store)
+		}
 	}
 	if d.Members[in.id], d.Survivor.Outdated = s.n.addr, view.Outdated != nil; s.n.certs != nil {
 		d.Authorities = s.n.certs.Authorities()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +79,32 @@ func TestSalvageOfACopyDoesNotEndItsOriginals(t *testing.T) {
 	time.Sleep(3 * time.Second) // for them to meet
 	s.expect("before", all[1:]...)
 	s.expectOnly("before", time.Second, all[0])
+}
+
+// The command reaches every node. One of them hears from no other, just as a copy that is kept out.
+func TestSalvageEndsNoOtherSideUnasked(t *testing.T) {
+	t.Parallel()
+	s, all, _, backups := stoppedWithWitnesses(t, 0)
+	s.isolate(all[0])
+	s.start(all[1:]...)
+	s.put("new", all[1:]...)
+	s.startOn(backups, all[0])
+	if _, err := s.operator(all[0]).FindSurvivors(t.Context(), t.TempDir()); err == nil || !strings.Contains(err.Error(), "--endpoints") {
+		t.Errorf("a salvage through the copy would end the originals: %v", err)
+	}
+	s.expectSalvaged("new", all...)
+}
+
+// The operator has agreed to a plan with all three.
+func TestSalvageLeavesOutNoNodeThatItsPlanHad(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	run, err := s.operator(all[0]).FindSurvivors(t.Context(), t.TempDir())
+	must(t, err)
+	all[2].replaceDisk("")
+	s.start(all[2])
+	if err := run.End(t.Context()); err == nil {
+		t.Error("it went on without a store")
+	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -12,10 +13,8 @@ import (
 
 // Replay applies some of the unapplied entries to a copy of a replica that was never started, and returns the copy's data.
 // The batch must not be committed. visit is shown the data as it is at first, with no writes, and after each entry of writes.
+// An entry of an older format shows none of its writes. The data that is returned has the present format.
 func (r *Replica) Replay(b *mvcc.Batch, tail []raftgroup.Entry, visit func(index uint64, _ *wire.Writes, _ *eval.State)) (*eval.State, error) {
-	if r.machine.State.Legacy != nil {
-		return nil, fmt.Errorf("range %d has had no leader since the upgrade, and cannot be salvaged yet", r.rangeID)
-	}
 	m, scratch := r.machine.Clone(), new(apply.Scratch)
 	for _, e := range tail { // what a merge brings in is applied data too, and may have decisions
 		if c := e.Change.GetCommit(); c != nil && r.holdsRight(c) {
@@ -34,14 +33,17 @@ func (r *Replica) Replay(b *mvcc.Batch, tail []raftgroup.Entry, visit func(index
 		} else {
 			_, err = m.Apply(b, scratch, &apply.Entry{Position: e.Position, Change: e.Change, Encoded: e.Writes, Writes: writes})
 		}
+		if err == nil && m.State.Frozen == nil {
+			err = m.ConvertClone(b, e.Change.GetConvert())
+		}
 		if err != nil {
 			return nil, err
 		}
-		if len(writes.GetWrites()) > 0 && m.State.Frozen == nil {
-			visit(e.Index, writes, &m.Data)
+		if e.Writes != nil && m.State.Frozen == nil {
+			visit(e.Index, cmp.Or(writes, new(wire.Writes)), &m.Data)
 		}
 	}
-	return &m.Data, nil
+	return &m.Data, m.ConvertClone(b, &wire.Convert{Rebuilt: r.env.Rebuilt})
 }
 
 func (r *Replica) replayReshape(m *apply.Machine, e raftgroup.Entry) error {

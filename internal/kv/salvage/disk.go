@@ -56,7 +56,7 @@ func (d Disk) failed(s *Source, err error) (*Response, error) {
 }
 
 func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
-	found, seen := &Attempts{}, map[holds.ID]bool{}
+	found, seen := &Attempts{RequestIds: map[uint64][]byte{}}, map[holds.ID]bool{}
 	// A decision is noted when it is made, since the tail may close it too.
 	note := func(table *holds.Table, id holds.ID, index uint64, commit *seampb.TxnCommand) {
 		decision := table.Decision(id)
@@ -67,8 +67,8 @@ func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 			found.Committed = append(found.Committed, decision.CloneVT())
 			return
 		}
-		logged := &Logged{Decision: decision.CloneVT(), Legs: commit.Legs, Index: index}
-		if i := int(commit.HeldId); 0 < i && i <= len(commit.Held) {
+		logged := &Logged{Decision: decision.CloneVT(), Legs: commit.GetLegs(), Index: index}
+		if i := int(commit.GetHeldId()); 0 < i && i <= len(commit.Held) {
 			logged.RequestId = commit.Held[i-1].Key
 		}
 		found.Logged = append(found.Logged, logged)
@@ -79,12 +79,16 @@ func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 		if entry == nil && len(sought) > 0 {
 			unread = found.findRecords(b, s.Span(), sought)
 		}
-		if entry == nil && data.Holds != nil {
+		if len(entry.GetWrites()) == 0 && data.Holds != nil { // which goes for an entry of an older format too
 			for _, id := range data.Holds.DecidedBy(math.MaxInt64) {
 				note(data.Holds, id, index, nil)
 			}
+			for h := range data.Holds.Holds().All() {
+				found.noteID(h.Nonce, h.Leg)
+			}
 		}
 		for _, w := range entry.GetWrites() {
+			found.noteID(w.Nonce, w.Txn.GetLegs()...)
 			switch step := w.Txn; {
 			case step.GetKind() == seampb.TxnCommand_COMMIT:
 				note(data.Holds, holds.IDOf(w), index, step)
@@ -105,6 +109,14 @@ func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 	return found, nil
 }
 
+func (found *Attempts) noteID(nonce uint64, legs ...*seampb.Leg) {
+	for _, l := range legs {
+		if isID(l) && !l.Name.Generated {
+			found.RequestIds[nonce] = l.Key
+		}
+	}
+}
+
 // findRecords adds the decisions of some attempts, as the applied records of request IDs show them.
 func (found *Attempts) findRecords(b *mvcc.Batch, span keys.Span, sought []*seampb.Attempt) error {
 	births := map[uint64]int64{}
@@ -120,6 +132,9 @@ func (found *Attempts) findRecords(b *mvcc.Batch, span keys.Span, sought []*seam
 		outcome := eval.OutcomeIn(r)
 		if born, ok := births[outcome.GetNonce()]; ok && outcome != nil {
 			found.Committed = append(found.Committed, &seampb.Decision{Nonce: outcome.Nonce, Born: born, Outcome: outcome})
+			if r.ID.Kind == mvcc.NamedRecord {
+				found.RequestIds[outcome.Nonce] = slices.Clone(r.Key)
+			}
 		}
 		return nil
 	})

@@ -510,6 +510,8 @@ type Attempts struct {
 	// has no home and no held legs.
 	Committed []*seampb.Decision `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
 	Logged    []*Logged          `protobuf:"bytes,3,rep,name=logged,proto3" json:"logged,omitempty"`
+	// By nonce: the request IDs whose records show those.
+	RequestIds map[uint64][]byte `protobuf:"bytes,5,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Records of request IDs may have expired up to this time.
 	RequestThreshold int64 `protobuf:"fixed64,4,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -563,6 +565,13 @@ func (x *Attempts) GetCommitted() []*seampb.Decision {
 func (x *Attempts) GetLogged() []*Logged {
 	if x != nil {
 		return x.Logged
+	}
+	return nil
+}
+
+func (x *Attempts) GetRequestIds() map[uint64][]byte {
+	if x != nil {
+		return x.RequestIds
 	}
 	return nil
 }
@@ -693,12 +702,17 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\n" +
 	" \x01(\x03R\tliveBytes\x12\x18\n" +
-	"\arefuted\x18\v \x01(\x04R\arefuted\"\xbe\x01\n" +
+	"\arefuted\x18\v \x01(\x04R\arefuted\"\xc9\x02\n" +
 	"\bAttempts\x12#\n" +
 	"\x05holds\x18\x01 \x03(\v2\r.seam.v1.HoldR\x05holds\x12/\n" +
 	"\tcommitted\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\tcommitted\x12/\n" +
-	"\x06logged\x18\x03 \x03(\v2\x17.seam.salvage.v1.LoggedR\x06logged\x12+\n" +
-	"\x11request_threshold\x18\x04 \x01(\x10R\x10requestThreshold\"\x8e\x01\n" +
+	"\x06logged\x18\x03 \x03(\v2\x17.seam.salvage.v1.LoggedR\x06logged\x12J\n" +
+	"\vrequest_ids\x18\x05 \x03(\v2).seam.salvage.v1.Attempts.RequestIdsEntryR\n" +
+	"requestIds\x12+\n" +
+	"\x11request_threshold\x18\x04 \x01(\x10R\x10requestThreshold\x1a=\n" +
+	"\x0fRequestIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x06Logged\x12-\n" +
 	"\bdecision\x18\x01 \x01(\v2\x11.seam.v1.DecisionR\bdecision\x12 \n" +
 	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\x12\x1d\n" +
@@ -725,7 +739,7 @@ func file_internal_kv_salvage_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_kv_salvage_salvage_proto_goTypes = []any{
 	(Support)(0),              // 0: seam.salvage.v1.Support
 	(*Survivor)(nil),          // 1: seam.salvage.v1.Survivor
@@ -735,34 +749,36 @@ var file_internal_kv_salvage_salvage_proto_goTypes = []any{
 	(*Attempts)(nil),          // 5: seam.salvage.v1.Attempts
 	(*Logged)(nil),            // 6: seam.salvage.v1.Logged
 	nil,                       // 7: seam.salvage.v1.Survivor.RemovedEntry
-	(*seampb.Descriptor)(nil), // 8: seam.v1.Descriptor
-	(*wire.Reach)(nil),        // 9: seam.wire.v1.Reach
-	(*wire.Position)(nil),     // 10: seam.wire.v1.Position
-	(*wire.RangeState)(nil),   // 11: seam.wire.v1.RangeState
-	(*seampb.Hold)(nil),       // 12: seam.v1.Hold
-	(*seampb.Decision)(nil),   // 13: seam.v1.Decision
-	(*seampb.Leg)(nil),        // 14: seam.v1.Leg
+	nil,                       // 8: seam.salvage.v1.Attempts.RequestIdsEntry
+	(*seampb.Descriptor)(nil), // 9: seam.v1.Descriptor
+	(*wire.Reach)(nil),        // 10: seam.wire.v1.Reach
+	(*wire.Position)(nil),     // 11: seam.wire.v1.Position
+	(*wire.RangeState)(nil),   // 12: seam.wire.v1.RangeState
+	(*seampb.Hold)(nil),       // 13: seam.v1.Hold
+	(*seampb.Decision)(nil),   // 14: seam.v1.Decision
+	(*seampb.Leg)(nil),        // 15: seam.v1.Leg
 }
 var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	2,  // 0: seam.salvage.v1.Survivor.replicas:type_name -> seam.salvage.v1.Replica
 	7,  // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
-	8,  // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
-	9,  // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
-	9,  // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
+	9,  // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
+	10, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
+	10, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
 	3,  // 5: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
-	10, // 6: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
-	11, // 7: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
+	11, // 6: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
+	12, // 7: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
 	0,  // 8: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
-	12, // 9: seam.salvage.v1.Attempts.holds:type_name -> seam.v1.Hold
-	13, // 10: seam.salvage.v1.Attempts.committed:type_name -> seam.v1.Decision
+	13, // 9: seam.salvage.v1.Attempts.holds:type_name -> seam.v1.Hold
+	14, // 10: seam.salvage.v1.Attempts.committed:type_name -> seam.v1.Decision
 	6,  // 11: seam.salvage.v1.Attempts.logged:type_name -> seam.salvage.v1.Logged
-	13, // 12: seam.salvage.v1.Logged.decision:type_name -> seam.v1.Decision
-	14, // 13: seam.salvage.v1.Logged.legs:type_name -> seam.v1.Leg
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 12: seam.salvage.v1.Attempts.request_ids:type_name -> seam.salvage.v1.Attempts.RequestIdsEntry
+	14, // 13: seam.salvage.v1.Logged.decision:type_name -> seam.v1.Decision
+	15, // 14: seam.salvage.v1.Logged.legs:type_name -> seam.v1.Leg
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }
@@ -776,7 +792,7 @@ func file_internal_kv_salvage_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_salvage_proto_rawDesc), len(file_internal_kv_salvage_salvage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

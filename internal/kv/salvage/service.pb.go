@@ -163,6 +163,8 @@ type Description struct {
 	Survivor *Survivor `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	// The addresses of the stores that the node knows of, unless they are gone.
 	Members map[uint64]string `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those of them that it hears from.
+	Live []uint64 `protobuf:"varint,6,rep,packed,name=live,proto3" json:"live,omitempty"`
 	// As in the manifest.
 	Authorities   [][]byte `protobuf:"bytes,5,rep,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -223,6 +225,13 @@ func (x *Description) GetSurvivor() *Survivor {
 func (x *Description) GetMembers() map[uint64]string {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Description) GetLive() []uint64 {
+	if x != nil {
+		return x.Live
 	}
 	return nil
 }
@@ -746,12 +755,13 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x15api/seampb/legs.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x11\n" +
-	"\x0fDescribeRequest\"\x95\x02\n" +
+	"\x0fDescribeRequest\"\xa9\x02\n" +
 	"\vDescription\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x125\n" +
 	"\bsurvivor\x18\x03 \x01(\v2\x19.seam.salvage.v1.SurvivorR\bsurvivor\x12C\n" +
-	"\amembers\x18\x04 \x03(\v2).seam.salvage.v1.Description.MembersEntryR\amembers\x12 \n" +
+	"\amembers\x18\x04 \x03(\v2).seam.salvage.v1.Description.MembersEntryR\amembers\x12\x12\n" +
+	"\x04live\x18\x06 \x03(\x04R\x04live\x12 \n" +
 	"\vauthorities\x18\x05 \x03(\fR\vauthorities\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

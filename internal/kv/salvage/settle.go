@@ -49,6 +49,8 @@ type attempt struct {
 	// committed is proof of its decision, and logged is a decision without proof.
 	committed *seampb.Decision
 	logged    *Logged
+	// requestID is nil if it has none of its caller's, or that is not known.
+	requestID []byte
 }
 
 // settlement has the parts by their keys.
@@ -71,7 +73,7 @@ func settleAll(parts []examined) (doubts []*Doubt) {
 	}
 	for _, a := range gather(parts) {
 		if d := s.settle(a); d != nil {
-			d.Nonce, d.Born, d.Home, d.RequestID = a.nonce, a.born, a.home, a.requestID()
+			d.Nonce, d.Born, d.Home, d.RequestID = a.nonce, a.born, a.home, a.requestID
 			doubts = append(doubts, d)
 		}
 	}
@@ -83,7 +85,7 @@ func gather(parts []examined) []*attempt {
 		nonce uint64
 		born  int64
 	}
-	all := map[id]*attempt{}
+	all, requestIDs := map[id]*attempt{}, map[uint64][]byte{}
 	find := func(nonce uint64, born int64, home []byte) *attempt {
 		a := all[id{nonce, born}]
 		if a == nil {
@@ -107,7 +109,14 @@ func gather(parts []examined) []*attempt {
 		}
 		for _, l := range p.Attempts.GetLogged() {
 			find(l.Decision.Nonce, l.Decision.Born, l.Decision.Home).logged = l
+			if l.RequestId != nil {
+				requestIDs[l.Decision.Nonce] = l.RequestId
+			}
 		}
+		maps.Copy(requestIDs, p.Attempts.GetRequestIds())
+	}
+	for _, a := range all {
+		a.requestID = requestIDs[a.nonce]
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b *attempt) int { return cmp.Or(cmp.Compare(a.born, b.born), cmp.Compare(a.nonce, b.nonce)) })
 }
@@ -129,12 +138,18 @@ func (s settlement) settle(a *attempt) *Doubt {
 		return s.drop(a)
 	}
 	// A home keeps a decision until every hold is resolved (R30). A doubtful span may have missed either step.
-	if slices.ContainsFunc(a.holds, func(h *seampb.Hold) bool {
-		return stores(h.Leg) && (home != Support_SOUND || s.parts.At(h.Leg.Key).Source.Doubtful())
-	}) {
-		return s.drop(a)
+	least := home
+	for _, l := range a.held() {
+		least = min(least, s.parts.At(l.Key).Source.Support)
 	}
-	return nil
+	switch id := a.requestID; {
+	case least == Support_SOUND || !slices.ContainsFunc(a.held(), stores):
+		return nil
+	case least == Support_UNRECORDED && id != nil && s.parts.At(id).Source.Doubtful():
+		// It has not committed, unless a disk was restored. The span's doubt stops a retry until the operator has ruled that out.
+		return &Doubt{Fate: Undecided, Dropped: a.held()}
+	}
+	return s.drop(a)
 }
 
 // stores reports whether applying a leg may change anything.
@@ -168,16 +183,6 @@ func refute(parts []examined) (cut bool) {
 
 func isID(l *seampb.Leg) bool { return l.Name != nil }
 
-// requestID returns nil if the attempt has none of its caller's, or it is not known.
-func (a *attempt) requestID() []byte {
-	for _, l := range append(a.held(), a.logged.GetLegs()...) {
-		if isID(l) && !l.Name.Generated {
-			return l.Key
-		}
-	}
-	return a.logged.GetRequestId()
-}
-
 // apply gives the attempt's decision to its holds.
 func (s settlement) apply(a *attempt, fate Fate) *Doubt {
 	decision := cmp.Or(a.committed, a.logged.GetDecision())
@@ -195,19 +200,27 @@ func (s settlement) apply(a *attempt, fate Fate) *Doubt {
 	for _, l := range others {
 		for p := range s.parts.Overlapping(spanOf(l)) {
 			seen := slices.ContainsFunc(a.holds, func(h *seampb.Hold) bool { return p.Contains(h.Leg.Key) && h.Leg.Meets(l) })
-			if p.Value.Source.Support < Support_UNRECORDED && !seen {
+			if from := p.Value.Source; from.Support < Support_UNRECORDED && from.Complete < decision.Outcome.GetTimestamp() && !seen {
 				d.Unseen = append(d.Unseen, l)
 				break
 			}
 		}
 	}
+	if len(d.Unseen) > 0 {
+		d.Fate = Partial
+		return s.leaveUnknown(a, d)
+	}
 	return d
 }
 
-// drop leaves the attempt's holds to be dropped, and has a retry told that its outcome is unknown.
+// drop leaves the attempt's holds to be dropped.
 func (s settlement) drop(a *attempt) *Doubt {
-	d := &Doubt{Fate: Undecided, Applied: a.logged.GetLegs(), Dropped: a.held()}
-	if id := a.requestID(); id != nil {
+	return s.leaveUnknown(a, &Doubt{Fate: Undecided, Applied: a.logged.GetLegs(), Dropped: a.held()})
+}
+
+// leaveUnknown has a retry told that its outcome is unknown.
+func (s settlement) leaveUnknown(a *attempt, d *Doubt) *Doubt {
+	if id := a.requestID; id != nil {
 		p := s.parts.At(id)
 		p.Unknown = append(p.Unknown, &Unknown{RequestId: id, Nonce: a.nonce})
 	}

@@ -254,7 +254,7 @@ func (w *wreck) judge(acknowledged bool) string {
 			return "it pays twice"
 		case times == 0 && kept && acknowledged:
 			return "it loses an acknowledged write"
-		case times > 0 && record == nil && !atID.lossy:
+		case times > 0 && record == nil && (atID.support == Support_SOUND || !atID.lossy && !restored): // or its doubt must not be cleared
 			return "a retry would pay twice"
 		case times == 0 && kept && record != nil && eval.OutcomeIn(*record) != nil && !(restored && reported):
 			return "a retry would be told of a write that is missing"

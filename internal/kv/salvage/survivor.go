@@ -30,7 +30,7 @@ func (r *Replica) Follow(state rangestate.State, applied rangestate.Position, ta
 	for _, e := range tail {
 		if e.Change != nil {
 			state = state.Apply(e.Change, e.Position)
-		} else if e.Writes != nil && !applicable(e.Writes) {
+		} else if e.Writes != nil && state.Legacy == nil && !applicable(e.Writes) {
 			break
 		}
 		if last := r.Stages[len(r.Stages)-1]; state.RangeState != last.State || e.Term != last.Term {

@@ -3,11 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +24,8 @@ import (
 const (
 	// describeWithin is how long a node has to show that it has survived.
 	describeWithin = 10 * time.Second
+	// meetWithin is how long nodes that have just started have to hear from each other.
+	meetWithin = 8 * time.Second
 	// endWithin is how long a store has to stop and open again.
 	endWithin = 2 * time.Minute
 	// filesAtOnce is how many files each node works on.
@@ -38,20 +40,65 @@ type Salvage struct {
 	Survivors []*salvage.Survivor
 	// Addrs has the address of every store that is not known to be gone.
 	Addrs map[uint64]string
-	// Silent says why each of the other addresses gave no answer.
-	Silent map[string]error
 
+	silent      map[string]error
 	client      *Client
 	to          string
 	authorities [][]byte
 	// reachedAt is where each survivor answered, which need not be the address that it advertises.
 	reachedAt map[uint64]string
-	boots     map[uint64]uint64
+	answers   map[uint64]*salvage.Description
 }
 
 // FindSurvivors asks the endpoints, and every node that any answer names. It changes nothing. to is the destination of the files.
+//
+// A copy of a folder names its originals' addresses, and they may be a cluster that is in use. So a node
+// that gossip does not link to the endpoints is ended only if the operator has named it.
 func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error) {
-	s := &Salvage{client: c, to: to, Addrs: map[uint64]string{}, Silent: map[string]error{}, reachedAt: map[uint64]string{}, boots: map[uint64]uint64{}}
+	for began := time.Now(); ; {
+		s, err := c.findSurvivors(ctx, to)
+		if err != nil {
+			return nil, err
+		}
+		apart := s.unlinked()
+		if len(apart) == 0 {
+			return s, nil
+		} else if time.Since(began) > meetWithin || !sleep.For(ctx, meetWithin/20) {
+			return nil, fmt.Errorf("nothing was changed: the endpoints do not hear from %s, which answer, so one side is cut off or runs on copies; "+
+				"to end both sides, name them all in --endpoints", strings.Join(apart, ", "))
+		}
+	}
+}
+
+// unlinked returns the addresses of the survivors with running replicas that no endpoint hears from, even through others.
+func (s *Salvage) unlinked() (addrs []string) {
+	linked := map[uint64]bool{}
+	var link func(store uint64)
+	link = func(store uint64) {
+		if !linked[store] {
+			linked[store] = true
+			for _, heard := range s.answers[store].GetLive() {
+				link(heard)
+			}
+		}
+	}
+	for store, addr := range s.reachedAt {
+		if slices.Contains(s.client.endpoints, addr) {
+			link(store)
+		}
+	}
+	for _, v := range s.Survivors {
+		if !linked[v.Store] && !v.Ended && len(v.Replicas) > 0 {
+			addrs = append(addrs, s.reachedAt[v.Store])
+		}
+	}
+	return addrs
+}
+
+func (c *Client) findSurvivors(ctx context.Context, to string) (*Salvage, error) {
+	s := &Salvage{
+		client: c, to: to, Addrs: map[uint64]string{}, silent: map[string]error{}, reachedAt: map[uint64]string{}, answers: map[uint64]*salvage.Description{},
+	}
 	var asked []string
 	for next := c.endpoints; len(next) > 0; {
 		answers, failures := make([]*salvage.Description, len(next)), make([]error, len(next))
@@ -61,8 +108,10 @@ func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error)
 		}
 		wg.Wait()
 		for i, addr := range next {
-			if failures[i] != nil {
-				s.Silent[addr] = failures[i]
+			if Code(failures[i]) == codes.PermissionDenied {
+				return nil, failures[i]
+			} else if failures[i] != nil {
+				s.silent[addr] = failures[i]
 			} else if err := s.take(addr, answers[i], len(asked) == 0); err != nil {
 				return nil, err
 			}
@@ -71,10 +120,19 @@ func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error)
 		next = slices.DeleteFunc(s.addresses(), func(addr string) bool { return slices.Contains(asked, addr) })
 	}
 	if len(s.Survivors) == 0 {
-		return nil, cmp.Or(append(slices.Collect(maps.Values(s.Silent)), errors.New("there are no endpoints"))...)
+		return nil, fmt.Errorf("no endpoint has a store to salvage: %s", strings.Join(s.Missing(), "; "))
 	}
 	slices.SortFunc(s.Survivors, func(a, b *salvage.Survivor) int { return cmp.Compare(a.Store, b.Store) })
 	return s, ctx.Err()
+}
+
+// Missing says why each node that was asked, and is no survivor, takes no part.
+func (s *Salvage) Missing() []string {
+	reasons := []string{}
+	for _, addr := range slices.Sorted(maps.Keys(s.silent)) {
+		reasons = append(reasons, s.silent[addr].Error())
+	}
+	return reasons
 }
 
 func (s *Salvage) addresses() []string { return slices.Compact(slices.Sorted(maps.Values(s.Addrs))) }
@@ -85,16 +143,16 @@ func (s *Salvage) take(addr string, d *salvage.Description, isEndpoint bool) err
 	case d.Cluster != s.Cluster && isEndpoint:
 		return fmt.Errorf("the endpoints are in two clusters, %s and %s", s.Cluster, d.Cluster)
 	case d.Cluster != s.Cluster:
-		s.Silent[addr] = fmt.Errorf("%s: the node is in cluster %s", addr, d.Cluster)
-	case s.boots[store] == 0:
-		s.Survivors, s.reachedAt[store], s.boots[store] = append(s.Survivors, d.Survivor), addr, d.Boot
+		s.silent[addr] = fmt.Errorf("%s: the node is in cluster %s", addr, d.Cluster)
+	case s.answers[store] == nil:
+		s.Survivors, s.reachedAt[store], s.answers[store] = append(s.Survivors, d.Survivor), addr, d
 		s.authorities = append(s.authorities, d.Authorities...)
 		for member, at := range d.Members {
-			if member == store || s.boots[member] == 0 {
+			if member == store || s.answers[member] == nil {
 				s.Addrs[member] = at
 			}
 		}
-	case s.boots[store] != d.Boot:
+	case s.answers[store].Boot != d.Boot:
 		return fmt.Errorf("%s and %s run on copies of one folder: stop the one that is not wanted", s.reachedAt[store], addr)
 	}
 	return nil

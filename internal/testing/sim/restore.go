@@ -137,7 +137,8 @@ func (c *Cluster) knock(goOn func() bool, loading *bool) {
 	})
 }
 
-func (c *Cluster) requireItems(want map[string]*seampb.Item) {
+// items reads every key, behind the oracle's back.
+func (c *Cluster) items() map[string]*seampb.Item {
 	got := map[string]*seampb.Item{}
 	for key, more := []byte(nil), true; more && c.err == nil; more = len(key) > 0 {
 		response := c.unjudged(&seampb.Request{Read: &seampb.Read{Key: key, Shape: seampb.Read_SCAN}}, progressLimit, nil).Wait()
@@ -148,7 +149,11 @@ func (c *Cluster) requireItems(want map[string]*seampb.Item) {
 			got[string(item.Key)] = item
 		}
 	}
-	if !maps.EqualFunc(got, want, (*seampb.Item).EqualVT) {
+	return got
+}
+
+func (c *Cluster) requireItems(want map[string]*seampb.Item) {
+	if got := c.items(); !maps.EqualFunc(got, want, (*seampb.Item).EqualVT) {
 		c.Failf("the restored cluster holds %d keys, not the %d of the files, or other versions", len(got), len(want))
 	}
 }

@@ -27,7 +27,10 @@ type Result struct {
 // One seed in auditedSeeds has the audit, which makes it slower.
 const auditedSeeds = 3
 
-// Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault.
+// salvagedSeeds is the share of the runs that end in a salvage.
+const salvagedSeeds = 0.15
+
+// Run makes a cluster from a seed, and puts it through a few storms, and perhaps a lasting fault or a salvage.
 func Run(seed uint64, log Log) Result {
 	mix := mixOf(seed)
 	config := mix.configure(randomConfig(seed))
@@ -48,6 +51,10 @@ func Run(seed uint64, log Log) Result {
 	}
 	if c.err == nil && (mix.endures || !config.Damage && c.chance(0.5)) {
 		c.endure()
+	}
+	if c.err == nil && !config.Damage && !config.Mistakes && c.chance(salvagedSeeds) {
+		c.Pace = rough
+		c.endInSalvage(newStorm(c, backups))
 	}
 	counts := c.Close()
 	return Result{seed, c.Err(), c.Hash(), counts}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -133,7 +134,7 @@ func (s *salvaged) vouchesFor(key []byte, least salvage.Support) bool {
 	})
 }
 
-// judge has the oracle take what a restored cluster holds for the last reads of the old one, as far as the salvage vouches for it.
+// judge has the oracle take what the files hold for the last reads of the cluster, as far as the salvage vouches for it.
 func (s *salvaged) judge(least salvage.Support) {
 	c, items := s.c, s.items()
 	for _, key := range c.config.Keys {
@@ -172,7 +173,7 @@ func (c *Cluster) SalvageLosslessly() {
 	}
 }
 
-// endInSalvage is a storm in which up to three nodes die, others reboot, and the rest are ended under the load.
+// endInSalvage is a storm in which up to three nodes die, others reboot, and the rest are ended under the load. Half go on to a restore.
 func (c *Cluster) endInSalvage(s *storm) {
 	defer c.catch()
 	c.Logf("a storm that ends in a salvage")
@@ -209,6 +210,12 @@ func (c *Cluster) endInSalvage(s *storm) {
 	default:
 		if files.judge(salvage.Support_NONE); slices.ContainsFunc(files.Sources, func(s *salvage.Source) bool { return s.Support < salvage.Support_UNRECORDED }) {
 			c.Failf("a majority has survived, and the salvage does not see it\n%s", files)
+		}
+	}
+	if c.err == nil && c.chance(0.5) {
+		restored := files.restore(placement.Replication)
+		if restored.Close(); restored.Err() != nil {
+			c.Failf("in the restored cluster, %w", restored.Err())
 		}
 	}
 }

@@ -25,6 +25,19 @@ func (m *Machine) Convert(engine *mvcc.Engine, b *mvcc.Batch, commit func() erro
 	return err
 }
 
+// ConvertClone is Convert for a Clone, frozen or not, whose batch is never committed.
+func (m *Machine) ConvertClone(b *mvcc.Batch, c *wire.Convert) error {
+	if c == nil || m.State.Legacy == nil {
+		return nil
+	}
+	view, err := b.Pin(m.span, m.Data.Tombstones)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return m.takeLegacy(legacy.Convert(b, func() error { return nil }, view, &m.Data, m.State, c))
+}
+
 func (m *Machine) applyLegacy(b *mvcc.Batch, e *Entry) error {
 	err := m.takeLegacy(legacy.Apply(b, &m.Data, m.State, e.Encoded))
 	m.Data.Holds.Arrived(e.Now)

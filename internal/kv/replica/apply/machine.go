@@ -53,7 +53,9 @@ func (m *Machine) setState(s rangestate.State) { m.State, m.span = s, s.Range.Sp
 func (m *Machine) Clone() *Machine {
 	c := &Machine{rangeID: m.rangeID}
 	c.Install(m.State, m.Data)
-	c.Data.Holds = m.Data.Holds.Clip(m.span)
+	if m.State.Legacy == nil { // or the table is only ever replaced, and has fields that Clip would drop
+		c.Data.Holds = m.Data.Holds.Clip(m.span)
+	}
 	return c
 }
 

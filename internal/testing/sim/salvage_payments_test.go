@@ -1,0 +1,311 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/kv/salvage"
+)
+
+const lanes = "abcdefghijkl"
+
+// Two nodes of five fail under transactions, splits and merges, some time after a third has fallen behind. Either both die,
+// or one only reboots. Every transaction is then repeated in the restored cluster. In some runs the
+// survivors' clocks are all an hour behind, and in some it all happens twice.
+func TestRepeatsAfterASalvageAreAnsweredTruly(t *testing.T) {
+	t.Parallel()
+	counts := eachSalvageSeed(t, *salvageSeeds+2, func(seed uint64) *Cluster {
+		d := newDisaster(seed)
+		d.spread()
+		if d.strike(seed%4 == 0, seed%3 == 0); seed%6 == 5 && d.err == nil {
+			d.spread()
+			d.strike(false, false)
+		}
+		return d.Cluster
+	})
+	if counts.Stores[divided] == 0 {
+		t.Error("no transaction was divided")
+	}
+}
+
+const divided = "transactions divided"
+
+// A disaster is judged by the keys that it leaves, since the oracle allows no write to be lost.
+type disaster struct {
+	// Cluster is the latest to be restored.
+	*Cluster
+	callers  []*Coordinator
+	payments []*payment
+	open     int
+	salvages []*salvaged
+	// work is one request of the load.
+	work func()
+}
+
+func newDisaster(seed uint64) *disaster {
+	config := Config{Seed: seed, Nodes: 5, Settings: settings.Default(), Keys: []string{"a"}}
+	config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
+	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 16<<20, 1<<20
+	d := &disaster{Cluster: New(config)}
+	d.work = func() { d.pay() }
+	return d
+}
+
+// A payment writes keys that no other does, so their versions tell how often each leg has applied.
+type payment struct {
+	*seampb.Txn
+	own []string
+	// result is the last that any call has had, and err is its latest call's.
+	result *seampb.TxnResult
+	err    error
+	// nonce is that of the attempt whose record a repeat has found.
+	nonce uint64
+}
+
+// lose has two nodes fail under the load, and goes on with the cluster that is restored from a salvage.
+func (d *disaster) lose(oneReboots, slowClocks bool) {
+	var trio []*Node
+	for _, store := range pick(d.Cluster, d.Ranges()...).Voters() {
+		trio = append(trio, d.byID[store].node)
+	}
+	d.rnd.Shuffle(len(trio), func(i, j int) { trio[i], trio[j] = trio[j], trio[i] })
+	lost, lagging := trio[:2], trio[2:3]
+	others := slices.DeleteFunc(d.running(), func(n *Node) bool { return slices.Contains(lost, n) })
+	if slowClocks {
+		for _, n := range others {
+			n.Skew = -time.Hour
+		}
+	}
+
+	d.load(300*time.Millisecond, 2*time.Millisecond)
+	d.Partition(lagging, d.Nodes)
+	d.Partition(d.Nodes, lagging)
+	d.load(pick(d.Cluster, 0, time.Second, 5*time.Second), 50*time.Millisecond)
+	d.Partition(lost, others) // their last words reach only each other
+	d.Partition(others, lost)
+	d.load(100*time.Millisecond, 2*time.Millisecond)
+	for i, n := range lost {
+		n.Crash(PowerLoss)
+		n.retired = i == 0 || !oneReboots
+	}
+	for _, n := range d.Nodes {
+		n.heal()
+	}
+	d.load(pick(d.Cluster, 0, 3*time.Second), 100*time.Millisecond) // a survivor may still lead, and log a Commit
+	files := d.salvage()
+	if files == nil {
+		return
+	}
+	restored := files.restore(5)
+	d.Close()
+	d.Cluster, d.open, d.salvages = restored, 0, append(d.salvages, files)
+	d.hire()
+}
+
+func (d *disaster) strike(oneReboots, slowClocks bool) {
+	if d.lose(oneReboots, slowClocks); d.err != nil {
+		return
+	}
+	d.judge(false, oneReboots)
+	for range 20 {
+		d.pay()
+		d.reshape()
+		d.RunFor(100 * time.Millisecond)
+	}
+	d.repeatAll()
+	d.judge(true, oneReboots)
+	if oneReboots { // the operator knows that nothing is missing
+		d.clearDoubt()
+		d.repeatAll()
+		d.judge(true, true)
+		for _, p := range d.payments {
+			if p.err != nil && p.Date == 0 && !d.reported(p, salvage.Undecided) { // a date can still refuse it
+				d.Failf("%v is not reported, and has no answer though the doubt was cleared: %w", p.own, p.err)
+			}
+		}
+	}
+}
+
+func (d *disaster) repeatAll() {
+	d.finish()
+	for _, p := range d.payments {
+		d.RunUntil(settleLimit, func() bool { return d.open < 16 })
+		d.call(p)
+	}
+}
+
+// reported reports whether a salvage has listed the payment with one of some fates.
+func (d *disaster) reported(p *payment, fates ...salvage.Fate) bool {
+	return slices.ContainsFunc(d.salvages, func(s *salvaged) bool {
+		return slices.ContainsFunc(s.Doubts, func(doubt *salvage.Doubt) bool {
+			own := func(l *seampb.Leg) bool { return slices.Contains(p.own, string(l.Key)) }
+			return slices.Contains(fates, doubt.Fate) && (string(doubt.RequestID) == string(p.RequestId) || slices.ContainsFunc(doubt.Dropped, own))
+		})
+	})
+}
+
+// lacksListedCommit reports whether a salvage knew that the very attempt which has committed may lack a leg.
+// One that had finished leaves nothing to tell that by.
+func (d *disaster) lacksListedCommit(p *payment) bool {
+	return slices.ContainsFunc(d.salvages, func(s *salvaged) bool {
+		return slices.ContainsFunc(s.Doubts, func(doubt *salvage.Doubt) bool {
+			return doubt.Nonce == p.nonce && len(doubt.Dropped)+len(doubt.Unseen) > 0
+		})
+	})
+}
+
+// mayLack reports whether a salvage has said that a key may lack a write at some time, which is 0 if it is not known.
+func (d *disaster) mayLack(key string, at int64, least salvage.Support) bool {
+	return slices.ContainsFunc(d.salvages, func(s *salvaged) bool {
+		source := s.source([]byte(key))
+		return source.Support < least && (at == 0 || at > source.Complete)
+	})
+}
+
+func (d *disaster) judge(repeated, lossless bool) {
+	d.finish()
+	items := d.items()
+	for _, p := range d.payments {
+		var applied []int64
+		at := p.result.GetTimestamp()
+		listed, unexplained, atRisk := d.reported(p, salvage.Undecided, salvage.Partial), false, false
+		for _, key := range p.own {
+			mayLack := d.mayLack(key, at, salvage.Support_UNRECORDED)
+			applied, unexplained, atRisk = append(applied, items[key].GetVersion()), unexplained || items[key] == nil && !mayLack, atRisk || mayLack
+		}
+		least, most := slices.Min(applied), slices.Max(applied)
+		if !repeated && least < most {
+			d.counts.note(divided)
+		}
+		switch {
+		case most > 1:
+			d.Failf("the legs of %v have applied %v times, and its date is %d", p.own, applied, p.Date)
+		case at != 0 && (unexplained || lossless && least == 0), repeated && p.err == nil && least == 0 && d.lacksListedCommit(p):
+			d.Failf("%v is said to be done, and its legs have applied %v times", p.own, applied)
+		case least < most && (lossless || unexplained && !listed):
+			d.Failf("the legs of %v have applied %v times, and nothing says so", p.own, applied)
+		case repeated && p.err != nil && !(listed && (at == 0 || atRisk)) && !d.mayLack(string(p.RequestId), at, salvage.Support_SOUND):
+			d.Failf("a repeat of %v, which the salvage left alone: %w", p.own, p.err)
+		}
+	}
+}
+
+func (d *disaster) spread() {
+	for _, lane := range lanes[1:] {
+		d.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte{byte(lane)}}})
+	}
+	d.RunFor(20 * time.Second) // for the ranges to spread
+	d.hire()
+	d.Pace.Link.Odds, d.Pace.Link.Worst = pick(d.Cluster, 0, 0.05), 100*time.Millisecond
+}
+
+// hire replaces the callers.
+func (d *disaster) hire() {
+	d.callers = nil
+	for range 8 {
+		d.callers = append(d.callers, d.NewCoordinator("caller"))
+	}
+}
+
+func (d *disaster) finish() {
+	if !d.RunUntil(settleLimit, func() bool { return d.open == 0 }) {
+		d.Failf("%d calls are not answered", d.open)
+	}
+	d.Settle()
+}
+
+// load works for a while. Now and then a caller pauses, or the ranges change.
+func (d *disaster) load(length, every time.Duration) {
+	for end := d.now + length; d.now < end && d.err == nil; d.RunFor(d.between(every/10, every)) {
+		if d.work(); d.chance(0.01) {
+			d.reshape()
+		} else if d.chance(0.003) {
+			pick(d.Cluster, d.callers...).pausedUntil = d.now + d.between(time.Second, 10*time.Second)
+		}
+	}
+}
+
+func (d *disaster) reshape() {
+	i := 1 + d.rnd.IntN(len(lanes)-1)
+	op := &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte{lanes[i]}}
+	if d.chance(0.5) {
+		op = &seampb.RangeOp{Kind: seampb.RangeOp_MERGE, Key: []byte{lanes[i-1]}, Boundary: op.Key}
+	}
+	d.Do(&seampb.Request{RangeOp: op}, time.Second, nil)
+}
+
+func (d *disaster) pay() *payment {
+	p := &payment{Txn: new(seampb.Txn)}
+	for _, i := range d.rnd.Perm(len(lanes))[:1+d.rnd.IntN(3)] {
+		key := fmt.Appendf(nil, "%c/%d", lanes[i], len(d.payments))
+		p.own = append(p.own, string(key))
+		p.Then = append(p.Then, &seampb.Step{Kind: pick(d.Cluster, seampb.Step_PUT, seampb.Step_ADD), Key: key, Delta: 1})
+		if d.chance(0.2) {
+			p.Then = append(p.Then, &seampb.Step{Kind: seampb.Step_ADD, Key: fmt.Appendf(nil, "%c/account", lanes[i]), Delta: 1})
+		} else if d.chance(0.05) {
+			p.Then = append(p.Then, &seampb.Step{Kind: seampb.Step_DELETE, Key: fmt.Appendf(nil, "%s/", key), End: fmt.Appendf(nil, "%s0", key)})
+		}
+	}
+	p.RequestId = []byte(pick(d.Cluster, p.own...))
+	if d.chance(0.3) {
+		p.RequestId = fmt.Appendf(nil, "%c/id%d", lanes[d.rnd.IntN(len(lanes))], len(d.payments))
+	}
+	if d.chance(0.5) {
+		p.Date = d.Clock()
+	}
+	d.payments = append(d.payments, p)
+	d.call(p)
+	return p
+}
+
+func (d *disaster) call(p *payment) {
+	d.open++
+	co := pick(d.Cluster, d.callers...)
+	co.logic.Run(p.Txn, &payer{d, co, p, d.now + time.Minute})
+}
+
+// A payer is a txn.Caller.
+type payer struct {
+	d        *disaster
+	co       *Coordinator
+	p        *payment
+	deadline time.Duration
+}
+
+func (c *payer) Send(w *seampb.Write, then func(*seampb.Response, error)) {
+	c.co.send(&seampb.Request{Write: w}, nil, c.deadline-c.d.now, c.overhear(then))
+}
+
+func (c *payer) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
+	c.co.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, c.deadline-c.d.now, c.overhear(then))
+}
+
+func (c *payer) overhear(then func(*seampb.Response, error)) func(*seampb.Response, error) {
+	return func(response *seampb.Response, err error) {
+		if reply := response.GetTxn(); reply.GetStatus() == seampb.TxnReply_REPLAY {
+			c.p.nonce = reply.Outcome.Nonce
+		}
+		then(response, err)
+	}
+}
+
+func (c *payer) Expired() error {
+	if c.d.now >= c.deadline {
+		return errOver
+	}
+	return nil
+}
+
+func (c *payer) Done(result *seampb.TxnResult, err error) {
+	c.d.open--
+	if c.p.err = err; err == nil {
+		c.p.result = result
+	}
+}
