@@ -65,4 +65,4 @@ The new judge was wrong twice, each time about one payment in 3,400. Both were t
 Two things are less strict than before.
 
 - A repeat of a finished transfer may get its first answer although a leg is lost, if the report names that leg's span and time. Traces made that "unknown", and they are gone.
-- The replay loses its disks once, and its callers stop before the second goes, since they must move to other clients. The storm's own load runs only afterwards. The scenarios lose disks under load.
+- The replay loses its disks once, and its callers stop before the second goes, since they must move to other clients. The storm's own load runs only afterwards, and `node.dead-after` is a minute. The scenarios lose disks under load.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/testing/checker"
 	"github.com/seamkv/seam/internal/testing/replay"
 )
@@ -65,6 +66,9 @@ func Replay(p ReplayPlan) (Script, error) {
 	script.play = func(r *run) error { return p.play(r, deck, script) }
 	script.settings = override(StormSettings, []string{"range.max-bytes=128KiB", "range.min-bytes=16KiB", "range.check-every=3s",
 		"history.keep=" + replay.HistoryKeep.String(), "request.keep=" + replay.RequestKeep.String()})
+	if p.Salvage { // or the first disk would be replaced before the second is lost
+		script.settings = override(script.settings, []string{"node.dead-after=1m"})
+	}
 	if p.has(damageName) {
 		script.settings = append(script.settings, damageSetting)
 	}
@@ -122,16 +126,22 @@ func (p ReplayPlan) play(r *run, deck []fault, script Script) error {
 // second goes, so the others have all that was committed, and nothing may be lost.
 func (p ReplayPlan) salvageHalfway(r *run, deck []fault, script Script, recorder *replay.Recorder) error {
 	err := errors.Join(r.deal(deck, p.Duration/2), r.heal(), r.awaitWhole())
-	old, victims := r.cluster, r.random(1).Perm(p.Nodes)
-	r.kill(old.Node(victims[0]))
-	sleep(r.ctx, 3*time.Second)
-	if recorder.Stop(); err != nil {
+	rg, undescribed := r.goClients[0].Describe(r.ctx, []byte(replay.EntryPrefix))
+	if err := errors.Join(err, undescribed); err != nil {
+		recorder.Stop()
 		return err
 	}
+	old := r.cluster
+	victim := func(i int) *local.Node { return old.Node(slices.Index(r.endpoints, rg.Replicas[i].Addr)) }
+	r.kill(victim(0))
+	sleep(r.ctx, 3*time.Second)
+	recorder.Stop()
 	sleep(r.ctx, 5*time.Second) // for the writes that were never answered
-	r.kill(old.Node(victims[1]))
-	if _, err := r.salvage(); err != nil {
+	r.kill(victim(1))
+	if report, err := r.salvage(); err != nil {
 		return err
+	} else if len(report.Doubtful) == 0 {
+		return errors.New("no range had lost its majority")
 	}
 	if alarms := r.alarms(p.has(damageName)); len(alarms) > 0 {
 		return errors.New(alarms[0].What)
