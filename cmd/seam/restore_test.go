@@ -123,6 +123,10 @@ func TestRestoreOfASalvage(t *testing.T) {
 	s.mentions("is open", "open")
 	s.mentions("is open", "open")
 	s.fails(1, "already been restored", "restore", "--from", dir)
+	eventually(t, "the audit trail had the restore and the opening", func() bool {
+		trail := s.ok("audit")
+		return strings.Contains(trail, " restore ") && strings.Contains(trail, " open ")
+	})
 	app, err := client.New(client.Config{Endpoints: c.Endpoints()})
 	must(t, err)
 	defer app.Close()
@@ -178,6 +182,7 @@ func TestRestoreRefusesBadFilesAndThenTakesGoodOnes(t *testing.T) {
 	s.fails(1, "no such file", "restore", "--from", filepath.Join(dir, "elsewhere"))
 	s.fails(2, "empty", "restore", "--from", "")
 	s.fails(1, "no report", "doubt", "report")
+	s.fails(1, "has not been restored", "open")
 	s.fails(3, "", "get", "000/000000")
 
 	must(t, os.WriteFile(data, sound, 0o600))

@@ -163,6 +163,15 @@ func (r *payer) applied() map[string]bool {
 	return has
 }
 
+// harm says where a disaster may cost writes.
+type harm int
+
+const (
+	noLoss    harm = iota
+	lostDisks      // in spans that have lost their majority
+	oldDisk        // in any doubtful span
+)
+
 // losses is what a salvage's report admits to.
 type losses struct {
 	Doubtful []struct {
@@ -175,29 +184,40 @@ type losses struct {
 	}
 }
 
-// spanMayLack reports whether a write is in a span that has lost its majority, and after the time that is given for it.
-func (l losses) spanMayLack(key string, at int64) bool {
+// spanMayLack reports whether a write is in a span that was harmed, and after the time that is given for it.
+func (l losses) spanMayLack(key string, at int64, h harm) bool {
 	for _, s := range l.Doubtful {
 		if s.Start <= key && (s.End == "" || key < s.End) {
-			return s.Support != "unrecorded" && (at == 0 || at > s.Until)
+			return (h == oldDisk || s.Support != "unrecorded") && (at == 0 || at > s.Until)
 		}
 	}
 	return false
 }
 
-func (l losses) stateOf(key string) string {
+func (l losses) lists(key string) bool {
 	for _, txn := range l.Transactions {
 		for _, leg := range txn.Legs {
 			if leg.Key == key {
-				return leg.State
+				return true
 			}
 		}
 	}
-	return ""
+	return false
+}
+
+// checkLegs requires that each leg which the report lists is in the state that it gives.
+func (l losses) checkLegs(t *testing.T, has map[string]bool) {
+	for _, txn := range l.Transactions {
+		for _, leg := range txn.Legs {
+			if own := strings.Count(leg.Key, "/") == 2; own && leg.State != "unseen" && has[leg.Key] != (leg.State == "applied") {
+				t.Errorf("the report is wrong about %s: %+v", leg.Key, txn)
+			}
+		}
+	}
 }
 
 // judge requires that the report explains each missing leg of a payment that was acknowledged, or has another leg.
-func (l losses) judge(t *testing.T, sent []*payment, has map[string]bool, lossless bool) {
+func (l losses) judge(t *testing.T, sent []*payment, has map[string]bool, h harm) {
 	acknowledged, lost := map[string]int{}, 0
 	for _, p := range sent {
 		if p.at != 0 {
@@ -205,12 +225,8 @@ func (l losses) judge(t *testing.T, sent []*payment, has map[string]bool, lossle
 		}
 		due := p.at != 0 || slices.ContainsFunc(p.keys, func(key string) bool { return has[key] })
 		for _, key := range p.keys {
-			state := l.stateOf(key)
-			if state == "applied" && !has[key] || state == "dropped" && has[key] {
-				t.Errorf("the report wrongly says that %s was %s: %+v", key, state, *p)
-			}
 			if due && !has[key] {
-				if lost++; lossless || state == "" && !l.spanMayLack(key, p.at) {
+				if lost++; h == noLoss || !l.lists(key) && !l.spanMayLack(key, p.at, h) {
 					t.Errorf("%s is missing, and should not be: %+v", key, *p)
 				}
 			}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -40,25 +41,25 @@ func lag(n *local.Node) {
 var disasters = []struct {
 	name     string
 	from, to int
-	lossless bool
+	harm     harm
 	strike   func(s shell, n []*local.Node, dir string)
 }{
-	{"death and reboot", 3, 3, true, func(s shell, n []*local.Node, _ string) {
+	{"death and reboot", 3, 3, noLoss, func(s shell, n []*local.Node, _ string) {
 		killAtOnce(n[0], n[1])
 		boot(s.T, n[1])
 	}},
-	{"death and reboot beside a laggard", 3, 1, true, func(s shell, n []*local.Node, _ string) {
+	{"death and reboot beside a laggard", 3, 1, noLoss, func(s shell, n []*local.Node, _ string) {
 		lag(n[2])
 		killAtOnce(n[0], n[1])
 		boot(s.T, n[1])
 		must(s.T, n[2].Start(s.Context()))
 	}},
-	{"power cut kills one of five", 5, 3, true, func(s shell, n []*local.Node, _ string) {
+	{"power cut kills one of five", 5, 3, noLoss, func(s shell, n []*local.Node, _ string) {
 		killAtOnce(n...)
 		boot(s.T, n[1:]...)
 	}},
-	{"lone node", 1, 5, true, func(shell, []*local.Node, string) {}},
-	{"interrupted commands", 3, 1, true, func(s shell, n []*local.Node, dir string) {
+	{"lone node", 1, 5, noLoss, func(shell, []*local.Node, string) {}},
+	{"interrupted commands", 3, 1, noLoss, func(s shell, n []*local.Node, dir string) {
 		for i := range 8 {
 			first, second := s.command("salvage", "--yes", "--to", dir), s.command("salvage", "--yes", "--to", dir)
 			must(s.T, first.Start())
@@ -72,18 +73,34 @@ var disasters = []struct {
 			must(s.T, n[i%3].Start(s.Context()))
 		}
 	}},
-	{"two of three", 3, 1, false, func(_ shell, n []*local.Node, _ string) { killAtOnce(n[0], n[1]) }},
-	{"two of three beside a laggard", 3, 1, false, func(s shell, n []*local.Node, _ string) {
+	{"pause", 3, 1, noLoss, func(s shell, n []*local.Node, dir string) {
+		n[0].Pause()
+		s.salvage(dir, "--yes")
+		n[0].Resume()
+		time.Sleep(2 * time.Second) // whatever it acknowledges now is not in the files
+		n[0].Kill()
+	}},
+	{"death beside an old disk", 3, 1, oldDisk, func(s shell, n []*local.Node, _ string) {
+		n[1].Kill()
+		old, err := n[1].Copy()
+		must(s.T, errors.Join(err, n[1].Start(s.Context())))
+		lag(n[2])
+		killAtOnce(n[0], n[1])
+		must(s.T, n[1].Restore(old))
+		boot(s.T, n[1], n[2])
+	}},
+	{"two of three", 3, 1, lostDisks, func(_ shell, n []*local.Node, _ string) { killAtOnce(n[0], n[1]) }},
+	{"two of three beside a laggard", 3, 1, lostDisks, func(s shell, n []*local.Node, _ string) {
 		lag(n[2])
 		killAtOnce(n[0], n[1])
 		must(s.T, n[2].Start(s.Context()))
 	}},
-	{"two of five beside a laggard", 5, 1, false, func(s shell, n []*local.Node, _ string) {
+	{"two of five beside a laggard", 5, 1, lostDisks, func(s shell, n []*local.Node, _ string) {
 		lag(n[2])
 		killAtOnce(n[0], n[1])
 		must(s.T, n[2].Start(s.Context()))
 	}},
-	{"three of five", 5, 1, false, func(_ shell, n []*local.Node, _ string) { killAtOnce(n[:3]...) }},
+	{"three of five", 5, 1, lostDisks, func(_ shell, n []*local.Node, _ string) { killAtOnce(n[:3]...) }},
 }
 
 func TestSalvageKeepsWhatCallersWereTold(t *testing.T) {
@@ -100,13 +117,14 @@ func TestSalvageKeepsWhatCallersWereTold(t *testing.T) {
 			killAtOnce(nodes...)
 
 			r := newPayer(startCluster(t, local.Config{Nodes: d.to}))
-			if r.restore(dir); d.lossless {
+			if r.restore(dir); d.harm == noLoss {
 				r.ok("doubt", "clear", "", "")
 			}
 			r.ok("open")
-			report.judge(t, sent, r.applied(), d.lossless)
-			r.repeat(sent, d.lossless)
-			report.judge(t, sent, r.applied(), d.lossless)
+			report.checkLegs(t, r.applied())
+			report.judge(t, sent, r.applied(), d.harm)
+			r.repeat(sent, d.harm == noLoss)
+			report.judge(t, sent, r.applied(), d.harm)
 			r.check()
 		})
 	}

@@ -97,7 +97,7 @@ func TestSalvageFromOneSurvivor(t *testing.T) {
 		t.Errorf("the report is %+v", r)
 	}
 	s.holds(dir, want)
-	s.mentions("seam restore --from "+dir, "salvage", "--to", dir, "--yes")
+	s.mentions("seam restore --from '"+dir+"'", "salvage", "--to", dir, "--yes")
 
 	// A run that was interrupted before its manifest goes on, even after a reboot, and keeps its files.
 	files, err := filepath.Glob(filepath.Join(dir, "*"))
@@ -150,6 +150,48 @@ func TestSalvageAfterADeathAndARebootLosesNothing(t *testing.T) {
 	if r := through(t, behind).salvage(dir, "--yes"); r.supports() != "unrecorded unrecorded" {
 		t.Errorf("the report is %+v", r)
 	}
+	s.holds(dir, want)
+}
+
+// Only the dead disk and one other have the last write. That one fails in each way after the plan, and again once the cluster has ended.
+func TestSalvageGoesWithoutNoDiskThatItsPlanHad(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	want, dir := s.fill(), t.TempDir()
+	dead, newest, behind := c.Node(0), c.Node(1), c.Node(2)
+	newest.Kill()
+	older, err := newest.Copy()
+	must(t, errors.Join(err, newest.Start(t.Context())))
+	behind.Kill()
+	want["g"] = "last"
+	s.ok("put", "g", "last")
+	dead.Kill()
+	newest.Kill()
+	latest, err := newest.Copy()
+	must(t, errors.Join(err, newest.ForgetSyncCounter(), newest.Start(t.Context()), behind.Start(t.Context())))
+	refuses := func() {
+		t.Helper()
+		s.fails(1, "the plan has changed", "salvage", "--to", dir, "--yes")
+	}
+
+	s.salvage(dir)
+	newest.Kill()
+	refuses()
+	must(t, errors.Join(newest.Restore(older), newest.ForgetSyncCounter(), newest.Start(t.Context())))
+	refuses()
+	if out, _, _ := through(t, behind).run("status"); strings.Contains(out, hasEnded) {
+		t.Fatal("a salvage that was refused has ended the cluster")
+	}
+
+	newest.Kill()
+	must(t, errors.Join(newest.Restore(latest), newest.ForgetSyncCounter(), newest.Start(t.Context())))
+	s.salvage(dir)
+	s.salvage(dir, "--yes")
+	must(t, os.Remove(filepath.Join(dir, "manifest-000001"))) // as if it had been interrupted
+	newest.Kill()
+	refuses()
+	must(t, errors.Join(newest.ForgetSyncCounter(), newest.Start(t.Context())))
+	s.salvage(dir, "--yes")
 	s.holds(dir, want)
 }
 

@@ -48,9 +48,15 @@ See docs/salvage.md.`,
 			return s.repeatSalvage(run, earlier, to)
 		}
 		if !yes {
-			if agreed, err := s.offerSalvage(run, cmd.InOrStdin()); !agreed {
+			if agreed, err := s.offerSalvage(ctx, run, cmd.InOrStdin()); !agreed {
 				return err
 			}
+			if run, err = s.admin.FindSurvivors(ctx, to); err != nil { // the answer may have taken long
+				return err
+			}
+		}
+		if err := run.CheckPlan(ctx); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
 		}
 		report, err := s.salvage(ctx, run)
 		if err != nil {
@@ -67,7 +73,10 @@ See docs/salvage.md.`,
 }
 
 // offerSalvage shows the plan, and asks for the operator's word if there is a terminal.
-func (s *session) offerSalvage(run *admin.Salvage, in io.Reader) (agreed bool, _ error) {
+func (s *session) offerSalvage(ctx context.Context, run *admin.Salvage, in io.Reader) (agreed bool, _ error) {
+	if err := run.NotePlan(ctx); err != nil {
+		return false, fmt.Errorf("nothing was changed: %w", err)
+	}
 	plan := describeSalvage(run, &salvage.Result{Sources: salvage.Plan(run.Survivors, nil)})
 	if !s.json {
 		plan.write(s.out)
@@ -122,5 +131,5 @@ func (s *session) printSalvage(report salvageJSON, to string) error {
 	if !s.json {
 		report.write(s.out)
 	}
-	return s.print(report, "The cluster has ended. Keep its folders, found a new cluster, and run: seam restore --from %s", to)
+	return s.print(report, "The cluster has ended. Keep its folders, found a new cluster, and run: seam restore --from '%s'", strings.ReplaceAll(to, "'", `'\''`))
 }

@@ -86,6 +86,14 @@ func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*
 	return resp, bucket.Delete(ctx, name)
 }
 
+func (salvageService) Enroll(ctx context.Context, req *salvage.EnrollRequest) (*salvage.EnrollResponse, error) {
+	bucket, err := backup.Open(req.To)
+	if err != nil {
+		return nil, err
+	}
+	return salvage.Enroll(ctx, req, bucket)
+}
+
 func (s salvageService) End(ctx context.Context, req *salvage.EndRequest) (*salvage.EndResponse, error) {
 	in, err := s.instance()
 	if err != nil {

@@ -510,7 +510,7 @@ type Attempts struct {
 	// has no home and no held legs.
 	Committed []*seampb.Decision `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
 	Logged    []*Logged          `protobuf:"bytes,3,rep,name=logged,proto3" json:"logged,omitempty"`
-	// By nonce: the request IDs whose records show those.
+	// By nonce: the request IDs that its holds, its tail or the records that were sought show.
 	RequestIds map[uint64][]byte `protobuf:"bytes,5,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Records of request IDs may have expired up to this time.
 	RequestThreshold int64 `protobuf:"fixed64,4,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`

@@ -349,6 +349,112 @@ func (x *ProbeResponse) GetManifest() *backup.Manifest {
 	return nil
 }
 
+type EnrollRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Disks []*EnrollRequest_Disk  `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
+	// The operator is shown a plan with just these, so any others are forgotten.
+	Only          bool `protobuf:"varint,3,opt,name=only,proto3" json:"only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrollRequest) Reset() {
+	*x = EnrollRequest{}
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrollRequest) ProtoMessage() {}
+
+func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrollRequest.ProtoReflect.Descriptor instead.
+func (*EnrollRequest) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EnrollRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *EnrollRequest) GetDisks() []*EnrollRequest_Disk {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+func (x *EnrollRequest) GetOnly() bool {
+	if x != nil {
+		return x.Only
+	}
+	return false
+}
+
+type EnrollResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The addresses of the other disks that are enrolled.
+	Absent        []string `protobuf:"bytes,1,rep,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrollResponse) Reset() {
+	*x = EnrollResponse{}
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrollResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrollResponse) ProtoMessage() {}
+
+func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrollResponse.ProtoReflect.Descriptor instead.
+func (*EnrollResponse) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EnrollResponse) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 type EndRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -358,7 +464,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[5]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +476,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[5]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +489,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndRequest) GetStore() uint64 {
@@ -401,7 +507,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[6]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +519,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[6]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +532,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{8}
 }
 
 // Request is about some sources on one ended store.
@@ -446,7 +552,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[7]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +564,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[7]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +577,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetStore() uint64 {
@@ -522,7 +628,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[8]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +640,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[8]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +653,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetSource() *Source {
@@ -582,7 +688,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +700,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[9]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +713,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unknown) GetRequestId() []byte {
@@ -638,7 +744,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +756,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +769,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetAttempts() []*Attempts {
@@ -699,7 +805,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +817,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +830,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishRequest) GetTo() string {
@@ -746,6 +852,66 @@ func (x *FinishRequest) GetFiles() []string {
 		return x.Files
 	}
 	return nil
+}
+
+type EnrollRequest_Disk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Addr          string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrollRequest_Disk) Reset() {
+	*x = EnrollRequest_Disk{}
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrollRequest_Disk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrollRequest_Disk) ProtoMessage() {}
+
+func (x *EnrollRequest_Disk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrollRequest_Disk.ProtoReflect.Descriptor instead.
+func (*EnrollRequest_Disk) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *EnrollRequest_Disk) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *EnrollRequest_Disk) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EnrollRequest_Disk) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
 }
 
 var File_internal_kv_salvage_service_proto protoreflect.FileDescriptor
@@ -776,7 +942,17 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x02\"E\n" +
 	"\rProbeResponse\x124\n" +
-	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\"\"\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\"\xc2\x01\n" +
+	"\rEnrollRequest\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x129\n" +
+	"\x05disks\x18\x02 \x03(\v2#.seam.salvage.v1.EnrollRequest.DiskR\x05disks\x12\x12\n" +
+	"\x04only\x18\x03 \x01(\bR\x04only\x1aR\n" +
+	"\x04Disk\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr\"(\n" +
+	"\x0eEnrollResponse\x12\x16\n" +
+	"\x06absent\x18\x01 \x03(\tR\x06absent\"\"\n" +
 	"\n" +
 	"EndRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\"\r\n" +
@@ -804,10 +980,11 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\rFinishRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12\x14\n" +
-	"\x05files\x18\x03 \x03(\tR\x05files2\x9d\x03\n" +
+	"\x05files\x18\x03 \x03(\tR\x05files2\xe8\x03\n" +
 	"\aSalvage\x12J\n" +
 	"\bDescribe\x12 .seam.salvage.v1.DescribeRequest\x1a\x1c.seam.salvage.v1.Description\x12F\n" +
-	"\x05Probe\x12\x1d.seam.salvage.v1.ProbeRequest\x1a\x1e.seam.salvage.v1.ProbeResponse\x12@\n" +
+	"\x05Probe\x12\x1d.seam.salvage.v1.ProbeRequest\x1a\x1e.seam.salvage.v1.ProbeResponse\x12I\n" +
+	"\x06Enroll\x12\x1e.seam.salvage.v1.EnrollRequest\x1a\x1f.seam.salvage.v1.EnrollResponse\x12@\n" +
 	"\x03End\x12\x1b.seam.salvage.v1.EndRequest\x1a\x1c.seam.salvage.v1.EndResponse\x12>\n" +
 	"\aExamine\x12\x16.seam.salvage.v1.Piece\x1a\x19.seam.salvage.v1.Response(\x01\x12=\n" +
 	"\x06Export\x12\x16.seam.salvage.v1.Piece\x1a\x19.seam.salvage.v1.Response(\x01\x12=\n" +
@@ -826,59 +1003,65 @@ func file_internal_kv_salvage_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_kv_salvage_service_proto_goTypes = []any{
-	(ProbeRequest_Step)(0),  // 0: seam.salvage.v1.ProbeRequest.Step
-	(*Piece)(nil),           // 1: seam.salvage.v1.Piece
-	(*DescribeRequest)(nil), // 2: seam.salvage.v1.DescribeRequest
-	(*Description)(nil),     // 3: seam.salvage.v1.Description
-	(*ProbeRequest)(nil),    // 4: seam.salvage.v1.ProbeRequest
-	(*ProbeResponse)(nil),   // 5: seam.salvage.v1.ProbeResponse
-	(*EndRequest)(nil),      // 6: seam.salvage.v1.EndRequest
-	(*EndResponse)(nil),     // 7: seam.salvage.v1.EndResponse
-	(*Request)(nil),         // 8: seam.salvage.v1.Request
-	(*Part)(nil),            // 9: seam.salvage.v1.Part
-	(*Unknown)(nil),         // 10: seam.salvage.v1.Unknown
-	(*Response)(nil),        // 11: seam.salvage.v1.Response
-	(*FinishRequest)(nil),   // 12: seam.salvage.v1.FinishRequest
-	nil,                     // 13: seam.salvage.v1.Description.MembersEntry
-	(*Survivor)(nil),        // 14: seam.salvage.v1.Survivor
-	(*backup.Manifest)(nil), // 15: seam.backup.v1.Manifest
-	(*seampb.Attempt)(nil),  // 16: seam.v1.Attempt
-	(*Source)(nil),          // 17: seam.salvage.v1.Source
-	(*seampb.Decision)(nil), // 18: seam.v1.Decision
-	(*Attempts)(nil),        // 19: seam.salvage.v1.Attempts
+	(ProbeRequest_Step)(0),     // 0: seam.salvage.v1.ProbeRequest.Step
+	(*Piece)(nil),              // 1: seam.salvage.v1.Piece
+	(*DescribeRequest)(nil),    // 2: seam.salvage.v1.DescribeRequest
+	(*Description)(nil),        // 3: seam.salvage.v1.Description
+	(*ProbeRequest)(nil),       // 4: seam.salvage.v1.ProbeRequest
+	(*ProbeResponse)(nil),      // 5: seam.salvage.v1.ProbeResponse
+	(*EnrollRequest)(nil),      // 6: seam.salvage.v1.EnrollRequest
+	(*EnrollResponse)(nil),     // 7: seam.salvage.v1.EnrollResponse
+	(*EndRequest)(nil),         // 8: seam.salvage.v1.EndRequest
+	(*EndResponse)(nil),        // 9: seam.salvage.v1.EndResponse
+	(*Request)(nil),            // 10: seam.salvage.v1.Request
+	(*Part)(nil),               // 11: seam.salvage.v1.Part
+	(*Unknown)(nil),            // 12: seam.salvage.v1.Unknown
+	(*Response)(nil),           // 13: seam.salvage.v1.Response
+	(*FinishRequest)(nil),      // 14: seam.salvage.v1.FinishRequest
+	nil,                        // 15: seam.salvage.v1.Description.MembersEntry
+	(*EnrollRequest_Disk)(nil), // 16: seam.salvage.v1.EnrollRequest.Disk
+	(*Survivor)(nil),           // 17: seam.salvage.v1.Survivor
+	(*backup.Manifest)(nil),    // 18: seam.backup.v1.Manifest
+	(*seampb.Attempt)(nil),     // 19: seam.v1.Attempt
+	(*Source)(nil),             // 20: seam.salvage.v1.Source
+	(*seampb.Decision)(nil),    // 21: seam.v1.Decision
+	(*Attempts)(nil),           // 22: seam.salvage.v1.Attempts
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
-	14, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
-	13, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
+	17, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
+	15, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
 	0,  // 2: seam.salvage.v1.ProbeRequest.step:type_name -> seam.salvage.v1.ProbeRequest.Step
-	15, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
-	9,  // 4: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
-	16, // 5: seam.salvage.v1.Request.sought:type_name -> seam.v1.Attempt
-	17, // 6: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
-	18, // 7: seam.salvage.v1.Part.apply:type_name -> seam.v1.Decision
-	10, // 8: seam.salvage.v1.Part.unknown:type_name -> seam.salvage.v1.Unknown
-	19, // 9: seam.salvage.v1.Response.attempts:type_name -> seam.salvage.v1.Attempts
-	17, // 10: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	15, // 11: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	2,  // 12: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 13: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 14: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 15: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 16: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 17: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 18: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 19: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 20: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	11, // 21: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	11, // 22: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	11, // 23: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
+	16, // 4: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
+	11, // 5: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
+	19, // 6: seam.salvage.v1.Request.sought:type_name -> seam.v1.Attempt
+	20, // 7: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
+	21, // 8: seam.salvage.v1.Part.apply:type_name -> seam.v1.Decision
+	12, // 9: seam.salvage.v1.Part.unknown:type_name -> seam.salvage.v1.Unknown
+	22, // 10: seam.salvage.v1.Response.attempts:type_name -> seam.salvage.v1.Attempts
+	20, // 11: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	18, // 12: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	2,  // 13: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 14: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 15: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 16: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 17: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 18: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 19: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 20: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 21: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 22: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 23: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	13, // 24: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	13, // 25: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	13, // 26: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }
@@ -893,7 +1076,7 @@ func file_internal_kv_salvage_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_service_proto_rawDesc), len(file_internal_kv_salvage_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Salvage_Describe_FullMethodName = "/seam.salvage.v1.Salvage/Describe"
 	Salvage_Probe_FullMethodName    = "/seam.salvage.v1.Salvage/Probe"
+	Salvage_Enroll_FullMethodName   = "/seam.salvage.v1.Salvage/Enroll"
 	Salvage_End_FullMethodName      = "/seam.salvage.v1.Salvage/End"
 	Salvage_Examine_FullMethodName  = "/seam.salvage.v1.Salvage/Examine"
 	Salvage_Export_FullMethodName   = "/seam.salvage.v1.Salvage/Export"
@@ -38,6 +39,8 @@ type SalvageClient interface {
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
 	// Probe tries the destination.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// Enroll notes in the destination which disks take part.
+	Enroll(ctx context.Context, in *EnrollRequest, opts ...grpc.CallOption) (*EnrollResponse, error)
 	// End has the store record that its cluster has ended. It then stops, and opens again only to be read.
 	End(ctx context.Context, in *EndRequest, opts ...grpc.CallOption) (*EndResponse, error)
 	// Examine and Export take a Request. The latter writes one file.
@@ -69,6 +72,16 @@ func (c *salvageClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeResponse)
 	err := c.cc.Invoke(ctx, Salvage_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *salvageClient) Enroll(ctx context.Context, in *EnrollRequest, opts ...grpc.CallOption) (*EnrollResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EnrollResponse)
+	err := c.cc.Invoke(ctx, Salvage_Enroll_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +146,8 @@ type SalvageServer interface {
 	Describe(context.Context, *DescribeRequest) (*Description, error)
 	// Probe tries the destination.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
+	// Enroll notes in the destination which disks take part.
+	Enroll(context.Context, *EnrollRequest) (*EnrollResponse, error)
 	// End has the store record that its cluster has ended. It then stops, and opens again only to be read.
 	End(context.Context, *EndRequest) (*EndResponse, error)
 	// Examine and Export take a Request. The latter writes one file.
@@ -155,6 +170,9 @@ func (UnimplementedSalvageServer) Describe(context.Context, *DescribeRequest) (*
 }
 func (UnimplementedSalvageServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedSalvageServer) Enroll(context.Context, *EnrollRequest) (*EnrollResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Enroll not implemented")
 }
 func (UnimplementedSalvageServer) End(context.Context, *EndRequest) (*EndResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method End not implemented")
@@ -225,6 +243,24 @@ func _Salvage_Probe_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Salvage_Enroll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EnrollRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SalvageServer).Enroll(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Salvage_Enroll_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SalvageServer).Enroll(ctx, req.(*EnrollRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Salvage_End_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EndRequest)
 	if err := dec(in); err != nil {
@@ -278,6 +314,10 @@ var Salvage_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Probe",
 			Handler:    _Salvage_Probe_Handler,
+		},
+		{
+			MethodName: "Enroll",
+			Handler:    _Salvage_Enroll_Handler,
 		},
 		{
 			MethodName: "End",

@@ -42,7 +42,13 @@ func (s *Server) RegisterSystem(service seampb.SystemServer) {
 // auditAction adds what an admin has done to the audit trail.
 func (s *Server) auditAction(ctx context.Context, action string, req proto.Message) {
 	trail, detail := systemapi.Admin, summary(req)
-	if op, ok := req.(*seampb.RangeOp); ok {
+	switch op, _ := req.(*seampb.RangeOp); {
+	case op == nil:
+	case op.Kind == seampb.RangeOp_RESTORE && op.Restore.GetPhase() == seampb.Restoration_OPEN:
+		action, detail = "open", ""
+	case op.Kind == seampb.RangeOp_RESTORE:
+		action, detail = "restore", ""
+	default:
 		trail, action, detail = systemapi.RangeOps, "range "+op.Kind.String(), shorten(op.Key)
 		if op.Store != 0 {
 			detail += fmt.Sprint(", store ", op.Store)

@@ -206,6 +206,27 @@ func (s *Salvage) Probe(ctx context.Context) (*backup.Manifest, error) {
 	return found[0], round(ctx, salvage.ProbeRequest_READ, 1)
 }
 
+// NotePlan records in the destination that the operator is shown a plan with just these survivors.
+func (s *Salvage) NotePlan(ctx context.Context) error { return s.enroll(ctx, true) }
+
+// CheckPlan requires that the survivors have every disk that the last plan had, or any run since. It must come before End.
+func (s *Salvage) CheckPlan(ctx context.Context) error { return s.enroll(ctx, false) }
+
+func (s *Salvage) enroll(ctx context.Context, only bool) error {
+	ctx, cancel := context.WithTimeout(ctx, endWithin)
+	defer cancel()
+	req := &salvage.EnrollRequest{To: s.to, Only: only}
+	for _, v := range s.Survivors {
+		req.Disks = append(req.Disks, &salvage.EnrollRequest_Disk{Store: v.Store, Incarnation: v.Incarnation, Addr: s.Addrs[v.Store]})
+	}
+	resp, err := ask(ctx, s, s.reachedAt[s.Survivors[0].Store], salvage.SalvageClient.Enroll, req)
+	if absent := resp.GetAbsent(); len(absent) > 0 {
+		return fmt.Errorf("the plan has changed, as it counted on a node that is now down, has rebooted or has another disk (%s): "+
+			"start it, or read the new plan by leaving out --yes", strings.Join(absent, ", "))
+	}
+	return err
+}
+
 // End ends every survivor, and takes its description anew. It leaves none out, since the operator has agreed to a plan with them all.
 func (s *Salvage) End(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, endWithin)

@@ -16,6 +16,9 @@ type Send func(context.Context, *seampb.Request) (*seampb.Response, error)
 // ErrUnfinished refuses to open a cluster that lacks some of its data.
 var ErrUnfinished = errors.New(`the restore has not finished: run "seam restore" again`)
 
+// ErrNotRestored keeps a restore that was refused from passing for one that has been opened.
+var ErrNotRestored = errors.New(`this cluster has not been restored, so there is nothing to open: check --endpoints, or run "seam restore"`)
+
 // stuckError is a range that has not done what it was asked.
 type stuckError struct{ status *seampb.RestoreStatus }
 
@@ -75,11 +78,14 @@ func (send Send) enter(ctx context.Context, span keys.Span, step *seampb.Restore
 	return err
 }
 
-// Open lets everyone into a cluster that has been restored. It does nothing to one that is open.
+// Open lets everyone into a cluster that has been restored. It is safe to repeat.
 func (send Send) Open(ctx context.Context, parallel int) error {
 	ranges, err := send.Look(ctx, keys.Span{})
-	if err != nil || !slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase() != seampb.Restoration_NONE }) {
+	if err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase() != seampb.Restoration_NONE }) {
+		return ErrNotRestored
 	}
 	if slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase() < seampb.Restoration_REVIEW }) {
 		return ErrUnfinished
