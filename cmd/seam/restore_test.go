@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
+	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -192,6 +193,29 @@ func TestRestoreRefusesBadFilesAndThenTakesGoodOnes(t *testing.T) {
 	s.fails(1, "another backup", "restore", "--from", other)
 	s.prints("v\n", "get", "002/000029")
 	s.fails(1, "older than the kept history", "get", "002/000029", "--at", "5")
+}
+
+// Of two commands at once, the slower loads a chunk after the faster has finished.
+func TestLoadThatAnotherRestoreHasOvertakenSucceedsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	dir := writeBackup(t, 1, 10, "v")
+	s.restore(dir)
+	s.ok("range", "split", "000/000005")
+	s.ok("del", "000/000007")
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	m, err := backup.ReadManifest(t.Context(), bucket)
+	must(t, err)
+	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	must(t, err)
+	defer db.Close()
+	slower := restore.Loader{Bucket: bucket, Backup: m.ID(), Send: db.AskLeader}
+	must(t, slower.Load(t.Context(), m.Spans[0], 0))
+	if slower.Backup++; slower.Load(t.Context(), m.Spans[0], 0) == nil {
+		t.Error("another backup's load succeeded")
+	}
+	s.prints("9\n", "scan", "", "", "--count")
 }
 
 func TestRestoreOutlastsItsCommandAndANode(t *testing.T) {

@@ -121,7 +121,7 @@ func TestSalvageKeepsWhatCallersWereTold(t *testing.T) {
 				r.ok("doubt", "clear", "", "")
 			}
 			r.ok("open")
-			report.checkLegs(t, r.applied())
+			report.checkLegs(t, r.applied(), dir)
 			report.judge(t, sent, r.applied(), d.harm)
 			r.repeat(sent, d.harm == noLoss)
 			report.judge(t, sent, r.applied(), d.harm)

@@ -144,6 +144,7 @@ func (r salvageJSON) write(w io.Writer) {
 			}
 		}
 		t.Flush()
+		fmt.Fprintln(w, "Each is one attempt, and another may have applied, or may yet. Make a dropped write only if your records show that it is missing.")
 	}
 	fmt.Fprintln(w, "A transaction whose write is missing keeps its other writes, whether it is listed or not.")
 }

@@ -52,11 +52,24 @@ func sendAll[E entry](ctx context.Context, send Send, entries []E, load func([]E
 		for size := 0; n < len(entries) && size < loadBytes; n++ {
 			size += entries[n].SizeVT()
 		}
-		resp, err := send(ctx, &seampb.Request{Write: &seampb.Write{Key: entries[0].GetKey(), Mutation: &seampb.Mutation{}, Load: load(entries[:n])}})
+		end, err := send.load(ctx, entries[0].GetKey(), load(entries[:n]))
 		if err != nil {
 			return err
 		}
-		entries = entries[sort.Search(n, func(i int) bool { return !keys.Before(entries[i].GetKey(), resp.Resume) }):]
+		entries = entries[sort.Search(n, func(i int) bool { return !keys.Before(entries[i].GetKey(), end) }):]
 	}
 	return nil
+}
+
+// load returns the end of a key's range, once that has its part of a load. Another run may have finished loading it.
+func (send Send) load(ctx context.Context, key []byte, load *seampb.Load) (end []byte, _ error) {
+	resp, refusal := send(ctx, &seampb.Request{Write: &seampb.Write{Key: key, Mutation: &seampb.Mutation{}, Load: load}})
+	if refusal == nil {
+		return resp.Resume, nil
+	}
+	s, err := send.ask(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: key})
+	if err != nil || s.Phase() < seampb.Restoration_LOADED || s.Restoration.Backup != load.Backup {
+		return nil, refusal
+	}
+	return s.End, nil
 }
