@@ -262,3 +262,6 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A sync counter on the data's volume passed an old disk for a current one](bug-counter-on-a-disk.md) | |
 | [Half of a transaction was told that it had committed, after the upgrade](bug-half-a-transaction-after-the-upgrade.md) | |
 | [`node.max-version=1` did not keep the way back open](bug-max-version-did-not-hold.md) | |
+| [A salvage went on without a node that was restarting](bug-salvage-without-a-node.md) | |
+| [The guide to salvage had an operator pay twice](bug-dropped-writes-made-twice.md) | |
+| [The slower of two restores failed, and `seam open` opened what was never restored](bug-restore-and-open.md) | |

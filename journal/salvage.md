@@ -76,7 +76,7 @@ On four shared cores, with three nodes under TLS, 3.1 million accounts in 3,340 
 | The same under span deletes. | `TestRepeatedSpanDeletesSpareWhatWasPutSinceASalvage` | As before. |
 | Holds, votes, decisions or request IDs are lost at each step, or are missing from old disks. | `TestEveryStateOfAPaymentIsSettledSafely` | No write of a sound span is lost, nothing is paid twice there, and no half is unreported. |
 | Old disks, outdated nodes, and a lone node's copy. | `TestSalvageOfTwoOldDisksTakesTheThird`, `TestSalvageDoesNotVouchForOutdatedNodes`, `TestSalvageOfALoneNodesCopiedFolder`, `TestPlanOfOneRange` | The newest value is kept, and no span is sound. |
-| A copy is salvaged, and its originals return. Two commands run at once. | `TestSalvageOfACopyDoesNotEndItsOriginals`, `TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients` | Each side serves only its own clients. The variants in which a side has lost `PEERS`, or a new node joins the copy, are not played. |
+| A copy is salvaged, and its originals return. Two commands run at once. | `TestSalvageOfACopyDoesNotEndItsOriginals`, `TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients` | Each side serves only its own clients. `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` has the copy lose `PEERS`, or gain a node. |
 | The command reaches both a copy and real nodes. | `TestSalvageEndsNoOtherSideUnasked` | It refuses. |
 | A disk is lost while the operator reads the plan. | `TestSalvageLeavesOutNoNodeThatItsPlanHad`, `TestDamagedReplicasArePassedOver` | It stops, though the other nodes have ended. A damaged replica is passed over, and reported. |
 

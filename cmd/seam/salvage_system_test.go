@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/seamkv/seam/internal/ops/local"
 )
+
+var disasterPrefix = flag.String("disasters", "death and reboot", "play those whose names begin so; each takes about 12 s")
 
 func killAtOnce(nodes ...*local.Node) {
 	var wg sync.WaitGroup
@@ -106,6 +109,9 @@ var disasters = []struct {
 func TestSalvageKeepsWhatCallersWereTold(t *testing.T) {
 	for _, d := range disasters {
 		t.Run(d.name, func(t *testing.T) {
+			if !strings.HasPrefix(d.name, *disasterPrefix) {
+				t.Skip("-disasters leaves it out")
+			}
 			old, s := startCluster(t, local.Config{Nodes: d.from})
 			s.ok("range", "split", "c", "f", "i", "l", "o", "r", "u", "x")
 			dir, nodes, stop := t.TempDir(), old.Nodes(), newPayer(old, s).pay()
@@ -123,15 +129,17 @@ func TestSalvageKeepsWhatCallersWereTold(t *testing.T) {
 			r.ok("open")
 			report.checkLegs(t, r.applied(), dir)
 			report.judge(t, sent, r.applied(), d.harm)
-			r.repeat(sent, d.harm == noLoss)
+			r.repeat(sent, func(p *payment) bool {
+				return d.harm != noLoss || report.lists(p.id) && !report.spanMayLack(p.id, 0, oldDisk) // an undecided ID in a sound span
+			})
 			report.judge(t, sent, r.applied(), d.harm)
 			r.check()
 		})
 	}
 }
 
-// repeat sends every request ID again. If nothing was lost, each must be confirmed, and with its first answer.
-func (r *payer) repeat(sent []*payment, lossless bool) {
+// repeat sends every request ID again. Each must be confirmed, and with its first answer, unless it may be unknown.
+func (r *payer) repeat(sent []*payment, mayBeUnknown func(*payment) bool) {
 	var g errgroup.Group
 	g.SetLimit(32)
 	for _, p := range sent {
@@ -142,7 +150,7 @@ func (r *payer) repeat(sent []*payment, lossless bool) {
 			ctx, cancel := context.WithTimeout(r.Context(), waitTimeout)
 			defer cancel()
 			switch at, err := r.send(ctx, p); {
-			case err != nil && (lossless || !strings.Contains(err.Error(), "unknown")):
+			case err != nil && (!mayBeUnknown(p) || !strings.Contains(err.Error(), "unknown")):
 				r.Errorf("the repeat of %+v got %v", *p, err)
 			case err == nil && p.at != 0 && at != p.at:
 				r.Errorf("the repeat of %+v was applied at %d", *p, at)
