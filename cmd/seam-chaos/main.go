@@ -120,6 +120,9 @@ func replayCommand() *cobra.Command {
 	// journal/promise-checks.md.
 	flags.BoolVar(&plan.OddKeys, "odd-keys", false, "use keys that are prefixes of each other, full of zeros and ones, or of the greatest length")
 	flags.IntVar(&plan.LargestValue, "largest-value", 20000, "the size of the largest value, in `bytes`")
+	// --pins has reads at pins judged. It is off by default, as a pin stops the collection of history, which the other
+	// reads should meet. Give it after a change to either. No gain was measured (journal/promise-checks.md).
+	flags.BoolVar(&plan.Pins, "pins", false, "pin history again and again, and read at each pin for 20 s")
 	// --threads widens races between real threads. Such delays caught five of seven planted races at least once, and a
 	// plain storm none. It is off by default, as it needs a special build and slows the nodes. Give it after a change
 	// to what threads share (journal/delayed-threads.md).

@@ -40,7 +40,7 @@ var outside = map[string]string{
 	"console":   "seampb admin keys",
 	"local":     "certs",
 	"checker":   "precedence",
-	"replay":    "seampb checker client precedence",
+	"replay":    "apipb seampb checker client precedence",
 }
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/certs"
@@ -32,6 +33,8 @@ type ReplayPlan struct {
 	// OddKeys and LargestValue are those of a replay.Config.
 	OddKeys      bool
 	LargestValue int
+	// Pins has a caller pin history, and read there.
+	Pins bool
 	// Threads, if there are any, are the sites at which the nodes' threads are delayed.
 	Threads []string
 	// Salvage has the cluster lose two disks halfway. The callers go on in one that is restored from its salvage.
@@ -158,15 +161,23 @@ func (p ReplayPlan) salvageHalfway(r *run, deck []fault, script Script, recorder
 }
 
 func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
+	web := &http.Transport{TLSClientConfig: r.secure.Clone(), MaxIdleConnsPerHost: 16}
+	r.cleanups = append(r.cleanups, web.CloseIdleConnections)
 	cfg = replay.Config{
 		Endpoints: r.endpoints, TLS: r.secure, Admin: r.goClients[0].Client, Seed: r.cfg.Seed, Began: r.began,
 		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.Salvage || p.has("clock-most", "clock-all"),
-		Etcd: func(endpoint int, f func(etcdserverpb.KVClient)) {
+		Web: web,
+		Node: func(endpoint int, f func(grpc.ClientConnInterface, string)) {
 			if e := r.etcd[endpoint]; e.withdrawn.TryRLock() {
 				defer e.withdrawn.RUnlock()
-				f(etcdserverpb.NewKVClient(e.ClientConn))
+				f(e.ClientConn, r.meters[endpoint].url)
 			}
 		},
+	}
+	if p.Pins {
+		cfg.Pin = func(ctx context.Context, answer any, args ...string) error {
+			return r.seam(ctx, answer, append([]string{"pin"}, args...)...)
+		}
 	}
 	for _, via := range r.goClients {
 		cfg.Clients = append(cfg.Clients, via.Client)

@@ -48,7 +48,7 @@ func (c caller) entry(i int) []byte { return []byte(c.entries[i]) }
 
 // account favors the first ones.
 func (c caller) account() []byte {
-	return fmt.Appendf(nil, "%s%02d", accountPrefix, min(c.IntN(accounts), c.IntN(accounts+8)))
+	return fmt.Appendf(nil, accountFormat, min(c.IntN(accounts), c.IntN(accounts+8)))
 }
 
 func (c caller) anyKey() []byte {
@@ -198,6 +198,9 @@ func (c caller) giveName(o *op) {
 	if c.IntN(2) == 0 {
 		o.name = fmt.Sprint(receiptPrefix, o.id)
 	}
+	if o.public {
+		o.name = strings.ToValidUTF8(o.name, "?")
+	}
 	if c.IntN(3) == 0 {
 		o.date, o.how = c.client().Now(), o.how+" dated"
 	} else {
@@ -218,8 +221,8 @@ func (c caller) giveReceipt(o *op) {
 // someTime returns the timestamp of a recent write or the one before it, and that write. Or it
 // returns any timestamp from a little before the kept history to a little after the present.
 func (c caller) someTime() (ts int64, of *op) {
-	if c.focus != nil {
-		return c.focus.ts, c.focus
+	if of := cmp.Or(c.pin, c.focus); of != nil {
+		return of.ts, of
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

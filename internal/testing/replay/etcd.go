@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,8 +18,8 @@ import (
 )
 
 func (c caller) viaEtcd(o *op, call func(context.Context, pb.KVClient)) {
-	c.cfg.Etcd(c.IntN(len(c.cfg.Endpoints)), func(kv pb.KVClient) {
-		c.within(callTimeout, o, func(ctx context.Context) { call(ctx, kv) })
+	c.cfg.Node(c.IntN(len(c.cfg.Endpoints)), func(conn grpc.ClientConnInterface, _ string) {
+		c.within(callTimeout, o, func(ctx context.Context) { call(ctx, pb.NewKVClient(conn)) })
 	})
 }
 

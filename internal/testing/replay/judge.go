@@ -118,14 +118,8 @@ func (m *model) run(o *op) string {
 		return readsTooLarge
 	}
 	steps, answer := o.txn.Then, "then: "
-	switch failed := m.firstFalseCheck(o); {
-	case failed < 0:
-	case o.kind == single:
-		return "else: " + m.at(string(steps[0].Key), o.ts-1).text(steps[0].WantValue)
-	case o.kind == etcdTxn:
-		steps, answer = o.txn.Otherwise, "else: "
-	default:
-		steps, answer = o.txn.Otherwise, fmt.Sprintf("else %d: ", failed)
+	if failed := m.firstFalseCheck(o); failed >= 0 {
+		steps, answer = o.txn.Otherwise, o.otherwise(failed, m.at(string(o.txn.Checks[failed].Key), o.ts-1))
 	}
 	for _, s := range steps {
 		if s.Kind != seampb.Step_ADD {
@@ -211,7 +205,7 @@ func (m *model) step(o *op, s *seampb.Step) string {
 	if !blind {
 		o.reads = append(o.reads, covered)
 	}
-	was := m.at(key, before).text(s.WantValue)
+	was := o.previous(s, m.at(key, before))
 	switch s.Kind {
 	case seampb.Step_READ:
 		if o.kind == etcdTxn { // whose reads see its earlier writes

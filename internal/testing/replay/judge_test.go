@@ -62,8 +62,17 @@ func (s *story) ops() []*op {
 	return []*op{s.putA, s.putB, s.transfer, s.scan, s.snapshot, s.overdraft, s.past, s.otherwise, s.archive, s.last}
 }
 
+// missA makes a read a get of the public API that finds nothing.
+func missA(o *op) { o.ts, o.got, o.span = 0, "", spanOf([]byte("a"), nil) }
+
 func TestCorrectRecordPasses(t *testing.T) {
-	if found := judge(newStory().ops()); len(found) > 0 {
+	s := newStory()
+	if found := judge(s.ops()); len(found) > 0 {
+		t.Error(found)
+	}
+	missA(s.last)
+	s.snapshot.pins = true
+	if found := judge(s.ops()); len(found) > 0 {
 		t.Error(found)
 	}
 }
@@ -88,6 +97,10 @@ func TestFlawedRecordsFail(t *testing.T) {
 		{"a read of a write that had not been sent", checkOrder, func(s *story) { s.scan.call, s.scan.ret = s.putB.call, s.putB.ret }},
 		{"a stale snapshot", checkSnapshot, func(s *story) { stale(s.snapshot) }},
 		{"a stale revision", checkRevision, func(s *story) { stale(s.snapshot); s.snapshot.continued = true }},
+		{"a pin that shows a later write", checkPin, func(s *story) {
+			s.snapshot.pins, s.snapshot.call, s.snapshot.ret = true, s.putB.call, s.putB.ret
+		}},
+		{"a get that misses its key", checkOrder, func(s *story) { missA(s.scan) }},
 	} {
 		s := newStory()
 		c.flaw(s)

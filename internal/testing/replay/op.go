@@ -12,8 +12,8 @@ import (
 type kind int
 
 const (
-	single  kind = iota // a write of one key, through the Go client
-	commit              // a transaction, through the Go client
+	single  kind = iota // a write of one key
+	commit              // a transaction
 	etcdTxn             // a transaction, through the etcd API
 	piece               // a piece of a span delete
 	read
@@ -37,6 +37,8 @@ type op struct {
 	date     int64
 	receipt  string
 	answered bool
+	// A public write may go through the public API, whose answers say less than the Go client's.
+	public bool
 
 	// A read covers a span, and depends only on its first rows if there is a limit.
 	// want says what it should have got from the rows of the span.
@@ -46,6 +48,8 @@ type op struct {
 	// A current read is linearizable. A complete one holds every write that was acknowledged
 	// before it began, and a continued one began as another read, which gave it its timestamp.
 	current, complete, continued bool
+	// pins says that it made a pin at its timestamp.
+	pins bool
 
 	// reads is what the judge found it to depend on.
 	reads []span
@@ -83,6 +87,29 @@ func (o *op) naming() []client.WriteOption {
 		return []client.WriteOption{client.RequestID(o.name)}
 	}
 	return nil
+}
+
+// previous returns what the answer to a step that writes one key says of the version before it.
+func (o *op) previous(s *seampb.Step, was row) string {
+	switch {
+	case !o.public:
+	case o.kind == commit || s.Kind == seampb.Step_ADD:
+		return ""
+	case !s.WantValue:
+		return fmt.Sprint(was.live())
+	}
+	return was.text(s.WantValue)
+}
+
+// otherwise begins the answer to a write with a false check. A single write found the given row.
+func (o *op) otherwise(check int, found row) string {
+	switch {
+	case o.kind == etcdTxn, o.public && (o.kind == single || len(o.txn.Otherwise) > 0):
+		return "else: "
+	case o.kind == single:
+		return "else: " + found.text(o.txn.Then[0].WantValue)
+	}
+	return fmt.Sprintf("else %d: ", check)
 }
 
 type span struct{ start, end string }

@@ -27,6 +27,9 @@ func (m *model) checkOrder(ops []*op) {
 	for _, o := range ops {
 		if o.kind == read && !o.complete {
 			continue
+		} else if o.kind == read && o.ts == 0 {
+			m.checkAbsent(o)
+			continue
 		}
 		for _, s := range o.reads {
 			for _, key := range m.within(s) {
@@ -85,10 +88,28 @@ func (m *model) orderReader(g *ordering, o *op, key string) {
 		}
 	case !o.current:
 		m.checkComplete(o, versions[missed:])
+		if o.pins && slices.ContainsFunc(versions[:saw], func(v version) bool { return v.by.call > o.ret }) {
+			m.fail(checkPin, "%v\nshows a write to %q that was sent after it", o, key)
+		}
 		return
 	}
 	g.Order(g.after[key][saw], g.places[o])
 	g.Order(g.places[o], g.until[key][missed])
+}
+
+// checkAbsent judges a current get that found nothing, and was told no timestamp. Its key must have been absent during the call.
+func (m *model) checkAbsent(o *op) {
+	absent := true
+	for _, v := range m.versions[o.span.start] {
+		if !v.live() && v.by.call <= o.ret {
+			absent = true
+		} else if v.live() && v.by.ret != 0 && v.by.ret < o.call {
+			absent = false
+		}
+	}
+	if !absent {
+		m.fail(checkOrder, "%v\nfound nothing, though its key was there throughout", o)
+	}
 }
 
 // checkComplete requires that none of the versions that a read missed was acknowledged before it began.

@@ -16,6 +16,8 @@ func (c caller) readAfter(o *op) {
 	}
 	if c.focus = o; c.IntN(3) == 0 {
 		c.etcdRead()
+	} else if c.publicly {
+		c.readPublicly()
 	} else {
 		c.read()
 	}
@@ -167,7 +169,9 @@ func (r *Recorder) checkTooOld(o, of *op, err error) {
 	}
 	withinHistory := o.ts != 0 && time.Since(time.Unix(0, o.ts)) < HistoryKeep-slack
 	justGiven := of != nil && r.now()-of.call < HistoryKeep/2-slack
-	if (withinHistory || justGiven) && !r.cfg.TimeMayJump {
+	if of != nil && of.pins && r.now()-of.call < pinTTL {
+		r.fail(checkPin, "%v\n%v", o, err)
+	} else if (withinHistory || justGiven) && !r.cfg.TimeMayJump {
 		r.fail(checkTooOld, "%v\n%v", o, err)
 	}
 }

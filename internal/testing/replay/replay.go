@@ -3,7 +3,7 @@
 // its judge needs no search. It runs the writes through a map in the order of their
 // timestamps, and every field of every answer must be what the map says.
 //
-// It sees a cluster only through the Go client and the etcd API. Package chaos deals the faults.
+// It sees a cluster only through the Go client, the public API, the etcd API and the command line. Package chaos deals the faults.
 package replay
 
 import (
@@ -14,13 +14,14 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/testing/checker"
@@ -38,6 +39,7 @@ const (
 	EntryPrefix = Prefix + "d/"
 
 	accountPrefix = Prefix + "a/"
+	accountFormat = accountPrefix + "%02d"
 	accountsEnd   = Prefix + "b"
 	receiptPrefix = Prefix + "z/"
 	keysEnd       = "replay0"
@@ -53,6 +55,8 @@ const (
 	checkRevision    checker.Check = "replay-revision"
 	checkOnce        checker.Check = "replay-once"
 	checkFirstAnswer checker.Check = "replay-first-answer"
+	checkStatus      checker.Check = "replay-status"
+	checkPin         checker.Check = "replay-pin"
 	checkFuture      checker.Check = "replay-future"
 	checkTooOld      checker.Check = "replay-too-old"
 	checkError       checker.Check = "replay-error"
@@ -75,8 +79,11 @@ type Config struct {
 	Admin   *client.Client
 	// Intruder, if set, has a certificate for EntryPrefix alone.
 	Intruder *client.Client
-	// Etcd calls f with the etcd API at one of the Endpoints, unless that address is another cluster's for now.
-	Etcd func(endpoint int, f func(pb.KVClient))
+	// Node calls f with the gRPC connection and the URL of one of the Endpoints, unless it is another cluster's for now.
+	Node func(endpoint int, f func(conn grpc.ClientConnInterface, url string))
+	Web  http.RoundTripper
+	// Pin, if set, runs "seam pin" with some arguments, and decodes its JSON.
+	Pin func(ctx context.Context, answer any, args ...string) error
 
 	Seed uint64
 	// Began is the time from which the record counts.
@@ -117,6 +124,10 @@ type caller struct {
 	*rand.Rand
 	// focus, if set, is a write that has just been answered. Its keys may still be held.
 	focus *op
+	// pin, if set, gives its timestamp to all the reads of the past.
+	pin *op
+	// publicly makes its writes public ones.
+	publicly bool
 }
 
 // Start sets the callers going.
@@ -141,12 +152,16 @@ func (r *Recorder) Resume(cfg Config) {
 		{6, 40 * time.Millisecond, caller.writeOne},
 		{10, 40 * time.Millisecond, caller.transact},
 		{3, 60 * time.Millisecond, caller.etcdTransact},
+		{6, 40 * time.Millisecond, caller.writePublicly},
 		{1, 300 * time.Millisecond, caller.archive},
+		{1, 50 * time.Millisecond, caller.askStatus},
 		{2, 20 * time.Millisecond, caller.repeatOld},
 		{1, 100 * time.Millisecond, caller.reuseID},
 		{12, 30 * time.Millisecond, caller.read},
 		{6, 30 * time.Millisecond, caller.etcdRead},
 		{1, 50 * time.Millisecond, caller.etcdReadOn},
+		{4, 30 * time.Millisecond, caller.readPublicly},
+		{1, HistoryKeep / 2, caller.readAtAPin},
 		{1, 50 * time.Millisecond, caller.intrude},
 		{3, 250 * time.Millisecond, caller.reshape},
 	} {
@@ -177,7 +192,12 @@ func (r *Recorder) Judge() []checker.Finding {
 			r.keep(o)
 		}
 	}
-	for _, class := range []string{"write named", "commit named", "commit dated", "etcd txn", "repeat", "current scan", "at get", "recent get", "etcd range"} {
+	classes := []string{"write named", "commit named", "commit dated", "etcd txn", "repeat", "current scan", "at get", "recent get", "etcd range",
+		"public batch", "public get", "public scan", "request status"}
+	if r.cfg.Pin != nil {
+		classes = append(classes, pinnedRead)
+	}
+	for _, class := range classes {
 		if r.counts[class] == 0 {
 			r.fail(checkSufficient, "no %s succeeded", class)
 		}

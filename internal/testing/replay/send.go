@@ -16,7 +16,7 @@ import (
 type answer struct {
 	ts       int64
 	text     string
-	replayed bool
+	replayed bool // or else the answer is of a sort that does not say
 	err      error
 }
 
@@ -43,12 +43,17 @@ func (c caller) sendRoughly(o *op) answer {
 	return c.send(c.client(), o, callTimeout)
 }
 
-// send makes one call of the Go client.
-func (r *Recorder) send(via *client.Client, o *op, timeout time.Duration) (a answer) {
-	r.within(timeout, o, func(ctx context.Context) {
-		if o.kind == single {
+// send makes one call. For a public write, that mostly passes over the given client.
+func (c caller) send(via *client.Client, o *op, timeout time.Duration) (a answer) {
+	c.within(timeout, o, func(ctx context.Context) {
+		switch public := o.public && c.IntN(5) > 0; {
+		case public && o.kind == single:
+			a = c.sendPublicSingle(ctx, o)
+		case public:
+			a = c.sendPublicCommit(ctx, o)
+		case o.kind == single:
 			a = sendSingle(ctx, via, o)
-		} else {
+		default:
 			a = sendCommit(ctx, via, o)
 		}
 	})
@@ -81,12 +86,12 @@ func sendSingle(ctx context.Context, via *client.Client, o *op) answer {
 		write = client.OpDelete(s.Key, options...)
 	}
 	r, err := via.Do(ctx, write)
-	was := rowOf(s.Key, r.Item).text(s.WantValue)
+	was := o.previous(s, rowOf(s.Key, r.Item))
 	switch {
 	case errors.Is(err, client.ErrBelowFloor):
 		return answer{ts: r.Timestamp, text: declined(s.Key, true, r.Total)}
 	case errors.Is(err, client.ErrConditionFailed):
-		return answer{ts: r.Timestamp, text: "else: " + was}
+		return answer{ts: r.Timestamp, text: o.otherwise(0, rowOf(s.Key, r.Item))}
 	case err != nil:
 		return answer{err: err}
 	case s.Kind == seampb.Step_ADD:
@@ -101,7 +106,7 @@ func sendCommit(ctx context.Context, via *client.Client, o *op) answer {
 	steps, firstLeg := o.txn.Then, len(o.txn.Checks)
 	switch leg, named := errors.AsType[*client.LegError](err); {
 	case named && leg.Err == client.ErrConditionFailed:
-		a.text, steps, firstLeg = fmt.Sprintf("else %d: ", leg.Leg), o.txn.Otherwise, firstLeg+len(o.txn.Then)
+		a.text, steps, firstLeg = o.otherwise(leg.Leg, row{}), o.txn.Otherwise, firstLeg+len(o.txn.Then)
 	case named:
 		a.text = declined(leg.Key, leg.Err != client.ErrNotCounter, leg.Total)
 		return a
@@ -113,7 +118,7 @@ func sendCommit(ctx context.Context, via *client.Client, o *op) answer {
 		return a
 	}
 	for i, s := range steps {
-		a.text += legText(s, r.Legs[firstLeg+i]) + "; "
+		a.text += o.legText(s, r.Legs[firstLeg+i]) + "; "
 	}
 	return a
 }
@@ -149,16 +154,16 @@ func build(txn *seampb.Txn) *client.Txn {
 	return t
 }
 
-func legText(s *seampb.Step, leg client.LegResult) string {
+func (o *op) legText(s *seampb.Step, leg client.LegResult) string {
 	switch was := rowOf(s.Key, leg.Item); {
 	case s.End != nil:
 		return textOf(rowsOf(leg.Items), true)
 	case s.Kind == seampb.Step_READ && leg.Found:
 		return textOf([]row{was}, true)
 	case s.Kind == seampb.Step_ADD && s.WantValue:
-		return fmt.Sprint(was.text(true), " ", leg.Total)
+		return fmt.Sprint(o.previous(s, was), " ", leg.Total)
 	case s.Kind != seampb.Step_READ && s.Kind != seampb.Step_ADD:
-		return was.text(s.WantValue)
+		return o.previous(s, was)
 	}
 	return ""
 }

@@ -24,7 +24,10 @@ func (c caller) writeOne() {
 	if c.IntN(3) == 0 {
 		o.txn.Checks = []*seampb.Check{{Key: s.Key, Condition: c.condition(s.Key, false)}}
 	}
-	if c.IntN(3) > 0 || c.cfg.TimeMayJump {
+	if c.publicly {
+		o.makePublic()
+	}
+	if c.IntN(3) > 0 || c.cfg.TimeMayJump || o.public {
 		c.giveName(o)
 		c.insist(o)
 		return
@@ -41,7 +44,9 @@ func (c caller) writeOne() {
 func (c caller) transact() {
 	o := c.newOp(commit, "commit")
 	defer c.readAfter(o)
-	o.txn = c.transaction(true)
+	if o.txn = c.transaction(true); c.publicly {
+		o.makePublic()
+	}
 	if c.IntN(4) > 0 {
 		c.giveName(o)
 		c.insist(o)
