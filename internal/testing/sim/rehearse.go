@@ -19,6 +19,17 @@ func (c *Cluster) Rehearse(without *Node) {
 	}
 	c.Logf("rehearsing a power loss that %s does not return from", name)
 	r := c.copyWithout(without)
+	if c.playRehearsal(r, name); r.err == errSalvaged && !c.unproven {
+		// Only the rehearsal's own reboots have stranded it. Without them, the same disks must serve.
+		rnd := c.rnd
+		c.rnd = r.rnd // so that the storm goes on as it would have
+		c.Logf("rehearsing it again, with the sync counters kept")
+		c.playRehearsal(c.copyAfter([]Crash{LoseWrites}, without), name)
+		c.rnd = rnd
+	}
+}
+
+func (c *Cluster) playRehearsal(r *Cluster, name string) {
 	stop := r.salvageOnceStranded()
 	r.Verify()
 	stop()
@@ -37,13 +48,18 @@ func (c *Cluster) Rehearse(without *Node) {
 
 // copyWithout starts a cluster from what is durable on the disks of all but some nodes.
 func (c *Cluster) copyWithout(lost ...*Node) *Cluster {
+	return c.copyAfter([]Crash{LoseWrites, PowerLoss}, lost...)
+}
+
+// copyAfter does so after one of some kinds of crash.
+func (c *Cluster) copyAfter(kinds []Crash, lost ...*Node) *Cluster {
 	config := c.config
 	config.Seed, config.Pace = c.rnd.Uint64(), Calm
 	// Time is not copied, as a process has its own. The wall clocks are.
 	r := newCluster(config)
 	r.history, r.config.WrongClock = c.history.Fork(), false
 	r.trace.Since, r.trace.prefix = r.trace.Since-c.now, "rehearsal "
-	kind := pick(c, LoseWrites, PowerLoss)
+	kind := pick(c, kinds...)
 	twins := make(map[*Node]*Node)
 	for _, n := range c.Nodes {
 		twin := r.addNode(n.disk.Crash(n.loss(kind)))

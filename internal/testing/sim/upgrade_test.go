@@ -54,7 +54,7 @@ func TestRollingUpgradeDuringAStorm(t *testing.T) {
 			t.Parallel()
 			var log strings.Builder
 			err := playUpgrade(seed, &log)
-			for further := seed + 1000; err == errSalvaged; further += 1000 { // that storm has ended its cluster
+			for further := seed + 1000; err == errSalvaged && further <= seed+5000; further += 1000 { // that storm has ended its cluster
 				log.Reset()
 				err = playUpgrade(further, &log)
 			}

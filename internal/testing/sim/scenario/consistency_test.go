@@ -24,11 +24,12 @@ func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
 }
 
 // startDisputed leaves the one range disputed. B has a wrong value, leads, and has passed it to C in a snapshot.
-func startDisputed(t *testing.T) *Script {
+func startDisputed(t *testing.T, first ...string) *Script {
 	config := Config()
 	config.Settings.LogMaxEntries, config.Settings.NodeDeadAfter = 8, 5*time.Second
 	config.Settings.RangeCheckEvery, config.Settings.HistoryKeep = 10*time.Second, 10*time.Second
 	s := start(t, config)
+	do(t, s, first...)
 	do(t, s, "put a 1", "run 1s", "crash C kill", "corrupt B a", "transfer a B", "fill b e 10", "run 2s", "start C", "until ^A r1 .*disputed")
 	return s
 }
@@ -130,6 +131,18 @@ func TestDisputedRangeOutlastsTwoRestartsInTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Writes no longer leave a replica behind during a dispute, but an old disk does. The operator's word then needs its vote.
+func TestDisputeEndsThoughOneVoterIsRestoredAndAnotherReboots(t *testing.T) {
+	t.Parallel()
+	s := startDisputed(t, "backup C")
+	do(t, s, "run 10s", "crash C kill", "restore C", "start C", "run 1m", "crash A power-loss", "start A", "run 1m")
+	expectUndecided(t, s)
+	if got := do(t, s, "keep a A", "run 1m", "get a"); got != "a=1\n" {
+		t.Fatalf("all three voters run, and %s%s", got, s.Status())
+	}
+	expectRightEverywhere(t, s)
 }
 
 // A has found its own data wrong and logged that, but hears no acknowledgement. Meanwhile C comes back needing a snapshot.
