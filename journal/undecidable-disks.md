@@ -1,6 +1,6 @@
 # Which exceptions about disks can be removed
 
-[The list of promises](../docs/promise-list.md#exceptions-to-be-removed) has exceptions for restored and copied disks. Each part of them is fixed, or impossible.
+[The first list of promises](first-promise-list.md#exceptions-to-be-removed) has exceptions for restored and copied disks. Each part of them is fixed, or impossible.
 It is **impossible** if two histories need different answers, and every node has the same disk and the same messages in both.
 
 A, B and C are a range's voters.
