@@ -47,23 +47,25 @@ replays() {
 disks() {
 	replay power --nodes 3 --duration 2m --faults power-one,power-most,power-all,hail
 	replay slow-syncs --nodes 3 --duration 2m --faults slow-hail
-	for name in fsync corrupt disk-needed disk-all-full space kept unmended; do play "$name" scenario "$name"; done
+	for name in fsync corrupt disk-needed disk-all-full space kept unmended disputed; do play "$name" scenario "$name"; done
 }
 
 scenarios() {
-	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided wide; do
+	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided upgrade wide; do
 		play "$name" scenario "$name"
 	done
 }
 
 salvages() {
 	replay salvage --nodes 4 --duration 90s --largest-value 1400000 --faults kill,replace,pause --salvage
+	for n in 1 2; do replay "stranded-$n" --nodes 3 --duration 60s --faults kill,pause,partition,hail --strand; done
 	for name in reboot two-of-five two-of-three three-of-five old-disk old-disks clock twice; do
 		play "salvage-$name" scenario "salvage-$name"
 	done
 }
 
 callers() {
+	replay pins --nodes 4 --duration 2m --pins --faults hail,restore,wipe,reboot-all,replace,clock-one,long-pause,partition
 	for name in access intruder forger swamped; do play "$name" scenario "$name"; done
 }
 

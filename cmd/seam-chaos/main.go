@@ -130,6 +130,8 @@ func replayCommand() *cobra.Command {
 	// --salvage has one record judged across a salvage and a restore. It is off by default, as the storm's own load then
 	// runs only in the second half. Give it after a change to either. No gain was measured (journal/restore.md).
 	flags.BoolVar(&plan.Salvage, "salvage", false, "lose two disks halfway, and go on in a cluster that is restored from the salvage")
+	// --strand also has writes under way during the salvage. It is off by default for the same reason (journal/promise-checks.md).
+	flags.BoolVar(&plan.Strand, "strand", false, "the same on three nodes, but lose one disk and reboot others while the callers go on")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Replay(plan)
 		if err != nil {

@@ -39,6 +39,8 @@ type ReplayPlan struct {
 	Threads []string
 	// Salvage has the cluster lose two disks halfway. The callers go on in one that is restored from its salvage.
 	Salvage bool
+	// Strand makes that one disk and a reboot, under full load.
+	Strand bool
 }
 
 // FurtherFaultNames lists the faults that only a replay has.
@@ -50,7 +52,10 @@ func Replay(p ReplayPlan) (Script, error) {
 	if p.Nodes < 1 || len(p.Faults) == 0 || p.LargestValue < 1 {
 		return Script{}, errors.New("a replay needs a node, a fault, and a size for its largest value")
 	}
-	if p.Salvage && p.Nodes < 3 {
+	if p.Strand && (p.Nodes != 3 || p.Pins) {
+		return Script{}, errors.New("a replay that strands its ranges needs three nodes, and no pins")
+	}
+	if p.Salvage = p.Salvage || p.Strand; p.Salvage && p.Nodes < 3 {
 		return Script{}, errors.New("a replay with a salvage needs three nodes or more")
 	}
 	var deck []fault
@@ -97,7 +102,11 @@ func (p ReplayPlan) play(r *run, deck []fault, script Script) error {
 	}
 	recorder := replay.Start(r.ctx, cfg)
 	if p.Salvage {
-		if err := p.salvageHalfway(r, deck, script, recorder); err != nil {
+		halfway := p.salvageHalfway
+		if p.Strand {
+			halfway = p.strandHalfway
+		}
+		if err := halfway(r, deck, script, recorder); err != nil {
 			return err
 		}
 		p.Duration = r.now() + p.Duration/2
@@ -141,36 +150,63 @@ func (p ReplayPlan) salvageHalfway(r *run, deck []fault, script Script, recorder
 	recorder.Stop()
 	sleep(r.ctx, 5*time.Second) // for the writes that were never answered
 	r.kill(victim(1))
-	if report, err := r.salvage(); err != nil {
-		return err
-	} else if len(report.Doubtful) == 0 {
-		return errors.New("no range had lost its majority")
-	}
-	if alarms := r.alarms(p.has(damageName)); len(alarms) > 0 {
-		return errors.New(alarms[0].What)
-	}
-	r.kill(old.Nodes()...)
-	if err := errors.Join(r.restoreInto(script), r.seam(r.ctx, nil, "doubt", "clear", "", "")); err != nil {
-		return err
-	}
-	cfg, err := p.config(r)
+	cfg, err := p.replaceCluster(r, script)
 	if err == nil {
 		recorder.Resume(cfg)
 	}
 	return err
 }
 
+// strandHalfway loses a disk and reboots one or both of the other machines, straight after a fault. Nobody is declared
+// gone, and the callers never stop. The operator salvages once status names the node that is awaited, and nothing may be lost.
+func (p ReplayPlan) strandHalfway(r *run, deck []fault, script Script, recorder *replay.Recorder) error {
+	if err := r.deal(deck, p.Duration/2); err != nil {
+		return err
+	}
+	rng, nodes := r.random(1), slices.Clone(r.cluster.Nodes())
+	rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	struck := nodes[:2+rng.IntN(2)]
+	r.isolate(nodes[2])
+	sleep(r.ctx, time.Duration(rng.Int64N(1<<(24+rng.IntN(9)))))
+	r.kill(struck...)
+	r.network.sever()
+	r.network.set(nil)
+	return recorder.Move(func() (replay.Config, error) {
+		if err := errors.Join(r.reboot(struck[1:]...), r.start(struck[1:]...), await(r.ctx, settleLimit, r.namesAwaited(struck[1], struck[0]))); err != nil {
+			return replay.Config{}, err
+		}
+		return p.replaceCluster(r, script)
+	})
+}
+
+func (p ReplayPlan) replaceCluster(r *run, script Script) (cfg replay.Config, _ error) {
+	if report, err := r.salvage(); err != nil {
+		return cfg, err
+	} else if len(report.Doubtful) == 0 {
+		return cfg, errors.New("no range had lost its majority")
+	}
+	if alarms := r.alarms(p.has(damageName)); len(alarms) > 0 {
+		return cfg, errors.New(alarms[0].What)
+	}
+	r.kill(r.cluster.Nodes()...)
+	if err := errors.Join(r.restoreInto(script), r.seam(r.ctx, nil, "doubt", "clear", "", "")); err != nil {
+		return cfg, err
+	}
+	return p.config(r)
+}
+
 func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 	web := &http.Transport{TLSClientConfig: r.secure.Clone(), MaxIdleConnsPerHost: 16}
 	r.cleanups = append(r.cleanups, web.CloseIdleConnections)
+	conns, meters := r.etcd, r.meters // those of this cluster, though the run may get another
 	cfg = replay.Config{
 		Endpoints: r.endpoints, TLS: r.secure, Admin: r.goClients[0].Client, Seed: r.cfg.Seed, Began: r.began,
 		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.Salvage || p.has("clock-most", "clock-all"),
 		Web: web,
 		Node: func(endpoint int, f func(grpc.ClientConnInterface, string)) {
-			if e := r.etcd[endpoint]; e.withdrawn.TryRLock() {
+			if e := conns[endpoint]; e.withdrawn.TryRLock() {
 				defer e.withdrawn.RUnlock()
-				f(e.ClientConn, r.meters[endpoint].url)
+				f(e.ClientConn, meters[endpoint].url)
 			}
 		},
 	}

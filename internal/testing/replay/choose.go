@@ -91,7 +91,7 @@ func (c caller) valueFor(key []byte) []byte {
 	}
 	size := c.IntN(300)
 	if c.IntN(60) == 0 {
-		size = c.IntN(1 + c.IntN(c.cfg.LargestValue))
+		size = c.IntN(1 + c.IntN(c.cfg().LargestValue))
 	} else if c.IntN(30) == 0 {
 		return nil
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 func (c caller) viaEtcd(o *op, call func(context.Context, pb.KVClient)) {
-	c.cfg.Node(c.IntN(len(c.cfg.Endpoints)), func(conn grpc.ClientConnInterface, _ string) {
+	c.cfg().Node(c.IntN(len(c.cfg().Endpoints)), func(conn grpc.ClientConnInterface, _ string) {
 		c.within(callTimeout, o, func(ctx context.Context) { call(ctx, pb.NewKVClient(conn)) })
 	})
 }

@@ -10,7 +10,7 @@ import (
 // intrude reaches for an account with a certificate that allows only the entries. No such call
 // may succeed. The model has none of its writes, so one that happened unanswered shows too.
 func (c caller) intrude() {
-	via := c.cfg.Intruder
+	via := c.cfg().Intruder
 	if via == nil {
 		return
 	}

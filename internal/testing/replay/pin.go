@@ -15,7 +15,7 @@ const (
 // readAtAPin pins the present or the recent past, and reads there in every way. The pin itself
 // is judged as a read of every key, which has no answer but its timestamp.
 func (c caller) readAtAPin() {
-	if c.cfg.Pin == nil {
+	if c.cfg().Pin == nil {
 		return
 	}
 	o := c.newOp(read, "pin")
@@ -30,8 +30,8 @@ func (c caller) readAtAPin() {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, pinTTL)
 	defer cancel()
-	defer c.cfg.Pin(ctx, nil, "drop", name)
-	if c.cfg.Pin(ctx, &pin, args...) != nil {
+	defer c.cfg().Pin(ctx, nil, "drop", name)
+	if c.cfg().Pin(ctx, &pin, args...) != nil {
 		c.tally("pin that was refused")
 		return
 	}

@@ -27,9 +27,9 @@ import (
 // An error that gives no reason leaves the outcome unknown.
 func callPublic[Q, A any](ctx context.Context, c caller, method func(apipb.SeamClient, context.Context, Q, ...grpc.CallOption) (A, error), request Q) (got A, err error) {
 	err = client.ErrUnavailable
-	c.cfg.Node(c.IntN(len(c.cfg.Endpoints)), func(conn grpc.ClientConnInterface, url string) {
+	c.cfg().Node(c.IntN(len(c.cfg().Endpoints)), func(conn grpc.ClientConnInterface, url string) {
 		if c.IntN(2) == 0 {
-			conn = overHTTP{web: c.cfg.Web, url: url}
+			conn = overHTTP{web: c.cfg().Web, url: url}
 		}
 		if got, err = method(apipb.NewSeamClient(conn), ctx, request); err == nil || reasonOf(err) != nil {
 			return

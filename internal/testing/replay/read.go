@@ -61,7 +61,7 @@ func (c caller) read() {
 		}
 	}
 	if !o.complete && c.IntN(2) == 0 {
-		q.options = append(q.options, client.PreferNode(c.cfg.Endpoints[c.IntN(len(c.cfg.Endpoints))]))
+		q.options = append(q.options, client.PreferNode(c.cfg().Endpoints[c.IntN(len(c.cfg().Endpoints))]))
 	}
 	if !q.values {
 		q.options = append(q.options, client.KeysOnly())
@@ -171,14 +171,14 @@ func (r *Recorder) checkTooOld(o, of *op, err error) {
 	justGiven := of != nil && r.now()-of.call < HistoryKeep/2-slack
 	if of != nil && of.pins && r.now()-of.call < pinTTL {
 		r.fail(checkPin, "%v\n%v", o, err)
-	} else if (withinHistory || justGiven) && !r.cfg.TimeMayJump {
+	} else if (withinHistory || justGiven) && !r.cfg().TimeMayJump {
 		r.fail(checkTooOld, "%v\n%v", o, err)
 	}
 }
 
 // checkFuture judges a read that was refused as ahead of the clock, as checkTooOld does.
 func (r *Recorder) checkFuture(o, of *op, err error) {
-	past := !r.cfg.TimeMayJump && o.ts <= r.cfg.Began.Add(o.call).UnixNano()
+	past := !r.cfg().TimeMayJump && o.ts <= r.cfg().Began.Add(o.call).UnixNano()
 	if o.ts == 0 || of != nil || past {
 		r.fail(checkFuture, "%v\n%v", o, err)
 	}
@@ -189,7 +189,7 @@ func (r *Recorder) checkFuture(o, of *op, err error) {
 func (r *Recorder) ReadBack(ctx context.Context, endpoint string) error {
 	scan := func(o *op, options ...client.ReadOption) error {
 		o.span, o.want = span{Prefix, keysEnd}, func(rows []row) string { return textOf(rows, true) }
-		page, err := r.cfg.Admin.Scan(ctx, []byte(Prefix), []byte(keysEnd), options...)
+		page, err := r.cfg().Admin.Scan(ctx, []byte(Prefix), []byte(keysEnd), options...)
 		if err != nil {
 			return err
 		}

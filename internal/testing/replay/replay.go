@@ -99,12 +99,13 @@ type Config struct {
 
 // A Recorder is the callers of one run, and what they have seen.
 type Recorder struct {
-	cfg     Config
+	config  atomic.Pointer[Config]
 	ctx     context.Context
 	entries []string
 	streams uint64
 	serial  atomic.Int64
 	stopped atomic.Bool
+	moving  atomic.Bool
 	callers sync.WaitGroup
 
 	mu       sync.Mutex
@@ -132,8 +133,8 @@ type caller struct {
 
 // Start sets the callers going.
 func Start(ctx context.Context, cfg Config) *Recorder {
-	r := &Recorder{cfg: cfg, ctx: ctx, entries: plainEntries(), lastSeen: map[string]row{}, counts: map[string]int{}}
-	if cfg.OddKeys {
+	r := &Recorder{ctx: ctx, entries: plainEntries(), lastSeen: map[string]row{}, counts: map[string]int{}}
+	if r.config.Store(&cfg); cfg.OddKeys {
 		r.entries = oddEntries(r.newCaller(0).Rand)
 	}
 	r.Resume(cfg)
@@ -142,7 +143,7 @@ func Start(ctx context.Context, cfg Config) *Recorder {
 
 // Resume sets the callers going after Stop, on a cluster that must hold all that they have written.
 func (r *Recorder) Resume(cfg Config) {
-	r.cfg = cfg
+	r.config.Store(&cfg)
 	r.stopped.Store(false)
 	for _, role := range []struct {
 		callers int
@@ -177,6 +178,20 @@ func (r *Recorder) Resume(cfg Config) {
 	}
 }
 
+// Move lets the callers go on while their cluster is replaced, and repeat their unanswered writes in the new one.
+// Meanwhile any error may come, but it must still say truly whether anything may have changed.
+func (r *Recorder) Move(replace func() (Config, error)) error {
+	r.moving.Store(true)
+	cfg, err := replace()
+	if err == nil {
+		r.config.Store(&cfg)
+		time.AfterFunc(2*callTimeout, func() { r.moving.Store(false) })
+	}
+	return err
+}
+
+func (r *Recorder) cfg() *Config { return r.config.Load() }
+
 // Stop waits until each caller has learnt the fate of its last write. The faults must have ended.
 func (r *Recorder) Stop() {
 	r.stopped.Store(true)
@@ -194,7 +209,7 @@ func (r *Recorder) Judge() []checker.Finding {
 	}
 	classes := []string{"write named", "commit named", "commit dated", "etcd txn", "repeat", "current scan", "at get", "recent get", "etcd range",
 		"public batch", "public get", "public scan", "request status"}
-	if r.cfg.Pin != nil {
+	if r.cfg().Pin != nil {
 		classes = append(classes, pinnedRead)
 	}
 	for _, class := range classes {
@@ -224,16 +239,20 @@ func (r *Recorder) Write(w io.Writer) error {
 }
 
 func (r *Recorder) newCaller(stream uint64) caller {
-	return caller{Recorder: r, Rand: rand.New(rand.NewPCG(^r.cfg.Seed, stream))}
+	return caller{Recorder: r, Rand: rand.New(rand.NewPCG(^r.cfg().Seed, stream))}
 }
 
-func (r *Recorder) now() time.Duration { return time.Since(r.cfg.Began) }
+func (r *Recorder) now() time.Duration { return time.Since(r.cfg().Began) }
 
 func (r *Recorder) newOp(kind kind, how string) *op {
 	return &op{id: r.serial.Add(1), kind: kind, how: how, call: r.now()}
 }
 
 func (r *Recorder) fail(check checker.Check, format string, args ...any) {
+	if check == checkError && r.moving.Load() {
+		r.tally("refusal during the move")
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.findings = append(r.findings, checker.Finding{Check: check, What: fmt.Sprintf(format, args...)})
@@ -275,7 +294,7 @@ func (r *Recorder) within(timeout time.Duration, o *op, call func(context.Contex
 	call(ctx)
 }
 
-func (c caller) client() *client.Client { return c.cfg.Clients[c.IntN(len(c.cfg.Clients))] }
+func (c caller) client() *client.Client { return c.cfg().Clients[c.IntN(len(c.cfg().Clients))] }
 
 func (c caller) upTo(d time.Duration) time.Duration { return time.Duration(c.Int64N(int64(d))) }
 
@@ -293,7 +312,7 @@ func (c caller) pause(longest time.Duration) bool {
 func (c caller) reshape() {
 	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 	defer cancel()
-	switch key, admin, n := c.anyKey(), c.cfg.Admin, c.IntN(10); {
+	switch key, admin, n := c.anyKey(), c.cfg().Admin, c.IntN(10); {
 	case n < 4:
 		admin.Split(ctx, key)
 	case n < 8:

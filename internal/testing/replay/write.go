@@ -27,7 +27,7 @@ func (c caller) writeOne() {
 	if c.publicly {
 		o.makePublic()
 	}
-	if c.IntN(3) > 0 || c.cfg.TimeMayJump || o.public {
+	if c.IntN(3) > 0 || c.cfg().TimeMayJump || o.public {
 		c.giveName(o)
 		c.insist(o)
 		return
@@ -111,6 +111,8 @@ func (c caller) insist(o *op) {
 		case c.now()-o.call > RequestKeep || c.ctx.Err() != nil:
 			c.giveUp(o, answers[0].err)
 			return
+		case c.moving.Load():
+			c.pause(100 * time.Millisecond)
 		}
 	}
 }
@@ -237,7 +239,7 @@ func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]cl
 		if err == nil {
 			successes++
 			c.pause(300 * time.Millisecond)
-		} else if !mayHappen(err) || c.now()-o.call > RequestKeep || c.ctx.Err() != nil {
+		} else if !mayHappen(err) && (!c.moving.Load() || errors.Is(err, client.ErrInvalid)) || c.now()-o.call > RequestKeep || c.ctx.Err() != nil {
 			return pieces, err
 		}
 	}
