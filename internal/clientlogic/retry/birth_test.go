@@ -37,3 +37,11 @@ func TestNamedWriteKeepsTheAgeOfItsCall(t *testing.T) {
 		t.Errorf("the verdicts are %v and %v, and the second birth is %d", first, second, request.Write.Born)
 	}
 }
+
+// A range calls a negative birth invalid, and a caller takes that for the final answer, even to a repeat.
+func TestNamedWriteHasAValidBirthBeforeItsNodeKnowsTheTime(t *testing.T) {
+	w := &seampb.Write{RequestId: []byte("rent")}
+	if new(State).Prepare(w, 1, 500); w.Born <= 0 {
+		t.Errorf("its birth is %d", w.Born)
+	}
+}

@@ -46,7 +46,7 @@ func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
 		return
 	}
 	if w.Born = max(now, s.goodBirth); len(w.RequestId) > 0 {
-		w.Born -= int64(age)
+		w.Born = max(w.Born-int64(age), 1) // the clock of a node that has just started may read 1
 	}
 }
 

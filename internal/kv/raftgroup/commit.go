@@ -49,13 +49,19 @@ func (g *Group) LearnCommitted(at *wire.Position) {
 	}
 }
 
-// learnFromDirectory commits the entry that made a newer descriptor of the range.
-func (g *Group) learnFromDirectory() {
+// newerChange returns the position of the committed entry that made a newer descriptor of the range, or nil.
+func (g *Group) newerChange() *wire.Position {
 	newer := g.env.Superseded(g.meta.Start, g.desc().GetGeneration())
 	if newer.GetId() != g.rangeID {
-		return
+		return nil
 	}
-	switch at := (&wire.Position{Index: newer.ChangeIndex, Term: newer.ChangeTerm}); {
+	return &wire.Position{Index: newer.ChangeIndex, Term: newer.ChangeTerm}
+}
+
+// learnFromDirectory commits the entry that made a newer descriptor of the range.
+func (g *Group) learnFromDirectory() {
+	switch at := g.newerChange(); {
+	case at == nil:
 	case !g.Leads():
 		g.LearnCommitted(at)
 	case at.Index > g.meta.Commit && g.holds(at) && g.clock.Now() >= g.leader.since+commitOverdue:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -75,7 +76,7 @@ func runningGroup(t *testing.T) (*Group, *idle) {
 	}
 	t.Cleanup(func() { _ = log.Close() })
 	host.batch = log.NewBatch()
-	env := &storeenv.Env{Store: 1, Incarnation: 1, Log: log, Peers: peers.NewTable(1, 1, 1, host), Logger: logger}
+	env := &storeenv.Env{Store: 1, Incarnation: 1, Log: log, Peers: peers.NewTable(1, 1, 1, host), Directory: directory.New(), Logger: logger}
 	env.SetSettings(&defaults)
 	env.Cluster = func() *placement.Cluster { return placement.NewCluster(nil) }
 	g := &Group{}

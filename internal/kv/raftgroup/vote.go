@@ -95,8 +95,10 @@ func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 }
 
 // upToDate reports whether a candidate's log has all that this one may have helped to commit.
+// A restored disk has forgotten some of that, but a newer descriptor can show it (R19).
 func (g *Group) upToDate(request *wire.Message) bool {
-	return !(&wire.Position{Index: request.Index, Term: request.LogTerm}).Before(g.lastEntry())
+	last, committed := &wire.Position{Index: request.Index, Term: request.LogTerm}, g.newerChange()
+	return !last.Before(g.lastEntry()) && (committed == nil || !last.Before(committed))
 }
 
 func (g *Group) respond(to Sender, answer *wire.Message) {

@@ -59,7 +59,8 @@ func (c caller) transact() {
 }
 
 func (c caller) checkError(o *op, err error) {
-	if err != nil && !mayHappen(err) {
+	forgottenEarly := errors.Is(err, client.ErrForgotten) && o.name != "" && c.now()-o.call < surelyKept && !c.cfg().TimeMayJump
+	if err != nil && !mayHappen(err) || forgottenEarly {
 		c.fail(checkError, "%v\n%v", o, err)
 	}
 }

@@ -43,13 +43,13 @@ func TestRestoredVoterDoesNotStandInForTheLastCopy(t *testing.T) {
 	expectLastCopyOnC(t, s)
 }
 
-// Both are back on disks from before the split, so each of the three hears two others. They are kept from electing a leader.
+// Both are back on disks from before the split, so each of the three hears two others. D shows that all their logs are old.
 func TestTwoRestoredVotersDoNotStandInForTheLastCopy(t *testing.T) {
 	t.Parallel()
 	s := startWithASpare(t)
 	do(t, s, "backup A", "backup B")
 	missSplit(t, s)
-	do(t, s, "crash A,B kill", "restore A", "restore B", "drop old ^[AB]>. r2 Msg", "start A,B", "run 5s", "release away right", "run 20s", "crash A,B kill", "run 5s")
+	do(t, s, "crash A,B kill", "restore A", "restore B", "start A,B", "run 5s", "release away right", "run 20s", "crash A,B kill", "run 5s")
 	expectLastCopyOnC(t, s)
 }
 
