@@ -99,14 +99,14 @@ type Config struct {
 
 // A Recorder is the callers of one run, and what they have seen.
 type Recorder struct {
-	config  atomic.Pointer[Config]
-	ctx     context.Context
-	entries []string
-	streams uint64
-	serial  atomic.Int64
-	stopped atomic.Bool
-	moving  atomic.Bool
-	callers sync.WaitGroup
+	config        atomic.Pointer[Config]
+	ctx           context.Context
+	entries       []string
+	streams       uint64
+	serial        atomic.Int64
+	stopped       atomic.Bool
+	moving, moved atomic.Bool
+	callers       sync.WaitGroup
 
 	mu       sync.Mutex
 	done     []*op
@@ -182,6 +182,7 @@ func (r *Recorder) Resume(cfg Config) {
 // Meanwhile any error may come, but it must still say truly whether anything may have changed.
 func (r *Recorder) Move(replace func() (Config, error)) error {
 	r.moving.Store(true)
+	r.moved.Store(true)
 	cfg, err := replace()
 	if err == nil {
 		r.config.Store(&cfg)

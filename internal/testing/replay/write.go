@@ -84,6 +84,7 @@ func (c caller) insist(o *op) {
 		answers, firsts := c.sendOnceOrTwice(o), 0
 		for _, a := range answers {
 			c.checkError(o, a.err)
+			c.dropDate(o, a.err)
 			doubt = doubt || errors.Is(a.err, client.ErrUnknownOutcome)
 			if a.ts == 0 {
 				continue
@@ -115,6 +116,13 @@ func (c caller) insist(o *op) {
 		case c.moving.Load():
 			c.pause(100 * time.Millisecond)
 		}
+	}
+}
+
+// dropDate is for a caller who knows that a salvage has lost nothing. Its span refuses an earlier date even once the doubt is cleared.
+func (c caller) dropDate(o *op, err error) {
+	if c.moved.Load() && errors.Is(err, client.ErrForgotten) {
+		o.date = 0
 	}
 }
 
@@ -237,7 +245,7 @@ func (c caller) deleteSpan(o *op, others map[string]client.Piece) (map[string]cl
 		c.within(1+c.upTo(1<<c.IntN(32)), o, func(ctx context.Context) {
 			_, err = c.client().DeleteSpan(ctx, []byte(o.span.start), []byte(o.span.end), append(o.naming(), each)...)
 		})
-		if err == nil {
+		if c.dropDate(o, err); err == nil {
 			successes++
 			c.pause(300 * time.Millisecond)
 		} else if !mayHappen(err) && (!c.moving.Load() || errors.Is(err, client.ErrInvalid)) || c.now()-o.call > RequestKeep || c.ctx.Err() != nil {
