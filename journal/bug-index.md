@@ -267,3 +267,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A salvage went on without a node that was restarting](bug-salvage-without-a-node.md) | |
 | [The guide to salvage had an operator pay twice](bug-dropped-writes-made-twice.md) | |
 | [The slower of two restores failed, and `seam open` opened what was never restored](bug-restore-and-open.md) | |
+| [A cluster restored on a slow clock reused the lost past](bug-restore-on-a-slow-clock.md) | |

@@ -47,7 +47,7 @@ repeated load harmless, and 9% is filling the cache. No part stood out, so none 
 
 A salvage that is run just after an interrupted one met stores that were opening again, and took them for missing. All eight scenarios failed so. It now waits for a node that says that its store is opening.
 
-The new judge was wrong twice, each time about one payment in 3,400. Both were traced before it was changed.
+The new judge was wrong twice, each time about one payment in 3,400. The second was traced before it was changed. The cause of the first is only inferred.
 
 - A repeat was answered with a timestamp a second earlier than the acknowledged one. That fits a survivor which had led the range, and had the first attempt in its tail. It is allowed only where the report says that the write may be lost.
 - After a death and a reboot, an acknowledged span delete was "unknown". Its record was in the files, and a salvage masks such records in a doubtful tail on purpose.
@@ -57,7 +57,7 @@ The new judge was wrong twice, each time about one payment in 3,400. Both were t
 | was | is |
 | --- | --- |
 | `TestRecoveryLosesOnlyWhatItShows`, `TestTransferThatARecoveryDividedIsNotConfirmed` | The scenario `salvage-two-of-five`. It adds splits, merges, dated IDs, single writes and span deletes, kills both commands, and kills a node during the restore. |
-| `TestRecoveryRefusesTheLostPastWhateverTheClock` | `salvage-clock`. Every scenario requires that new versions are later than lost ones, and that the lost past is too old to read. The survivor is 4 s behind, not 20. |
+| `TestRecoveryRefusesTheLostPastWhateverTheClock` | `salvage-clock`. Every scenario requires that new versions are later than lost ones, and that the lost past is too old to read. `TestRestoreRefusesTheLostPastWhateverTheClock` has the old schedule. |
 | The replay's fault `recover` | `seam-chaos replay --salvage` |
 
 `salvage-reboot`, `salvage-two-of-three`, `salvage-three-of-five`, `salvage-old-disk`, `salvage-old-disks` and `salvage-twice` play other rows of [the deleted tests](lost-majority.md).

@@ -406,8 +406,10 @@ type RestoreStatus struct {
 	// Before LOADING: a key has a value, or a transaction is under way.
 	Occupied bool `protobuf:"varint,4,opt,name=occupied,proto3" json:"occupied,omitempty"`
 	// Request IDs that have no record are answered with "outcome unknown".
-	InDoubt       bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	Report        []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	InDoubt bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Report  []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	// The cluster's clock.
+	Now           int64 `protobuf:"fixed64,7,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *RestoreStatus) GetReport() []byte {
 	return nil
 }
 
+func (x *RestoreStatus) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 var File_api_seampb_restore_proto protoreflect.FileDescriptor
 
 const file_api_seampb_restore_proto_rawDesc = "" +
@@ -521,14 +530,15 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x0fdated_threshold\x18\x06 \x01(\x10R\x0edatedThreshold\x12\x14\n" +
 	"\x05doubt\x18\a \x01(\x10R\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x16\n" +
-	"\x06report\x18\t \x01(\fR\x06report\"\xbe\x01\n" +
+	"\x06report\x18\t \x01(\fR\x06report\"\xd0\x01\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x126\n" +
 	"\vrestoration\x18\x03 \x01(\v2\x14.seam.v1.RestorationR\vrestoration\x12\x1a\n" +
 	"\boccupied\x18\x04 \x01(\bR\boccupied\x12\x19\n" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06reportB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06report\x18\x06 \x01(\fR\x06report\x12\x10\n" +
+	"\x03now\x18\a \x01(\x10R\x03nowB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_restore_proto_rawDescOnce sync.Once

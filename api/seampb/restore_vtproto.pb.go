@@ -139,6 +139,7 @@ func (m *RestoreStatus) CloneVT() *RestoreStatus {
 	r.Restoration = m.Restoration.CloneVT()
 	r.Occupied = m.Occupied
 	r.InDoubt = m.InDoubt
+	r.Now = m.Now
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -336,6 +337,9 @@ func (this *RestoreStatus) EqualVT(that *RestoreStatus) bool {
 		return false
 	}
 	if string(this.Report) != string(that.Report) {
+		return false
+	}
+	if this.Now != that.Now {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -642,6 +646,12 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Now != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Now))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.Report) > 0 {
 		i -= len(m.Report)
 		copy(dAtA[i:], m.Report)
@@ -830,6 +840,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 	l = len(m.Report)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Now != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1608,6 +1621,16 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 				m.Report = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			m.Now = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Now = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2382,6 +2405,16 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Report = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			m.Now = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Now = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,6 +84,7 @@ func (s *session) restore(ctx context.Context, send restore.Send, loaders *admin
 	m, steps := loaders.Manifest, s.steps()
 	err := restore.Run(ctx, restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
+		Now: time.Now().UnixNano(),
 	})
 	steps.bar.clear()
 	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {

@@ -15,11 +15,12 @@ const whyRestoring = "is closed for a restore"
 // A closed range applies no write, so one that it found unoccupied is still so when it is cleared.
 func (ctl *Controller) Restore(op *seampb.RangeOp) *seampb.RestoreStatus {
 	state, data := ctl.state(), ctl.data()
-	if _, sure := ctl.env.Peers.Time(); !sure || ctl.changing() || state.Merge != nil {
+	now, sure := ctl.env.Peers.Time()
+	if !sure || ctl.changing() || state.Merge != nil {
 		return nil
 	}
 	status := &seampb.RestoreStatus{
-		Start: state.Range.Start, End: state.Range.End, Restoration: state.Restoration, InDoubt: data.InDoubt(), Report: state.SalvageReport,
+		Start: state.Range.Start, End: state.Range.End, Restoration: state.Restoration, InDoubt: data.InDoubt(), Report: state.SalvageReport, Now: now,
 	}
 	if state.Phase() < seampb.Restoration_LOADING {
 		var err error

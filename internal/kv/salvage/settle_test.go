@@ -250,7 +250,7 @@ func (w *wreck) judge(acknowledged bool) string {
 	restored := slices.ContainsFunc(w.left[:], func(r remains) bool { return r.lossy && r.support == Support_UNRECORDED })
 	for r, times := range paid {
 		switch kept := w.left[r].support == Support_SOUND || !w.left[r].lossy && !restored; {
-		case times > 1 && (!reported || !atID.lossy || kept && !restored):
+		case times > 1 && !(restored && atID.lossy && presumes(result, w.legs(r)[0])):
 			return "it pays twice"
 		case times == 0 && kept && acknowledged:
 			return "it loses an acknowledged write"
@@ -269,6 +269,11 @@ func (w *wreck) judge(acknowledged bool) string {
 		return "it doubts an attempt among sound spans"
 	}
 	return ""
+}
+
+// presumes reports whether a salvage lists a leg as applied on the word of a disk that may have been restored.
+func presumes(r *Result, l *seampb.Leg) bool {
+	return slices.ContainsFunc(r.Doubts, func(d *Doubt) bool { return d.Fate != Undecided && slices.ContainsFunc(d.Applied, l.Meets) })
 }
 
 var lossyRanges = flag.Uint64("lossy-ranges", 1, "how many ranges may lose entries at once; 2 takes a minute")

@@ -12,6 +12,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,17 +28,23 @@ var (
 	ErrRestored    = errors.New("the cluster is not empty: it has already been restored from these files, and is open")
 )
 
+// clocksMayDiffer is the most that the caller's clock may move the cluster's.
+const clocksMayDiffer = time.Minute
+
 // Files reads a backup, here or on a node.
 type Files interface {
 	Verify(context.Context, *backup.Span) error
 	Load(ctx context.Context, s *backup.Span, chunk int) error
 }
 
-// Config is what a restore works with. The last three are optional.
+// Config is what a restore works with. The last four are optional.
 type Config struct {
 	Manifest *backup.Manifest
 	Send     Send
 	Files    Files
+	// Now is the caller's clock. History must begin after the writes that were lost, and only clocks
+	// can say when those were. So this is a second opinion on the cluster's.
+	Now int64
 	// Parallel is how many spans are worked on at once.
 	Parallel int
 	// Prepare runs once the ranges are split, and before they are loaded.
@@ -60,6 +67,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if err := r.judge(ctx, ranges); err != nil {
 		return err
+	}
+	if ahead := time.Duration(r.Now - ranges[0].Now); ahead > clocksMayDiffer {
+		return fmt.Errorf("this machine's clock is %v ahead of the cluster's: set the wrong one", ahead.Round(time.Second))
 	}
 	if spans := unloaded(r.Manifest.Spans, ranges); len(spans) > 0 {
 		for _, step := range []func(context.Context, []*backup.Span) error{r.verify, r.begin, r.split, r.load} {
@@ -129,7 +139,7 @@ func (r run) verify(ctx context.Context, spans []*backup.Span) error {
 // begin clears no range until all are closed and empty. The first range decides between two backups.
 func (r run) begin(ctx context.Context, _ []*backup.Span) error {
 	for _, phase := range []seampb.Restoration_Phase{seampb.Restoration_CLOSED, seampb.Restoration_LOADING} {
-		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.Manifest.Latest()})
+		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: max(r.Manifest.Latest(), r.Now)})
 		if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
 			return r.abandon(ctx, stuck.status)
 		} else if err != nil {
