@@ -20,14 +20,14 @@ import (
 // An aim is where a storm delays threads, how many times a second on each node, and for how
 // long at most. Delays that are spread over the whole core seldom fall in any one window.
 type aim struct {
-	// sites each name a package, a file or a function, as in "replica/admission/read.go:Read".
+	// sites each name a package, a file or a function, as in "admission/read.go:Read".
 	sites     []string
 	perSecond float64
 	longest   time.Duration
 }
 
 var (
-	gateAim   = aim{[]string{"replica/admission/read.go:Read", "replica/admission/fetch.go:get", "store/scan.go:runScan"}, 30, 300 * time.Millisecond}
+	gateAim   = aim{[]string{"admission/read.go:Read", "admission/fetch.go:get", "store/scan.go:runScan"}, 30, 300 * time.Millisecond}
 	engineAim = aim{[]string{"mvcc/get.go:committed", "mvcc/get.go:version", "mvcc/buffer.go:drain", "pointread/tables.go:Seek"}, 50, 50 * time.Millisecond}
 	// These few run seldom, so they can be held for long.
 	clearingAim = aim{[]string{"replica/destroy.go:destroy", "replica/destroy.go:clearData", "mvcc/pointreads.go:spanChanged",
@@ -37,8 +37,8 @@ var (
 	fetchAim        = aim{[]string{"store/fetch.go:runFetch", "mvcc/get.go:committed", "mvcc/get.go:version"}, 50, 50 * time.Millisecond}
 	longFetchAim    = aim{[]string{"store/fetch.go:runFetch"}, 30, 300 * time.Millisecond}
 	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/sync.go"}, 100, 20 * time.Millisecond}
-	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "replica/admission/holdread.go", "replica/apply/holdrecords.go", "replica/admission/contention.go",
-		"replica/lifecycle/gate.go"}, 100, 50 * time.Millisecond}
+	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "admission/holdread.go", "apply/holdrecords.go", "admission/contention.go",
+		"lifecycle/gate.go"}, 100, 50 * time.Millisecond}
 )
 
 // sitePattern matches the names of the sites in any of some packages, files and functions.
