@@ -95,28 +95,29 @@ func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadO
 
 func (g *goAPI) write(ctx context.Context, op *checker.Op) (err error) {
 	key, value := []byte(op.Key), []byte(expand(op.Value))
+	id := client.RequestID(op.RequestID)
+	if op.Date != 0 {
+		id = client.DatedRequestID(op.RequestID, op.Date)
+	}
 	var request client.Op
 	switch op.Kind {
 	case checker.DeleteSpan:
 		op.TS, err = g.DeleteSpan(ctx, key, []byte(op.End), client.ToEnd())
 		return err
 	case checker.Add:
-		options := []client.WriteOption{client.RequestID(op.RequestID)}
-		if op.Date != 0 {
-			options[0] = client.DatedRequestID(op.RequestID, op.Date)
-		}
+		options := []client.WriteOption{id}
 		if op.Floor != nil {
 			options = append(options, client.Floor(*op.Floor))
 		}
 		request = client.OpAdd(key, op.Delta, options...)
 	case checker.Put:
-		request = client.OpPut(key, value, client.WithPrevious())
+		request = client.OpPut(key, value, client.WithPrevious(), id)
 	case checker.Swap:
-		request = client.OpCompareAndSwap(key, []byte(expand(op.Expect)), value, client.WithPrevious())
+		request = client.OpCompareAndSwap(key, []byte(expand(op.Expect)), value, client.WithPrevious(), id)
 	case checker.Create:
-		request = client.OpPutIfAbsent(key, value, client.WithPrevious())
+		request = client.OpPutIfAbsent(key, value, client.WithPrevious(), id)
 	case checker.Delete:
-		request = client.OpDelete(key, client.WithPrevious())
+		request = client.OpDelete(key, client.WithPrevious(), id)
 	}
 	result, err := g.Do(ctx, request)
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {

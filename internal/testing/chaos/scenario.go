@@ -105,6 +105,7 @@ var Scenarios = []Scenario{
 	{"intruder", Manual, oneSize(intruderScript()), "a limited client and strangers attack in one way after another, during a storm, and the others are served"},
 	{"forger", Manual, oneSize(forgerScript()), "a limited client sends requests with fields changed at random, during a storm, and neither harms nor reads the others' keys"},
 	{"dated-ids", Quick, datedScript, "a dated request applies once, however long after its ID has expired it is repeated"},
+	{"spilled-ids", Quick, spillScript, "a request ID applies once through Go, gRPC and HTTP, with any date, before and after its key spills"},
 
 	// Transactions. Every storm has them too.
 	{"bank", System, oneSize(bankScript()), "crowded transactions alone, in a storm with the smallest settings"},

@@ -59,7 +59,7 @@ const (
 // Op is one request and its answer.
 type Op struct {
 	Client int `json:"client"`
-	// Via is "go" for the Go client, or else the address that was sent an etcd request.
+	// Via is "go" for the Go client, "grpc" or "http" for the public API, or else the address that was sent an etcd request.
 	Via    string        `json:"via"`
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
@@ -135,8 +135,8 @@ func (op *Op) isCurrent() bool { return op.At == 0 && !op.Recent }
 // Class groups the operations that are counted together, as in "etcd scan-at".
 func (op *Op) Class() string {
 	class := "etcd " + string(op.Kind)
-	if op.Via == "go" {
-		class = "go " + string(op.Kind)
+	if op.Via == "go" || op.Via == "grpc" || op.Via == "http" {
+		class = op.Via + " " + string(op.Kind)
 	}
 	switch {
 	case slices.ContainsFunc(op.Then, func(l Leg) bool { return l.Kind == Add }):
