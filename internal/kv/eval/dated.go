@@ -26,10 +26,12 @@ func Undate(r mvcc.Record) mvcc.Record {
 	return r
 }
 
-// EndDated marks a range's first key if the range has dropped dated records early, which it did only while it had
-// no other. A request ID with no record then needs a date there, until those would have been forgotten anyway.
-func (s *State) EndDated(b *mvcc.Batch, bounds keys.Span) {
-	if s.DatedThreshold > s.RequestThreshold {
-		s.PutRequestRecord(b, mvcc.Record{Key: bounds.Start, ID: droppedMark, Timestamp: s.DatedThreshold, Data: []byte{unknownFormat}})
+// EndDated returns the time up to which a range has dropped dated records early, or 0. It did that only while it had one
+// key, which is marked. Even once the doubt is cleared, a new ID needs a date there, until those would have expired anyway.
+func (s *State) EndDated(b *mvcc.Batch, bounds keys.Span) (dropped int64) {
+	if s.DatedThreshold <= s.RequestThreshold {
+		return 0
 	}
+	s.PutRequestRecord(b, mvcc.Record{Key: bounds.Start, ID: droppedMark, Timestamp: s.DatedThreshold, Data: []byte{unknownFormat}})
+	return s.DatedThreshold
 }

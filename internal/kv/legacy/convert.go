@@ -37,8 +37,12 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 			return state, err
 		}
 	}
-	if data.EndDated(b, state.Range.Span()); recovered <= c.GetForgotten() {
+	dropped := data.EndDated(b, state.Range.Span())
+	if recovered <= c.GetForgotten() {
 		data.ClearDoubt()
+	}
+	if dropped > c.GetForgotten() { // a retry that is dated anew would pass for a new request
+		data.RaiseDoubt(dropped)
 	}
 	return marked(state, nil), nil
 }
