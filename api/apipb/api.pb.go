@@ -85,8 +85,9 @@ const (
 	// The cluster may have forgotten the ID.
 	RequestStatusResponse_UNKNOWN RequestStatusResponse_State = 0
 	// No request with the ID has been decided, within the time that IDs are kept. One may still be on its way.
-	RequestStatusResponse_ABSENT   RequestStatusResponse_State = 1
-	RequestStatusResponse_APPLIED  RequestStatusResponse_State = 2
+	RequestStatusResponse_ABSENT  RequestStatusResponse_State = 1
+	RequestStatusResponse_APPLIED RequestStatusResponse_State = 2
+	// A condition failed, or an add could not be done. After a failed condition, the operations of otherwise may have run.
 	RequestStatusResponse_DECLINED RequestStatusResponse_State = 3
 )
 
@@ -866,7 +867,7 @@ type PutRequest struct {
 	ReturnPrevious bool          `protobuf:"varint,6,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	// Names the write among those to its key. A repeat changes nothing, and gets the first answer.
 	RequestId *string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
-	// A timestamp from before the ID's first use. A repeat that comes after the ID was forgotten is then refused.
+	// Unix nanoseconds from before the ID's first use. A repeat that comes after the ID was forgotten is then refused.
 	RequestDate   int64 `protobuf:"varint,8,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1387,7 +1388,7 @@ type Transaction struct {
 	Otherwise []*Operation `protobuf:"bytes,3,rep,name=otherwise,proto3" json:"otherwise,omitempty"`
 	// Names the transaction in the whole cluster. A repeat changes nothing, and gets the first answer.
 	RequestId *string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
-	// A timestamp from before the ID's first use. A repeat that comes after the ID was forgotten is then refused.
+	// Unix nanoseconds from before the ID's first use. A repeat that comes after the ID was forgotten is then refused.
 	RequestDate   int64 `protobuf:"varint,5,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2109,7 +2110,9 @@ type Error struct {
 	// The counter as it stands, with BELOW_MIN.
 	Total *int64 `protobuf:"varint,4,opt,name=total,proto3,oneof" json:"total,omitempty"`
 	// When it stood so.
-	Timestamp     *int64 `protobuf:"varint,5,opt,name=timestamp,proto3,oneof" json:"timestamp,omitempty"`
+	Timestamp *int64 `protobuf:"varint,5,opt,name=timestamp,proto3,oneof" json:"timestamp,omitempty"`
+	// With an index: an earlier call with the same request ID was declined, and this one was not tried.
+	Replayed      *bool `protobuf:"varint,6,opt,name=replayed,proto3,oneof" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2177,6 +2180,13 @@ func (x *Error) GetTimestamp() int64 {
 		return *x.Timestamp
 	}
 	return 0
+}
+
+func (x *Error) GetReplayed() bool {
+	if x != nil && x.Replayed != nil {
+		return *x.Replayed
+	}
+	return false
 }
 
 type Operation_Get struct {
@@ -2705,13 +2715,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\f\n" +
-	"\bDECLINED\x10\x03\"\xf7\x03\n" +
+	"\bDECLINED\x10\x03\"\xa5\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
-	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\"\xa5\x02\n" +
+	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xa5\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -2733,7 +2744,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06_indexB\b\n" +
 	"\x06_totalB\f\n" +
 	"\n" +
-	"_timestamp2\xab\x05\n" +
+	"_timestampB\v\n" +
+	"\t_replayed2\xab\x05\n" +
 	"\x04Seam\x121\n" +
 	"\x03Get\x12\x17.seam.api.v1.GetRequest\x1a\x11.seam.api.v1.Item\x12G\n" +
 	"\bBatchGet\x12\x1c.seam.api.v1.BatchGetRequest\x1a\x1d.seam.api.v1.BatchGetResponse\x12;\n" +

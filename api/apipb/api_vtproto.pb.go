@@ -935,6 +935,10 @@ func (m *Error) CloneVT() *Error {
 		tmpVal := *rhs
 		r.Timestamp = &tmpVal
 	}
+	if rhs := m.Replayed; rhs != nil {
+		tmpVal := *rhs
+		r.Replayed = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2190,6 +2194,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if p, q := this.Timestamp, that.Timestamp; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.Replayed, that.Replayed; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4222,6 +4229,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replayed != nil {
+		i--
+		if *m.Replayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Timestamp != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Timestamp))
 		i--
@@ -5123,6 +5140,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.Timestamp != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Timestamp))
+	}
+	if m.Replayed != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10154,6 +10174,27 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Timestamp = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Replayed = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15278,6 +15319,27 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Timestamp = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Replayed = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -108,6 +108,7 @@ func testCounters(s shell) {
 	}
 	s.fails(2, "request", "add", "n", "8", "--request-id", "payment-1")
 	s.fails(2, "cannot be empty", "add", "n", "8", "--request-id", "")
+	s.fails(2, "Unix nanoseconds", "add", "fees", "3", "--request-id", "fee-0", "--request-date", "1700000000")
 	s.fails(2, "needs a request ID", "add", "fees", "3", "--request-date", "1700000000000000000")
 	for range 2 {
 		s.prints("3\n", "add", "fees", "3", "--request-id", "fee-1", "--request-date", "1700000000000000000")

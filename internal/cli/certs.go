@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
@@ -63,6 +64,8 @@ you can revoke it.`,
 			prefix, err := keys.Unescape(text)
 			if err != nil || len(prefix) == 0 {
 				return invalid(fmt.Errorf("%q is not a prefix", text))
+			} else if len(prefix) > txn.MaxPrefix && g.Role != certs.Reader {
+				return invalid(fmt.Errorf("a prefix has %d bytes, and a writer's limit is %d", len(prefix), txn.MaxPrefix))
 			}
 			g.Prefixes = append(g.Prefixes, prefix)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -25,7 +26,13 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 		}
 		return nil
 	})
-	date := cmd.Flags().Int64("request-date", 0, "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late is then refused")
+	date := new(int64)
+	cmd.Flags().Func("request-date", "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late is then refused", func(text string) (err error) {
+		if *date, err = parseNumber(text); err != nil {
+			return err
+		}
+		return seampb.CheckDate(*date)
+	})
 	return func() client.WriteOption {
 		if cmd.Flags().Changed("request-date") {
 			return client.DatedRequestID(*id, *date)

@@ -10,11 +10,15 @@ import (
 // A key that has no room for more request IDs answers a write with Error_SPILL. Its caller then makes the
 // same change as a transaction, whose ID lies just after the key, where ranges can split (R32).
 
+const hashSize = 16
+
+// MaxPrefix is how much of a key is sure to begin a request ID that a client makes up for it. A certificate's longer prefix would not cover that.
+const MaxPrefix = maxRequestIDSize - 1 - 2*hashSize
+
 // SpillID returns the request ID of the transaction that stands for a write. It is stored, so it must never change.
 func SpillID(key, requestID []byte) []byte {
-	const hashSize, suffixSize = 16, 1 + 2*16
 	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(key), key, requestID))
-	return fmt.Appendf(nil, "%s\x00%x", key[:min(len(key), maxRequestIDSize-suffixSize)], hash[:hashSize])
+	return fmt.Appendf(nil, "%s\x00%x", key[:min(len(key), MaxPrefix)], hash[:hashSize])
 }
 
 var stepKinds = map[seampb.Mutation_Kind]seampb.Step_Kind{

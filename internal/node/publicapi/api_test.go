@@ -120,7 +120,9 @@ func TestCallsOverHTTP(t *testing.T) {
 		`commit {"conditions":[{"key":"a","is":{"version":9}}],"operations":[{"delete":{"key":"a"}}],"otherwise":[{"scan":{"prefix":"j/"}}]}`,
 		`200 "succeeded":false,"replayed":false,"results":[{"items":[{"key":"j/1","value":"x"`,
 		`batch-commit {"transactions":[{"operations":[{"put":{"key":"c","value":""}},{"add":{"key":"j/1","amount":1}}]},{"operations":[{"delete":{"key":"big"}}]},{}]}`,
-		`200 "index":1}},{"committed":{"timestamp":T,"succeeded":true,"replayed":false,"results":[{"items":[]}]}},{"error":{"reason":"INVALID"`,
+		`200 "index":1,"replayed":false}},{"committed":{"timestamp":T,"succeeded":true,"replayed":false,"results":[{"items":[]}]}},{"error":{"reason":"INVALID"`,
+		`commit {"operations":[{"add":{"key":"c","amount":-1,"min":0}}],"request_id":"no"}`, `422 "replayed":false`,
+		`commit {"operations":[{"add":{"key":"c","amount":-1,"min":0}}],"request_id":"no"}`, `422 "replayed":true`,
 		`get?key=c`, `404 NOT_FOUND`,
 		`commit {"operations":[{"delete_span":{"prefix":"j/"}}]}`, `200 "succeeded":true`,
 		`scan?start=j&end=k`, `200 "items":[]`,
@@ -142,6 +144,7 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 		pay+`},"min":0}`, `400 goes on after`,
 		pay, `400 INVALID`,
 		pay+`,"request_id":""}`, `400 request_id is empty`,
+		pay+`,"request_id":"x","request_date":1799405313427}`, `400 Unix nanoseconds`,
 		pay+`,"request_id":17}`, `400 INVALID`,
 		pay+`,"request_id":"`+strings.Repeat("x", 257)+`"}`, `400 the limit is 256`,
 		`transfer?min=0 {"from":"a","to":"b","amount":5}`, `400 takes no parameter \"min\"`,
@@ -168,6 +171,9 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 	)
 	if code, body := c.call(pay+`}`, "Sec-Fetch-Site", "cross-site"); code != http.StatusForbidden {
 		t.Errorf("another site's page is answered %d %s", code, body)
+	}
+	if code, body := c.call(pay+`}`, "Idempotency-Key", "rent"); code != http.StatusBadRequest || !strings.Contains(body, "request_id") {
+		t.Errorf("a payment that is named by a header is answered %d %s", code, body)
 	}
 	c.play(`scan`, `200 "items":[]`)
 }

@@ -158,7 +158,7 @@ func outcomeOf(r *apipb.Transaction, got client.TxnResult, err error) *apipb.Bat
 		if index >= firstLeg {
 			index -= firstLeg
 		}
-		declined.Index = new(int32(index))
+		declined.Index, declined.Replayed = new(int32(index)), &got.Replayed
 		return &apipb.BatchCommitResponse_Outcome{Error: declined}
 	}
 	resp := &apipb.CommitResponse{Timestamp: got.Timestamp, Succeeded: err == nil, Replayed: got.Replayed}

@@ -84,6 +84,8 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	defer held.release()
 	if err := checkQuery(r.URL); err != nil {
 		return err
+	} else if r.Header.Get("Idempotency-Key") != "" { // whose sender takes a repeat to be safe, as does Go's net/http
+		return invalid(`the header Idempotency-Key has no effect: leave it out, and give its value as "request_id"`)
 	}
 	r = r.WithContext(ctx)
 	if err := loadBody(r, held); err != nil {

@@ -87,9 +87,11 @@ func (p *parser) span(s *apipb.Span) keys.Span {
 }
 
 func (p *parser) requestID(id *string, date int64) client.WriteOption {
-	switch {
-	case date < 0, date > 0 && id == nil:
-		p.refuse("request_date must be a timestamp, and needs a request_id")
+	switch err := seampb.CheckDate(date); {
+	case err != nil:
+		p.refuse("request_date: %v", err)
+	case date > 0 && id == nil:
+		p.refuse("request_date needs a request_id")
 	case id == nil:
 	case *id == "": // as from a variable that was never set, and the caller will go on to retry
 		p.refuse("request_id is empty: give one, or leave the field out")

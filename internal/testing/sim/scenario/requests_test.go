@@ -242,6 +242,9 @@ func TestKeyThatIsFullOfNamesMakesNoOtherKeySpill(t *testing.T) {
 				t.Errorf("beside a full key of %d bytes, %q spills", len(full), key)
 			}
 		}
+		if !spills(s, full) {
+			t.Errorf("the full key of %d bytes takes more names", len(full))
+		}
 		if got, again := namedAdd(s, full, "another"), namedAdd(s, full, "another"); got.Error != nil || again.Total != got.Total {
 			t.Errorf("the full key got %v, and then %v", got, again)
 		}
