@@ -66,7 +66,7 @@ The first commit could be spared while the mark is fresh, since the leader then 
 
 ## What is left
 
-IDs that 9dd52c34 had already dropped are gone. For `request.keep` after the upgrade, their key refuses an ID that has no date, or an old one. One of them that is dated anew pays again.
+IDs that 9dd52c34 had already dropped are gone. One that was dated anew paid again, so [their range is now in doubt](bug-dropped-id-redated.md) after the upgrade.
 
 ## Gaps, proofs, eras and traces
 

@@ -90,7 +90,7 @@ func (p *publicAPI) send(ctx context.Context, op *checker.Op) error {
 			op.Total = refusal.GetTotal()
 		} else {
 			blamed := &op.Then[refusal.GetIndex()]
-			blamed.Blamed, blamed.Total = true, refusal.Total
+			blamed.Blamed, blamed.Total, op.Replayed = true, refusal.Total, refusal.GetReplayed()
 		}
 		return nil
 	case apipb.Error_OUTCOME_UNKNOWN, apipb.Error_REQUEST_ID_FORGOTTEN:

@@ -1,6 +1,6 @@
 // Package chaos tests a cluster of real processes from outside. It records what
 // clients send and get back while a script breaks things, and hands the record
-// to package checker. It uses only what users have: the Go client, the etcd
+// to package checker. It uses only what users have: the Go client, the public API, the etcd
 // API, the command line and the metrics.
 package chaos
 
