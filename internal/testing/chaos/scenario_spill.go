@@ -75,7 +75,13 @@ func (s *spiller) step() {
 	}
 	s.askAbout(done)
 	s.answered = append(s.answered, op)
-	s.sendTwice(s.answered[s.IntN(len(s.answered))])
+	old := s.answered[s.IntN(len(s.answered))]
+	if s.IntN(10) == 0 { // while a key shares its range, only its mark sends repeats away
+		ctx, cancel := context.WithTimeout(s.playing, requestTimeout)
+		defer cancel()
+		s.goClients[0].Merge(ctx, []byte(old.Key))
+	}
+	s.sendTwice(old)
 	s.send(s.someTime(checker.Op{Kind: checker.Scan, Key: s.laneKey(s.lane, "counter", 0), End: s.laneKey(s.lane, "d", 0)}))
 }
 
