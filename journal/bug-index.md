@@ -236,6 +236,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A transaction is declined for the totals of the branch that it does not take](bug-totals-of-the-other-branch.md) | |
 | [One request ID paid three times](bug-redated-id.md) | |
 | [An ID that was dropped before the upgrade paid again](bug-dropped-id-redated.md) | |
+| [A coordinator that had just started took an old call for a new one](bug-coordinator-lost-the-age.md) | |
 | [Request IDs that only seemed to work](bug-ids-that-seemed-to-work.md) | |
 | [etcd deletes removed values that they never returned](bug-drain.md) | |
 | [Node's etcd3 paid twice](bug-etcd3-paid-twice.md) | |

@@ -25,6 +25,8 @@ type transaction struct {
 
 	// asked is when its caller asked for it.
 	asked time.Duration
+	// behindCaller is set if the coordinator's clock had not reached that time when it was given the transaction.
+	behindCaller bool
 	standing
 	// goodBirth is a range's word on when to be born, if its time has run ahead.
 	goodBirth int64
@@ -157,8 +159,18 @@ func (a *attempt) explainName(step *seampb.TxnCommand) {
 		step.HeldId = uint32(1 + slices.IndexFunc(a.held, func(l *seampb.Leg) bool { return l.Name != nil }))
 	}
 	if slices.ContainsFunc(step.Legs, func(l *seampb.Leg) bool { return l.Name != nil }) {
-		step.Asked = a.born - int64(a.began-a.asked)
+		step.Asked = a.timeOfCall()
 	}
+}
+
+// timeOfCall dates the attempt's birth back by the age of the call. A clock that is behind
+// the caller's cannot tell that age, so the caller's own time then stands.
+func (a *attempt) timeOfCall() int64 {
+	at := a.born - int64(a.began-a.asked)
+	if a.behindCaller {
+		return min(at, a.txn.Asked)
+	}
+	return at
 }
 
 func (a *attempt) takeVote(part []*seampb.Leg, resp *seampb.Response, err error) {

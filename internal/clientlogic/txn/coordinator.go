@@ -83,7 +83,8 @@ func New(cluster Cluster) *Coordinator {
 func (co *Coordinator) Run(txn *seampb.Txn, caller Caller) {
 	t := &transaction{co: co, caller: &watched{Caller: caller}, asked: co.cluster.Mono()}
 	if asked := txn.GetAsked(); asked > 0 {
-		t.asked -= time.Duration(max(co.cluster.Now()-asked, 0))
+		age := time.Duration(co.cluster.Now() - asked)
+		t.asked, t.behindCaller = t.asked-max(age, 0), age < 0
 	}
 	if err := t.make(txn); err != nil {
 		caller.Done(nil, err)
