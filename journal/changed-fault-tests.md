@@ -1035,3 +1035,21 @@ A tester who did not write [these changes](upgrades.md#changed-fault-tests) comp
 | The scenario `upgrade` | Stricter, but for one step. A node went back only once all had the later build, and no longer while the rest had the earlier one. It now does both. Load, settings, pauses and the kill are as they were. |
 | `TestClusterVersionRisesOnlyWhenAllCan` | Stricter. It still waits for the new version on every node, and keeps both refusals of an older build. |
 | Durability of compressed entries in the simulator | As strict. A store counts only if it has synced the whole of an entry that expands to the write's nonce, and other tests leave that off. |
+
+## Request IDs, etcd's responses, and nodes that coordinate
+
+A tester who wrote none of them compared with 9dd52c34 the changes for [redated IDs](bug-redated-id.md#changed-fault-tests), [drained values](bug-drain.md#changed-fault-tests),
+[etcd3](bug-etcd3-paid-twice.md#changed-fault-tests) and [coordination](a-node-coordinates.md#changed-fault-tests).
+
+| change | verdict |
+| --- | --- |
+| `TestBusyKeysRecordsAreBounded`, `TestNamedWriteThatOutlivesItsRecordIsRefused`, `judgeRepeat` | Stricter. |
+| `TestKeyThatIsFullOfNamesMakesNoOtherKeySpill` | Weaker: nothing showed that the key was still full when its neighbors were tried. It must now spill then too. |
+| The two other tests of a busy key's neighbors, `TestFullRangeAnswersOnlyOldNames`, the Resolve after a restore, and the order of holds | As strict, for what still exists. |
+| `TestFullKeyTakesALaterPieceOfASpanDelete` | As strict for a key that spills. A range at twice the limit now refuses a later piece, which the client reports as an unknown outcome. |
+| `TestWriteWhoseResponseWouldBeTooLargeChangesNothing`, and `DataLoss` in the replay | The first is stricter, and the second as strict. |
+| `dead-coordinators`, `held-scan` and the storms' deaths | As strict: the same steps, rate and limit. At full size, 240 deaths held others up for 177 ms at most. |
+| `forger`, `TestOnlyANodeMaySendSteps`, and the tests in which a node now holds the guest's key | As strict for what a client can send. Altered steps no longer reach a range. `forger` passed with 104,082 requests. |
+| `TestTransactionsOnACluster` | Weaker, as its author says. `TestSteps` has what it lost: it fails if a coordinator sends no abort, or no Resolve for legs that only read. |
+
+The deleted tests of gaps and traces, and the two tests of grants that now send whole transactions, were not compared.
