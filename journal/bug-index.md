@@ -271,3 +271,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The guide to salvage had an operator pay twice](bug-dropped-writes-made-twice.md) | |
 | [The slower of two restores failed, and `seam open` opened what was never restored](bug-restore-and-open.md) | |
 | [A cluster restored on a slow clock reused the lost past](bug-restore-on-a-slow-clock.md) | |
+| [A salvage applied two attempts of one payment](bug-salvage-of-two-attempts.md) | |

@@ -1053,3 +1053,21 @@ A tester who wrote none of them compared with 9dd52c34 the changes for [redated 
 | `TestTransactionsOnACluster` | Weaker, as its author says. `TestSteps` has what it lost: it fails if a coordinator sends no abort, or no Resolve for legs that only read. |
 
 The deleted tests of gaps and traces, and the two tests of grants that now send whole transactions, were not compared.
+## Recovery in place, and salvage
+
+A tester who wrote none of it compared [the deleted tests](lost-majority.md#deleted-with-what-they-tested) at 9dd52c34 with their successors in [salvage.md](salvage.md) and [restore.md](restore.md).
+It did not read those of span deletes, the replay, or the table "Changed".
+
+| fault | verdict |
+| --- | --- |
+| `copied-before-a-check` | **As strict.** The same schedule and check, as an ordinary test. |
+| `removal-beside-a-restore` | **As strict about answers.** The same schedule, and one more. The range now waits. The disaster "death beside an old disk" goes on to a salvage, and repeats every payment. |
+| `originals-beside-a-restore` | **A narrower promise, by design.** Only the new cluster's clients are protected. The test shows that the originals still serve their own, as the README says. |
+| Disks lost at bad moments | **As strict.** The same faults and timing, and now with transactions. |
+| A disk is lost or restored after the plan | **Was weaker**, which hid [a bug](bug-salvage-without-a-node.md). `TestSalvageGoesWithoutNoDiskThatItsPlanHad` again requires a refusal that changes nothing. |
+| A slow clock | **Was weaker**, which hid [a wrong answer](bug-restore-on-a-slow-clock.md). `TestRestoreRefusesTheLostPastWhateverTheClock` has the old schedule and checks. At an hour's lag it also takes a refusal. |
+| Voters put back before a split; a copy that gains a node or loses `PEERS` | **Were not played.** They are now, in `node/salvage_copies_test.go`, and held. |
+| Originals that lose `PEERS`; nodes that the backups never knew; given-up disks that are swapped back in | **Not played.** The old cluster no longer takes writes that they could contradict. They fall under the narrower promise above. |
+| A repeat of a finished transaction that has lost a leg | **Weaker.** It may get its first answer, where it got "unknown". To refuse just those, each range would have to keep its `until`, and each repeat ask all its legs. The README names the limit. |
+| The storm lets a repeat show another timestamp | Allowed only where the report says that the write may be lost. The cause is inferred, and was not confirmed. `TestSalvageKeepsWhatCallersWereTold` allows no such thing, and has met none. |
+| The enumeration let a leg apply twice | **Too loose**, and it lacked the states of [a bug](bug-salvage-of-two-attempts.md). Both are mended. |

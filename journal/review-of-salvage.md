@@ -2,6 +2,7 @@
 
 A tester who wrote neither followed [the guide](../docs/salvage.md) on real processes, and tried to lose a write, divide a transaction unreported, pay twice, or be left with no way on.
 It found [a salvage that left out a node](bug-salvage-without-a-node.md), [wrong advice](bug-dropped-writes-made-twice.md), and [three smaller faults](bug-restore-and-open.md).
+Two wrong answers came from [reading the changed tests](changed-fault-tests.md#recovery-in-place-and-salvage): [a slow clock](bug-restore-on-a-slow-clock.md), and [a payment applied twice](bug-salvage-of-two-attempts.md).
 
 ## Under load
 

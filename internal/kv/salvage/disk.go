@@ -74,6 +74,7 @@ func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 		found.Logged = append(found.Logged, logged)
 	}
 	var unread error
+	prepared := preparedKeys{}
 	b := d.Engine.NewBatch()
 	data, err := d.Replay(b, s, func(index uint64, entry *wire.Writes, data *eval.State) {
 		if entry == nil && len(sought) > 0 {
@@ -85,15 +86,22 @@ func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 			}
 			for h := range data.Holds.Holds().All() {
 				found.noteID(h.Nonce, h.Leg)
+				prepared.add(h.ID(), h.Leg)
 			}
 		}
 		for _, w := range entry.GetWrites() {
 			found.noteID(w.Nonce, w.Txn.GetLegs()...)
 			switch step := w.Txn; {
+			case step.GetKind() == seampb.TxnCommand_PREPARE:
+				prepared.add(holds.IDOf(w), step.GetLegs()...)
 			case step.GetKind() == seampb.TxnCommand_COMMIT:
 				note(data.Holds, holds.IDOf(w), index, step)
 			case step.GetKind() == seampb.TxnCommand_RESOLVE && step.Outcome != nil: // its sender had the home's answer
-				found.Committed = append(found.Committed, &seampb.Decision{Nonce: w.Nonce, Born: w.Born, Outcome: step.Outcome})
+				proof := &seampb.Decision{Nonce: w.Nonce, Born: w.Born, Outcome: step.Outcome}
+				if index > s.Committed {
+					proof.Held = prepared[holds.IDOf(w)]
+				}
+				found.Committed = append(found.Committed, proof)
 			}
 		}
 	})
@@ -107,6 +115,15 @@ func (d Disk) examine(s *Source, sought []*seampb.Attempt) (*Attempts, error) {
 	}
 	found.RequestThreshold = data.RequestThreshold
 	return found, nil
+}
+
+// preparedKeys are those that each attempt has held in one replica.
+type preparedKeys map[holds.ID][]*seampb.Leg
+
+func (p preparedKeys) add(id holds.ID, legs ...*seampb.Leg) {
+	for _, l := range legs {
+		p[id] = append(p[id], &seampb.Leg{Key: l.Key, End: l.End})
+	}
 }
 
 func (found *Attempts) noteID(nonce uint64, legs ...*seampb.Leg) {

@@ -507,7 +507,7 @@ type Attempts struct {
 	// Those that are undecided at the end of its tail.
 	Holds []*seampb.Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Decisions that are known to be committed. One that a Resolve or a request ID's record shows
-	// has no home and no held legs.
+	// has no home. Its held legs are only those that an uncommitted Resolve has ended.
 	Committed []*seampb.Decision `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
 	Logged    []*Logged          `protobuf:"bytes,3,rep,name=logged,proto3" json:"logged,omitempty"`
 	// By nonce: the request IDs that its holds, its tail or the records that were sought show.

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -49,6 +50,8 @@ type attempt struct {
 	// committed is proof of its decision, and logged is a decision without proof.
 	committed *seampb.Decision
 	logged    *Logged
+	// resolved are the keys of the holds that it has ended in tails.
+	resolved []*seampb.Leg
 	// requestID is nil if it has none of its caller's, or that is not known.
 	requestID []byte
 }
@@ -103,8 +106,12 @@ func gather(parts []examined) []*attempt {
 			a.holds = append(a.holds, h)
 		}
 		for _, d := range p.Attempts.GetCommitted() {
-			if a := find(d.Nonce, d.Born, d.Home); a.committed == nil || len(d.Home) > 0 {
+			a := find(d.Nonce, d.Born, d.Home)
+			if a.committed == nil || len(d.Home) > 0 {
 				a.committed = d
+			}
+			if len(d.Home) == 0 {
+				a.resolved = append(a.resolved, d.Held...)
 			}
 		}
 		for _, l := range p.Attempts.GetLogged() {
@@ -163,22 +170,42 @@ func (a *attempt) held() (legs []*seampb.Leg) {
 	return legs
 }
 
-// refute cuts each doubtful tail at the first Commit that cannot have been committed, and reports whether it has cut any.
+// refute cuts each doubtful tail at the first Commit that cannot have been committed, or that might pay twice, and reports whether it has cut any.
 // A committed attempt holds its request ID until it has recorded it (R32), so the records must have been sought.
 func refute(parts []examined) (cut bool) {
-	s := newSettlement(parts)
-	for _, a := range gather(parts) {
-		id := a.logged.GetRequestId()
-		if id == nil || a.committed != nil || slices.ContainsFunc(a.held(), isID) {
+	s, all := newSettlement(parts), gather(parts)
+	for _, a := range all {
+		if a.logged == nil || a.committed != nil {
 			continue
 		}
-		home, atID := s.parts.At(a.home).Source, s.parts.At(id)
-		if home.Doubtful() && atID.Source.Support >= Support_UNRECORDED && a.born > atID.Attempts.GetRequestThreshold() {
+		home := s.parts.At(a.home).Source
+		if home.Doubtful() && s.lacksItsID(a) {
 			home.Support, home.Reason = Support_MINORITY, "its best replica has a deposed leader's log"
-			home.Refuted, cut = min(cmp.Or(home.Refuted, a.logged.Index), a.logged.Index), true
+		} else if home.Support > Support_MINORITY || !slices.ContainsFunc(all, a.mayBeRepeatedBy) {
+			continue
 		}
+		home.Refuted, cut = min(cmp.Or(home.Refuted, a.logged.Index), a.logged.Index), true
 	}
 	return cut
+}
+
+// lacksItsID reports whether a majority shows that the request ID of a logged attempt is not held by it.
+func (s settlement) lacksItsID(a *attempt) bool {
+	id := a.logged.RequestId
+	if id == nil || slices.ContainsFunc(a.held(), isID) {
+		return false
+	}
+	atID := s.parts.At(id)
+	return atID.Source.Support >= Support_UNRECORDED && a.born > atID.Attempts.GetRequestThreshold()
+}
+
+// mayBeRepeatedBy reports whether another attempt may be of the same transaction, and would write a key that a's logged Commit has written.
+func (a *attempt) mayBeRepeatedBy(other *attempt) bool {
+	if other == a || other.committed == nil && other.logged == nil || other.requestID != nil && !bytes.Equal(other.requestID, a.requestID) {
+		return false
+	}
+	theirs := slices.Concat(other.held(), other.resolved, other.logged.GetLegs())
+	return slices.ContainsFunc(a.logged.Legs, func(l *seampb.Leg) bool { return stores(l) && slices.ContainsFunc(theirs, l.Meets) })
 }
 
 func isID(l *seampb.Leg) bool { return l.Name != nil }

@@ -102,6 +102,9 @@ func (p *payment) sent(l logs) (steps logs) {
 			send(home, &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE})
 		}
 		if !barred {
+			if attempt == 0 && p.homes[1] != home && p.idRange() != home { // a repeat through another node waits only at the request ID
+				steps[home] = append(steps[home], &seampb.Write{Key: p.legs(home)[0].Key, Nonce: 2, Born: 1, Txn: &seampb.TxnCommand{Legs: p.legs(home), Home: p.legs(p.homes[1])[0].Key}})
+			}
 			break
 		}
 	}
@@ -162,6 +165,11 @@ func remainsOf(log, sent []*seampb.Write) []remains {
 			for _, step := range sent { // the next one, or a deposed leader's
 				if !has(log[:n], step) && step.Txn.Kind == seampb.TxnCommand_COMMIT {
 					all = append(all, remains{support, append(log[:n:n], step), n, true})
+					// It may have been sent the other attempt's steps too.
+					others := slices.DeleteFunc(slices.Clone(log[n:]), func(w *seampb.Write) bool { return w.Nonce <= step.Nonce })
+					if len(others) > 0 && support == Support_MINORITY {
+						all = append(all, remains{support, slices.Concat(log[:n], []*seampb.Write{step}, others), n, true})
+					}
 				}
 			}
 		}
@@ -293,7 +301,9 @@ func TestEveryStateOfAPaymentIsSettledSafely(t *testing.T) {
 				for _, a := range remainsOf(l[0], sent[0]) {
 					for _, b := range remainsOf(l[1], sent[1]) {
 						for _, c := range remainsOf(l[2], sent[2]) {
-							if bit(a.lossy)+bit(b.lossy)+bit(c.lossy) > *lossyRanges || p.legs(2) == nil && c.support != Support_SOUND {
+							// A deposed leader that holds a leg of the second attempt is always tried beside a lost request ID.
+							deposed := p.homes[1] != 0 && a.support == Support_MINORITY && a.applied < len(a.log) && b.support == Support_SOUND
+							if bit(a.lossy)+bit(b.lossy)+bit(c.lossy) > *lossyRanges && !deposed || p.legs(2) == nil && c.support != Support_SOUND {
 								continue
 							}
 							wrecks++
