@@ -1049,10 +1049,10 @@ A tester who wrote none of them compared with 9dd52c34 the changes for [redated 
 | `TestFullKeyTakesALaterPieceOfASpanDelete` | As strict for a key that spills. A range at twice the limit now refuses a later piece, which the client reports as an unknown outcome. |
 | `TestWriteWhoseResponseWouldBeTooLargeChangesNothing`, and `DataLoss` in the replay | The first is stricter, and the second as strict. |
 | `dead-coordinators`, `held-scan` and the storms' deaths | As strict: the same steps, rate and limit. At full size, 240 deaths held others up for 177 ms at most. |
-| `forger`, `TestOnlyANodeMaySendSteps`, and the tests in which a node now holds the guest's key | As strict for what a client can send. Altered steps no longer reach a range. `forger` passed with 104,082 requests. |
+| `forger`, `TestOnlyANodeMaySendSteps`, the two tests of grants, and those in which a node now holds the guest's key | As strict for what a client can send. Altered steps no longer reach a range. `forger` passed with 104,082 requests. |
 | `TestTransactionsOnACluster` | Weaker, as its author says. `TestSteps` has what it lost: it fails if a coordinator sends no abort, or no Resolve for legs that only read. |
 
-The deleted tests of gaps and traces, and the two tests of grants that now send whole transactions, were not compared.
+The deleted tests of gaps and traces were not compared.
 ## Recovery in place, and salvage
 
 A tester who wrote none of it compared [the deleted tests](lost-majority.md#deleted-with-what-they-tested) at 9dd52c34 with their successors in [salvage.md](salvage.md) and [restore.md](restore.md).

@@ -16,6 +16,7 @@ Puts, conditional puts and deletes go through Go alone. Transfers go through all
 At full size, with certificates, it made 43,544 operations across 954 splits and 756 merges, under ten kinds of fault. 2,134 IDs were seen to have spilled, and every check held.
 
 But the short form also passed with the spill's mark ignored, since a full key that stays alone spills anyway. It now merges such keys by hand, and that change fails it with 477 violations.
+Two more full runs, with those merges and no certificates, passed with 77,247 operations and 2,745 merges.
 
 ## What held
 
