@@ -52,6 +52,14 @@ Two things differ on purpose. If applying fails, all of that entry's calls are r
 The time is within the noise, and the allocations are 0.07% more. A replica has two more when it is made. An entry has no more, since its fates are in the worker's scratch memory.
 Admission now reaches Raft by an interface, and a read prefetches one more structure. That was not measured on real processes with thousands of ranges.
 
+The ledger's peak was compared on a quiet 32-core AMD EPYC, in turns: three nodes of 4 cores, a million accounts in 48 ranges, archival, 15 s of closed loop.
+The later commit also has the new lookup of request IDs and the system keyspace. The medians differ by 3%, which is inside the earlier commit's range.
+
+| | ops/s | seconds that processors waited for the host |
+| --- | --- | --- |
+| 9dd52c34 | 413,900; 481,700; 463,000; 465,600 | 1.7; 0.6; 2.1; 1.0 |
+| afc6b869 | 430,100; 468,200; 467,700; 435,200 | 2.5; 0.7; 1.0; 6.4 |
+
 ## A mistake on the way
 
 The deletion of recovery stopped saving proofs and traces while the digest still covered them, so a replica that had restarted seemed to differ. Every script passed. About two in three seeds failed, and had not been run before that commit.

@@ -66,3 +66,9 @@ Two things are less strict than before.
 
 - A repeat of a finished transfer may get its first answer although a leg is lost, if the report names that leg's span and time. Traces made that "unknown", and they are gone.
 - The replay loses its disks once, and its callers stop before the second goes, since they must move to other clients. The storm's own load runs only afterwards, and `node.dead-after` is a minute. The scenarios lose disks under load.
+
+## A second run that met busy nodes
+
+`TestRestoreOutlastsItsCommandAndANode` failed once under the race detector on four crowded cores, with `the node's disk does not answer`.
+The first command's loads had kept the nodes' workers so long that they turned new clients away, and the second command gave up on its one try to connect.
+It now asks for the status to see that the cluster is there, and leaves the rest to its requests' own retries.

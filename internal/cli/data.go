@@ -16,6 +16,16 @@ import (
 // dataCommand is a client command that uses the data client, and whose arguments
 // are keys and values.
 func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *session, *client.Client, [][]byte) error) *cobra.Command {
+	return keyCommand(cmd, timeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		if err := c.Connect(ctx); err != nil {
+			return errors.New(admin.Plain(strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")))
+		}
+		return run(ctx, s, c, args)
+	})
+}
+
+// keyCommand gives a command its arguments as bytes, and a client that has yet to reach a node.
+func keyCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *session, *client.Client, [][]byte) error) *cobra.Command {
 	cmd.Flags().Bool("escaped", false, `read \xNN in arguments as a byte, as in the output`)
 	return clientCommand(cmd, timeout, func(ctx context.Context, s *session, args []string) (err error) {
 		raw := make([][]byte, len(args))
@@ -29,9 +39,6 @@ func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Con
 			return err
 		}
 		defer c.Close()
-		if err := c.Connect(ctx); err != nil {
-			return errors.New(admin.Plain(strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")))
-		}
 		return run(client.AsAdmin(ctx), s, c, raw)
 	})
 }

@@ -71,7 +71,11 @@ run it again. See docs/salvage.md.`,
 
 // leaderCommand is a command that talks to the ranges' leaders, and outwaits their changes.
 func leaderCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *session, restore.Send, [][]byte) error) *cobra.Command {
-	return dataCommand(cmd, timeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+	return keyCommand(cmd, timeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		// Nodes that are still busy with an interrupted load turn a new client away, but say that they are there.
+		if _, err := s.admin.Status(ctx); err != nil {
+			return err
+		}
 		return run(ctx, s, func(ctx context.Context, req *seampb.Request) (*seampb.Response, error) {
 			ctx, cancel := context.WithTimeout(ctx, admin.RestorePatience)
 			defer cancel()
