@@ -272,3 +272,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The slower of two restores failed, and `seam open` opened what was never restored](bug-restore-and-open.md) | |
 | [A cluster restored on a slow clock reused the lost past](bug-restore-on-a-slow-clock.md) | |
 | [A salvage applied two attempts of one payment](bug-salvage-of-two-attempts.md) | |
+| [A full audit trail made a restore impossible](bug-restore-of-a-full-trail.md) | |

@@ -25,6 +25,8 @@ every request ID is repeated, and it is checked again. A run has 1,000 to 17,000
 | Values of 1.5 MiB and empty ones; keys and boundaries of 4 KiB, `\x00` and `\xff` | The scans were identical, also after a second salvage and restore. |
 | Repeats of a declined transfer, of a delete, and of 150 adds to a key with a small `request.max-bytes` | None applied again. |
 | A destination under a file, in `/proc`, behind a dead link, or `s3://` | Refused before the end. |
+| A destination that the nodes do not share | Refused before the end. |
+| 3,001 ranges, split by hand | [The restore failed for good](bug-restore-of-a-full-trail.md). |
 | Relative paths, spaces, links, `..`, a node's own folder | They work. The command that the salvage prints lacked quotes, and now has them. |
 | Writes that fail partway, by a limit on file size; a node killed while it writes | An error that names the file or the node. The next run finishes. |
 | A truncated manifest, another salvage's manifest, the wrong folder | Refused, and the cluster then took good files. |

@@ -40,8 +40,11 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 	var entries []*seampb.SystemUpdate_Put
 	for _, t := range trims {
 		trail := other.Records.Under(t.Prefix)
-		if _, err := entriesIn(trail); err != nil || trail.Bytes() > int(t.MaxBytes) {
-			return nil, status.Errorf(codes.InvalidArgument, "the records under %s are unreadable or too large", t.Prefix)
+		if _, err := entriesIn(trail); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "the records under %s are unreadable", t.Prefix)
+		}
+		for trail.Bytes() > int(t.MaxBytes) { // a write spares its own entries, so a trail can be over its room
+			trail = trail[1:]
 		}
 		for _, r := range trail {
 			entries = append(entries, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})

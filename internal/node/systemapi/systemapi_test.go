@@ -314,3 +314,23 @@ func TestOtherRangesServeWithoutTheFirst(t *testing.T) {
 		t.Errorf("collection was %v behind, then %v without the first range, and then %v", before, during, after)
 	}
 }
+
+// A write spares its own entries, so a trail can be over its room. A restore depends on its import.
+func TestTrailsThatAreOverTheirRoomAreImported(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	ctx, admin := t.Context(), seampb.NewSystemClient(c.Conn(0))
+	for nonce := range uint64(2) { // the second meets full trails
+		var records []*seampb.SystemRecord
+		for trail, count := range map[string]int{"admin": 130, "range": 80, "delete": 330} {
+			for left := count; left >= 0; left-- {
+				entry := &seampb.AuditEntry{Action: fmt.Sprintf("<%s %d %d>", trail, nonce, left), Detail: strings.Repeat("x", 400)}
+				records = append(records, &seampb.SystemRecord{Key: fmt.Sprintf("audit/%s/%d-%d", trail, nonce, left), Value: wire.Encode(entry)})
+			}
+		}
+		if _, err := admin.Import(ctx, &seampb.ImportRequest{Nonce: 1 + nonce, Records: records}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect(t, seam(t, c, 0, "audit"), "<admin 1 0>", "<range 1 0>", "<delete 1 0>")
+}
