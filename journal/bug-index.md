@@ -262,6 +262,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The word for old disks went ahead without nodes that were serving](bug-word-left-nodes-out.md) | |
 | [The word for old disks revived a range beside what it had become](bug-word-revived-a-split-range.md) | |
 | [Writes to two bad pages still took the majority from every range](bug-writes-to-two-bad-pages.md) | |
+| [A voter that was ruled out while away kept no copy](bug-ruled-out-while-away.md) | |
 | [A node that had just started called a repeat invalid](bug-negative-birth.md) | |
 | [A removed voter's old disk helped to elect an old log](bug-removed-voter-elected-an-old-log.md) | |
 | [A sync counter on the data's volume passed an old disk for a current one](bug-counter-on-a-disk.md) | |

@@ -16,8 +16,8 @@ func newRangeKeep() *cobra.Command {
 		Short: "End the dispute of the range that holds KEY, in favor of its replica on NODE",
 		Long: `End the dispute of the range that holds KEY, in favor of its replica on NODE.
 The range serves again, and the replicas that may differ from that one are rebuilt
-from it. Each first writes its data to its folder store/diverged. One that is away
-until it has been replaced does not, so bring back every node that you can first.
+from it. Each first writes its data to its folder store/diverged. So bring back
+any node that is away first, or declare it gone.
 
 NODE is an address, an ID or a machine's name. An empty KEY names the first range.`,
 	}, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {

@@ -289,11 +289,19 @@ func (ctl *Controller) Keep(m *seampb.Member) (whyNot string) {
 		return "that replica is on its way out of the range"
 	case m.Store != ctl.env.Store && (ctl.env.Peers.Health(m.Store) != peers.Healthy || !ctl.group.CaughtUp(m.Replica)):
 		return "that replica does not answer, or lacks writes that the range has acknowledged"
+	case slices.ContainsFunc(ctl.state().Keep(m.Replica).Diverged, ctl.awayWithoutACopy):
+		return `a voter is away, and may have kept no copy of its data: bring it back, or else "seam node remove --force" it`
 	case !ctl.changing() && ctl.propose(ctl.state().Keep(m.Replica)):
 		ctl.logger().Warn("an operator has ended the dispute", "kept", m.Store)
 		ctl.check, ctl.checkingSince, ctl.keptBy, ctl.meter.checkAt = nil, 0, nil, ctl.clock.Now()
 	}
 	return ""
+}
+
+// awayWithoutACopy reports whether a voter would lose its data if it were replaced. One that is gone sets it aside.
+func (ctl *Controller) awayWithoutACopy(replica uint64) bool {
+	m := ctl.desc().Replica(replica)
+	return !m.Learner && ctl.env.Peers.Health(m.Store) == peers.Silent && !ctl.env.Gone(m.Store) && !slices.Contains(ctl.keptBy, replica)
 }
 
 func (ctl *Controller) takeKept(replica uint64) {

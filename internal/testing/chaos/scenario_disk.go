@@ -321,6 +321,7 @@ func disputedScript() Script {
 		return inOrder(
 			func() error { return r.writeAll(100) },
 			func() error { return r.garble(wrong, blindSpot, insist(put)) },
+			func() error { return r.noteLost(refilled) },
 			func() error { r.kill(refilled); return errors.Join(refilled.Wipe(), r.start(refilled)) },
 			insist(r.reaches(nodes[:2], disputedGauge, 2)),
 			func() error {
@@ -329,6 +330,7 @@ func disputedScript() Script {
 				return expect(failure(kv.Get(ctx, key)) != nil && r.whole(r.ctx) != nil, "the range is disputed, and passes for sound")
 			},
 			func() error { return expect(r.total(nodes, divergedCount) == 0, "a replica was outvoted") },
+			func() error { return r.seam(r.ctx, nil, append([]string{"node", "remove", "--force"}, r.lost...)...) },
 			func() error { return r.seam(r.ctx, nil, "range", "keep", string(key), nodes[1].Addr) },
 			func() error { return r.seam(r.ctx, nil, "node", "drain", "--cancel", wrong.Addr) },
 			r.awaitWhole,
