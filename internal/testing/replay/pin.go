@@ -32,7 +32,7 @@ func (c caller) readAtAPin() {
 	defer cancel()
 	defer c.cfg().Pin(ctx, nil, "drop", name)
 	if c.cfg().Pin(ctx, &pin, args...) != nil {
-		c.tally("pin that was refused")
+		c.tally(o.how + " that was refused")
 		return
 	}
 	c.keepRead(o, pin.Timestamp)
