@@ -1071,3 +1071,25 @@ It did not read those of span deletes, the replay, or the table "Changed".
 | A repeat of a finished transaction that has lost a leg | **Weaker.** It may get its first answer, where it got "unknown". To refuse just those, each range would have to keep its `until`, and each repeat ask all its legs. The README names the limit. |
 | The storm lets a repeat show another timestamp | Allowed only where the report says that the write may be lost. The cause is inferred, and was not confirmed. `TestSalvageKeepsWhatCallersWereTold` allows no such thing, and has met none. |
 | The enumeration let a leg apply twice | **Too loose**, and it lacked the states of [a bug](bug-salvage-of-two-attempts.md). Both are mended. |
+
+## The stricter count, disputes, remnants and sync counters
+
+A tester who did not write them compared the changes for [the count](lost-majority.md#changed), [disputes](one-rule-for-disputes.md#changed-fault-tests) and [remnants](no-remnants.md#changed-fault-tests) with what they replaced.
+
+| change | verdict |
+| --- | --- |
+| `TestTwoRestoredVotersDoNotStandInForTheLastCopy` | **Weakened, and it hid [a bug](bug-removed-voter-elected-an-old-log.md).** It has its old faults again. |
+| Storms on real processes declare a lost store gone before a reboot | Needed, but no storm then met a reboot beside a lost disk. The `salvage-…` scenarios are fixed stories, and `replay --salvage` first heals the cluster and stops its callers. `replay --strand` now plays it under load, straight after a fault. It is still a step of the script, and no draw of a storm's faults leads there. |
+| Rehearsals that end in a salvage | Weaker. They showed that the writes were on the disks, but no longer that those disks could elect and serve. One that only its own reboots have stranded is now played again without them, and must serve. That cannot be asked once the storm itself has rebooted a node. 70 seeds pass. |
+| `TestRollingUpgradeDuringAStorm` | As strict, since a seed that fails is never replaced, and only a lossless salvage leads to another. It could have gone on for ever, and now fails after five more. |
+| The model | It claims more faults than before, and excuses a wait only beside a gone member and a returned disk. "Survey afresh" and "learn from descriptors" are still searched as spares. Only the first has a mutant of its own, `survey-fresh`. The long searches were not run again. |
+| The tests and scripts in which a forced removal ended a wait | As strict. Each requires the refusal or the wait, and then the last value, by the node's return or by a salvage. |
+| The mutant `logged-promotion-is-shown` | It went though its guard in `raftgroup/append.go` stays, so no mutant holds that guard now. |
+| `schedule1_split_applied_on_one_store`, `TestReadsDuringSubsumptionAtEveryInterleaving` | As strict. Each still catches its four mutants, and 42 reads in 46 runs still outlive their data under one of them. |
+| `expectNoWrongRead` | As strict. No value and no absence passes, and a member must refuse. |
+| `TestDisputedRangeOutlastsTwoRestartsInTurn` | Weaker, since no voter is behind any more. `TestDisputeEndsThoughOneVoterIsRestoredAndAnotherReboots` brings that back. |
+| The other tests of disputes | As strict or stricter. None ruled out a voter that had kept no copy, which was [a bug](bug-ruled-out-while-away.md). |
+| Sync counters in `/dev/shm` | As strict. No test, script or benchmark still keeps one on a disk, where each restart would pass for a reboot, but for the test of just that. |
+| `TestOldFoldersOpenWhole`, on [recovered archives](review-upgrades-and-pins.md#changed-fault-tests) | As strict. It requires one answer where it required another, and the contents still show any repeat that applies. |
+
+That tester changed one: the scenario `disputed` declares the wiped store gone before `seam range keep`, as the guide now says. Its faults and demands are the same. Nobody else has read that yet.

@@ -702,3 +702,84 @@ Of the 32 runs, 31 passed and 1 failed. No lost write or wrong answer was found.
 | N4 | `wide` had 36 current counts through the Go client and 37 through the etcd API, of the 50 that it demands (P35, X16). Every other check held. Of the 79 that failed, 77 ran out of time, one had no connection, and one was told to begin again. | Probably a want of processors, as before; that was not shown, and no count was traced. In the storm's four half minutes, 45 of 52, 24 of 37, 4 of 31 and 0 of 32 succeeded, and the median current get took 21, 30, 39 and 243 ms. The host took none of the processor time in the first, about 13% until 75 s, and over 40% from then on. |
 
 No bug was new. Nothing later than 9350dfc0 was checked, nor were the scenarios that the script leaves out, or what the list marks "nothing yet". The README's known issues were left to their own tests.
+
+## The twelfth check
+
+Recovery in place had just gone, and salvage, restore, pins, the public API and coordinating nodes had come. A twelfth reader rewrote [the list](../docs/promise-list.md), with P66 to P79, and gave the replay three things:
+
+- Calls over HTTP and gRPC, and the status of request IDs. The calls of one ID take any way, the Go client included.
+- `--pins`, for reads at a pin long after `history.keep`.
+- `--strand`, in which the callers go on through a lost disk, a reboot, a salvage and a restore.
+
+Each lane had four cores, often shared with another lane or with builds. The machine's load average was 22 to 96. No acknowledged write was lost, and no read was wrong. One wrong answer was found, N31.
+`storms` ran at 65610a0e. `replays` and `salvages` ran on later work without the fixes below, and the other three lanes at 326fbe80, with all but the last.
+
+Of the 46 runs, 39 passed.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `every-fault` | 204168221 | 274,384 | passed |
+| `every-fault-tls` | 918236467 | 240,012 | passed |
+| `copies` | 621130749 | 186,652 | passed |
+| `tangle` | 96847318 | 60,441 | passed |
+| `mixed` | 803327948 | 36,237 + 20,065 | **failed** `replay-error`: N31 |
+| `limited` | 929680371 | 21,620 + 14,742 | passed |
+| `clocks` | 788119574 | 10,312 + 10,300 | passed |
+| `large-values` | 443583639 | 16,275 + 14,080 | **failed** `replay-error`: N31 |
+| `power` | 208396915 | 21,246 + 16,196 | passed |
+| `slow-syncs` | 768667599 | 10,371 + 12,364 | passed |
+| `fsync` | 344811 | 438 | passed |
+| `corrupt` | 301361645 | 4,038 | passed |
+| `disk-needed` | 554583295 | 278 | passed |
+| `disk-all-full` | 11856335 | 780 | passed |
+| `space` | 79765455 | 80,881 | passed |
+| `kept` | 500483169 | 26,504 | passed |
+| `unmended` | 954273807 | 120,642 | passed |
+| `disputed` | 66120703 | 128 | passed |
+| `alone` | 552597851 | 9,824 | passed |
+| `bank` | 408891951 | 17,138 | passed |
+| `dated-ids` | 646047129 | 7,282 | passed |
+| `dead-coordinators` | 983672185 | 1,759 | passed |
+| `deposed` | 312495100 | 18,925 | passed |
+| `elastic` | 47190191 | 196,600 | passed |
+| `fold-one-down` | 802764080 | 48,068 | passed |
+| `forgetful-reboot` | 275559398 | 21,554 | passed |
+| `reboot-in-turn` | 276049597 | 40,901 | passed |
+| `undecided` | 81632997 | 2,287 | passed |
+| `upgrade` | 360080722 | 106,631 | passed |
+| `wide` | 557868819 | 39,676 | **failed** `sufficient`: N34 |
+| `salvage` | 31188534 | 20,534 + 7,869 | **failed** `replay-error`: N31 |
+| `stranded-1` | 622848155 | 19,966 + 12,278 | **failed** `replay-undecided`: N32 |
+| `stranded-2` | 482500473 | 23,561 + 12,033 | **failed** `replay-undecided`: N32 |
+| `salvage-reboot` | 616669914 | 28 | passed |
+| `salvage-two-of-five` | 906100880 | 28 | passed |
+| `salvage-two-of-three` | 960716472 | 28 | passed |
+| `salvage-three-of-five` | 46388532 | 28 | passed |
+| `salvage-old-disk` | 992242628 | 28 | passed |
+| `salvage-old-disks` | 848398940 | 28 | passed |
+| `salvage-clock` | 7314645 | 28 | passed |
+| `salvage-twice` | 980618261 | 28 | passed |
+| `pins` | 185053571 | 26,845 + 16,685 | passed |
+| `access` | 234038724 | 25,258 | passed |
+| `intruder` | 257199216 | 81,698 | **failed** `script`: N33 |
+| `forger` | 91775331 | 45,667 | passed |
+| `swamped` | 288279710 | 228 | passed |
+
+| | failure | cause |
+| --- | --- | --- |
+| N31 | `mixed`, `large-values` and `salvage` failed `replay-error`, 43 times in all. | All 43 are [one bug](bug-negative-birth.md): a node that had just started called named writes invalid, repeats too. With the fix, the seed of `mixed` passed, with 24,326 + 19,140 operations. |
+| N32 | Both `stranded` runs failed `replay-undecided`, for ten writes. | The new callers were wrong. All ten had dates, and the guide says that a span refuses those even once its doubt is cleared. They now repeat without the date. The first seed then passed, with 16,824 + 5,885 operations. |
+| N33 | In `intruder`, `wipe` waited a minute for the cluster to be whole, during "slow scans among large writes". The later attacks were not played. | It matches [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md), as N26 did. Its cores were shared with the lane `disks`. The cluster served within 4 s of the flood's end. It was not repeated. |
+| N34 | `wide` had 5 current counts through the Go client and 3 through the etcd API, of the 50 that it demands. Every other check held. | It failed so in the eleventh check too, but with 36 and 37. The cause was not shown. |
+
+Three trials also failed while this was built:
+
+- Seed 597022075 expected `APPLIED` for a transaction that had run its other branch. It is `DECLINED`, as the Go client says. The API's guide now says so too.
+- Seed 234933307, with `--strand`, left nine writes undecided. Salvage then marked an undecided transaction's ID as unknown for good, which f34ba8ed had just changed. Others had dates, as in N32.
+- A first draft of the new step in `disputed` named no store.
+
+Reading [the changed fault tests](changed-fault-tests.md#the-stricter-count-disputes-remnants-and-sync-counters) found two more bugs: [an old log that was elected](bug-removed-voter-elected-an-old-log.md), and [a replica that kept no copy](bug-ruled-out-while-away.md).
+
+`pins` had 213 reads at five old pins, but none of the past was granted. Its seed was played again to see why pins are refused. That passed too, with 350 such reads and one pin of the past. Two refusals were broken connections, and one said that too few nodes had answered.
+
+Not checked under faults: limited certificates over HTTP, gRPC's and HTTP's status codes as against the reasons, settings, the audit trail, and the upgrade from 9dd52c34.

@@ -66,7 +66,7 @@ salvages() {
 
 callers() {
 	replay pins --nodes 4 --duration 2m --pins --faults hail,restore,wipe,reboot-all,replace,clock-one,long-pause,partition
-	for name in access intruder forger swamped; do play "$name" scenario "$name"; done
+	for name in access intruder forger swamped spilled-ids; do play "$name" scenario "$name"; done
 }
 
 git rev-parse HEAD >"$out/verdicts.txt"
