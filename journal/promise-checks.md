@@ -747,7 +747,7 @@ Of the 46 runs, 39 passed.
 | `reboot-in-turn` | 276049597 | 40,901 | passed |
 | `undecided` | 81632997 | 2,287 | passed |
 | `upgrade` | 360080722 | 106,631 | passed |
-| `wide` | 557868819 | 39,676 | **failed** `sufficient`: N34 |
+| `wide` | 557868819 | 39,676 | **failed** `sufficient`: N4 |
 | `salvage` | 31188534 | 20,534 + 7,869 | **failed** `replay-error`: N31 |
 | `stranded-1` | 622848155 | 19,966 + 12,278 | **failed** `replay-undecided`: N32 |
 | `stranded-2` | 482500473 | 23,561 + 12,033 | **failed** `replay-undecided`: N32 |
@@ -770,7 +770,7 @@ Of the 46 runs, 39 passed.
 | N31 | `mixed`, `large-values` and `salvage` failed `replay-error`, 43 times in all. | All 43 are [one bug](bug-negative-birth.md): a node that had just started called named writes invalid, repeats too. With the fix, the seed of `mixed` passed, with 24,326 + 19,140 operations. |
 | N32 | Both `stranded` runs failed `replay-undecided`, for ten writes. | The new callers were wrong. All ten had dates, and the guide says that a span refuses those even once its doubt is cleared. They now repeat without the date. The first seed then passed, with 16,824 + 5,885 operations. |
 | N33 | In `intruder`, `wipe` waited a minute for the cluster to be whole, during "slow scans among large writes". The later attacks were not played. | It matches [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md), as N26 did. Its cores were shared with the lane `disks`. The cluster served within 4 s of the flood's end. It was not repeated. |
-| N34 | `wide` had 5 current counts through the Go client and 3 through the etcd API, of the 50 that it demands. Every other check held. | It failed so in the eleventh check too, but with 36 and 37. The cause was not shown. |
+| N4 | `wide` had 5 current counts through the Go client and 3 through the etcd API, of the 50 that it demands. Every other check held. | Its 27 nodes had four cores. It is no regression: side by side on four cores each, with that seed, 9dd52c34 had 5 and 5, and this code 4 and 5. It now has a lane of its own, so that it can be given more. |
 
 Three trials also failed while this was built:
 

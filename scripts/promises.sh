@@ -3,14 +3,15 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The six lanes are storms, replays, disks, scenarios, salvages and callers. They run side by side, and each takes
-# about twelve minutes on four cores. Run it from the project's root. The lane disks needs root
+# The lanes are storms, replays, disks, scenarios, salvages, callers and wide. They run side by side, and each takes
+# about twelve minutes on four cores, but for wide. That takes three, and its 27 nodes need many idle cores.
+# Run it from the project's root. The lane disks needs root
 # and strace. OUT gets each run's log, and the evidence of those that fail.
 set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios salvages callers
+(($# > 0)) || set -- storms replays disks scenarios salvages callers wide
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -51,10 +52,12 @@ disks() {
 }
 
 scenarios() {
-	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided upgrade wide; do
+	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided upgrade; do
 		play "$name" scenario "$name"
 	done
 }
+
+wide() { play wide scenario wide; }
 
 salvages() {
 	replay salvage --nodes 4 --duration 90s --largest-value 1400000 --faults kill,replace,pause --salvage
