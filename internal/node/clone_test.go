@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -131,6 +132,11 @@ func TestCopyOfAWholeClusterStaysApart(t *testing.T) {
 		b.expectOriginals()
 		for _, copied := range copies {
 			awaitOutdated(t, copied)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if got, err := connect(t, b.oldAddrs, nil).Get(ctx, []byte("k")); err == nil {
+			t.Fatalf("the copies answered %q", got.Value)
 		}
 	}
 	meet()

@@ -120,6 +120,24 @@ func TestDoubtfulSpanAdmitsNoRequestIDThatItHasNoRecordOf(t *testing.T) {
 	}
 }
 
+func TestMergedRangeDoubtsWhatAnyOfItsPartsDid(t *testing.T) {
+	for _, cleared := range []bool{false, true} {
+		for _, founded := range [][2]int64{{100, 200}, {200, 100}} {
+			left, right, date := newReplica(t), new(State), int64(0)
+			left.RaiseDoubt(founded[0])
+			right.RaiseDoubt(founded[1])
+			if cleared {
+				left.ClearDoubt()
+				right.ClearDoubt()
+				date = 199
+			}
+			left.Join(right)
+			left.RequestThreshold = 150
+			expect(t, left.request("lost", date, add(1)), `error {code: FORGOTTEN}`)
+		}
+	}
+}
+
 func TestGeneratedRequestIDLastsAsLongAsTheHistory(t *testing.T) {
 	r, name := newReplica(t), &seampb.Name{Date: 50, Generated: true}
 	expectStatus(t, r.transaction("t", name), seampb.TxnReply_DONE)
