@@ -1052,7 +1052,8 @@ A tester who wrote none of them compared with 9dd52c34 the changes for [redated 
 | `forger`, `TestOnlyANodeMaySendSteps`, the two tests of grants, and those in which a node now holds the guest's key | As strict for what a client can send. Altered steps no longer reach a range. `forger` passed with 104,082 requests. |
 | `TestTransactionsOnACluster` | Weaker, as its author says. `TestSteps` has what it lost: it fails if a coordinator sends no abort, or no Resolve for legs that only read. |
 
-The deleted tests of gaps and traces were not compared.
+The deleted tests of gaps and traces are [below](#what-the-others-left-unread).
+
 ## Recovery in place, and salvage
 
 A tester who wrote none of it compared [the deleted tests](lost-majority.md#deleted-with-what-they-tested) at 9dd52c34 with their successors in [salvage.md](salvage.md) and [restore.md](restore.md).
@@ -1092,4 +1093,52 @@ A tester who did not write them compared the changes for [the count](lost-majori
 | Sync counters in `/dev/shm` | As strict. No test, script or benchmark still keeps one on a disk, where each restart would pass for a reboot, but for the test of just that. |
 | `TestOldFoldersOpenWhole`, on [recovered archives](review-upgrades-and-pins.md#changed-fault-tests) | As strict. It requires one answer where it required another, and the contents still show any repeat that applies. |
 
-That tester changed one: the scenario `disputed` declares the wiped store gone before `seam range keep`, as the guide now says. Its faults and demands are the same. Nobody else has read that yet.
+That tester changed one: the scenario `disputed` declares the wiped store gone before `seam range keep`, as the guide now says. Its faults and demands are the same. Its verdict is below.
+
+## What the others left unread
+
+A tester who wrote none of these compared them with 9dd52c34. The verdicts come from reading, but where a run is named.
+
+### Gaps, traces and the judges
+
+| change | verdict |
+| --- | --- |
+| `eval/gaps_test.go`: lost records, with dates, in span deletes and after a split | Stricter. A doubtful span refuses every ID that has no record, and its test tries each kind of write with each date. |
+| The same: `TestMergedRangeLacksWhatAnyOfItsPartsLost` | **Was weaker.** A merge could drop the right side's doubt, or the threshold that a cleared one leaves, and no test of `eval` failed. The code was right. `TestMergedRangeDoubtsWhatAnyOfItsPartsDid` now fails under each of the two. |
+| The same: holds, votes and bars that outlast a recovery | Rightly deleted. No attempt lives on in a restored cluster, and `TestEveryStateOfAPaymentIsSettledSafely` has the holds. |
+| The same: a repeat is not confirmed if a leg was lost | **No successor**, as found above. The README names the limit. |
+| `eval/traces_test.go`, `scenario/traces_test.go` | Those of the room that traces take, and of their secrecy, are rightly deleted. The rest is as strict only while the doubt stands. Traces let a new undated ID through and still stopped a repeat. Once an operator clears a doubt, nothing stops an undated repeat. P74 says so. |
+| `TestRepeatedSpanDeletesSpareWhatWasPutSinceASalvage` | As strict about what is deleted, with the same load and three seeds. It now counts only the repeat's refusals. So a repeat must be refused at least once, and a first call's refusal is no longer judged. |
+| A span delete that was paused through a recovery; a piece from a deposed leader's log | No test aims at either. The first call's client cannot reach a restored cluster. The second is left to the chance of those seeds. |
+| The checker's `Rebuilt` and its test; the replay's excuses for unknown outcomes | Stricter in the replay, where they only excused. The checker lost only the check of an error that no longer exists. |
+| The replay's fault `recover` | **Weaker in reach.** It was drawn among other faults, and a salvage comes once, halfway. With `--strand`, `replay-error` is also off from the move until two call timeouts after it, so a wrong kind of error passes then. A refused write must still not have happened. |
+| `markUnconfirmed` | As strict a test, of **a narrower promise**. It marks nothing in an archive with no lost request, and demands "unknown" rather than allowing it. But that holds for every transaction from before a recovery, even one that was whole or declined. The guide said so, and P77 now does. |
+| The forced removal in the scenario `disputed` | As strict. It comes after every demand on the dispute, and names only the wiped store. It is a new step for an operator, which the guide has. The scenario does not require that `seam range keep` is refused without it. |
+
+### The table "Changed" of [lost-majority.md](lost-majority.md#changed)
+
+The two rows on storms were judged above.
+
+| change | verdict |
+| --- | --- |
+| The tests of old disks | As strict about detection, with the same faults. `expectSalvaged` reads the salvage's files, so they no longer show that a cluster then serves. `TestRestoresInTurnDoNotStopACluster` and `TestOneLaterBackupDoesNotStopARestoredCluster` now need a salvage, as their new names and the README say. |
+| `TestCopyOfAWholeClusterStaysApart` | **Was weaker** than its row says: it looked at the copies' status, and asked them for nothing. A read must now fail, before and after the reboot. It does. |
+| `TestCopyRestoreAndWipe` | Weaker: it no longer shows what the copy holds. It tests the tool for local clusters, and `TestLoneNodeServesAfterARebootAndWaitsAfterARestore` has a copy's value. |
+| `TestHistoryOfAFounderThatServedAloneReplacesNothing` | As strict. The same splits, and every node must have the new value. |
+| `TestOneSurvivorWaitsForAnotherDisk` and the two beside it | As strict, for what still exists. |
+| Damaged stores, and `leftout_test.go` | As strict, for what still exists. They write a lineage by hand. One node is left out where two were, so those no longer make a majority. |
+| Forced removals that ended a wait, and `undecided` | As strict about answers. The refusal must name salvage. |
+| `TestDamagedStoreIsNotWaitedFor…` | **Its row is incomplete.** The removal also moved to before the reboot, which is an easier schedule. The old order now strands the range, by design. |
+| `TestRemovalIsKnownThoughAnotherNodeDies` | As strict. |
+| The placement model | Looser by just the new rule. It excuses a gone voter only where there were three. |
+
+### Transcripts
+
+| script | verdict |
+| --- | --- |
+| `survey` | `gone_voter` has its first schedule unchanged. Two unit tests have the rules of the other two, and their mutants, but no whole cluster. |
+| `txn_reshaping` | It lost only its recovery. The enumeration of salvage has holds with and without a decision. |
+| `last_copy_of_a_right_half` | As strict about answers, but **it no longer catches its two mutants**: it passed under each. Probably the wait for a comparison now holds the replica too. The tests that the table names for them did fail, so both guards are still held. |
+| `bug_range_id_given_twice` | As strict. Two old disks lose the grant, and the same reads must be right. |
+| `returning_disks`, `bug_reboot_then_a_lost_store` | Stricter about answers. They require the refusal, and the errors name the awaited node. |
+| `bug_merge_known_only_by_descriptor`, `bug_promotion_forgotten` | Milder faults lead to the same states. The table still names them for their mutants, which were not run again here. |
