@@ -110,6 +110,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [core-read-afresh](core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
 | [review-of-raft](review-of-raft.md) | What did a second one find, with faults that the simulator lacks? |
 | [review-of-salvage](review-of-salvage.md) | What held when a tester tried to break salvage and restore? |
+| [review-of-salvage-tails](review-of-salvage-tails.md) | Does a salvage hold when splits, merges and moves are half done? |
 | [review-of-request-ids](review-of-request-ids.md) | Does a request ID apply once through every interface, also when its key spills? |
 | [review-of-the-clients](review-of-the-clients.md) | What did a second reading of the etcd API, the client's errors and reads of the past find? |
 | [etcd-write-tail](etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |

@@ -272,5 +272,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The guide to salvage had an operator pay twice](bug-dropped-writes-made-twice.md) | |
 | [The slower of two restores failed, and `seam open` opened what was never restored](bug-restore-and-open.md) | |
 | [A cluster restored on a slow clock reused the lost past](bug-restore-on-a-slow-clock.md) | |
+| [A salvage took a settled split for a deposed leader's](bug-salvage-of-a-settled-split.md) | |
+| [A salvage cut a Commit from only one half of a split](bug-salvage-cut-one-half.md) | |
 | [A salvage applied two attempts of one payment](bug-salvage-of-two-attempts.md) | |
 | [A full audit trail made a restore impossible](bug-restore-of-a-full-trail.md) | |

@@ -130,6 +130,7 @@ func bit(set bool) uint64 {
 }
 
 // An offer is a source for all the keys of one range, as one replica has it. Where offers overlap, the greatest merit wins.
+// Among equal logs, both halves of a logged split come from one replica, so that a cut of its tail reaches both.
 type offer struct {
 	*Source
 	merit []uint64
@@ -149,7 +150,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
 				Through: through, Committed: c.known, Complete: c.Complete, LiveBytes: c.LiveBytes,
 			},
-			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
+			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through, bit(p.elected[id] == c)},
 		})
 	}
 	for i, s := range c.Stages[1:] {
@@ -192,7 +193,8 @@ func (p *planner) judgeFreeze(a *wire.Attempt) verdict {
 func (p *planner) judgeRightHalf(split rangestate.State, of *candidate) (_ verdict, needed bool) {
 	right := split.RightHalf()
 	left := p.elected[right.Parent]
-	if p.elected[right.Range.Id] != nil || !slices.ContainsFunc(left.final().Splits, split.Splits[len(split.Splits)-1].EqualVT) {
+	same := func(open *wire.OpenSplit) bool { return open.At.EqualVT(split.Splits[len(split.Splits)-1].At) } // it may have settled since
+	if p.elected[right.Range.Id] != nil || !slices.ContainsFunc(left.final().Splits, same) {
 		return verdict{}, false
 	}
 	origin := rangestate.Origin

@@ -114,7 +114,7 @@ func (r *Result) settle(requests []*Request, stores Stores) error {
 				sought, isSought[d.Nonce] = append(sought, &seampb.Attempt{Nonce: d.Nonce, Born: d.Born}), true
 			}
 		}
-		if len(sought) == before && !refute(parts) {
+		if len(sought) == before && !cutTails(parts) {
 			return nil
 		}
 	}
