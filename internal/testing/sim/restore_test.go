@@ -167,8 +167,19 @@ func TestTwoBackupsAreNeverMixed(t *testing.T) {
 	if err = errors.Join(err, c.asAdmin().Open(t.Context(), 1)); err != nil {
 		t.Fatal(err)
 	}
-	if stale.Backup = f.manifest.ID(); stale.Load(t.Context(), other.manifest.Spans[0], 0) == nil {
-		t.Error("an open cluster took a load")
+	// A loader takes a range that has its backup for done, so only the ranges' answers show that they refuse.
+	refused := 0
+	stale.Backup, stale.Send = f.manifest.ID(), func(ctx context.Context, r *seampb.Request) (*seampb.Response, error) {
+		resp, err := c.asAdmin()(ctx, r)
+		if r.Write != nil && err == nil {
+			t.Error("an open cluster took a load")
+		} else if r.Write != nil {
+			refused++
+		}
+		return resp, err
+	}
+	if err := stale.Load(t.Context(), other.manifest.Spans[0], 0); err != nil || refused == 0 {
+		t.Errorf("%d loads were refused, and the loader got %v", refused, err)
 	}
 	c.requireItems(f.items)
 }
