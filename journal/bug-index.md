@@ -276,3 +276,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A salvage cut a Commit from only one half of a split](bug-salvage-cut-one-half.md) | |
 | [A salvage applied two attempts of one payment](bug-salvage-of-two-attempts.md) | |
 | [A full audit trail made a restore impossible](bug-restore-of-a-full-trail.md) | |
+| [A deposed leader's answer to a poll made a node refuse a pinned read](bug-poll-of-a-deposed-leader.md) | |

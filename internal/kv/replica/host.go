@@ -47,6 +47,8 @@ type Host interface {
 	Local(rangeID uint64) *Replica
 	// Resubmit routes a call again: its key has moved, or its read may now pass.
 	Resubmit(admission.Call)
+	// Confirm gives a response once a majority has confirmed that the replica of a range still leads.
+	Confirm(rangeID uint64, _ admission.Reading)
 	// Reshape asks for the replica's next entry to be applied exclusively.
 	Reshape(*Replica)
 	// Collect asks for the replica to be removed if it is still Obsolete.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
@@ -42,6 +43,10 @@ func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.g
 func (w *worker) Held() int                             { return w.store.index.len() }
 func (w *worker) Resubmit(c admission.Call)             { w.resubmits = append(w.resubmits, c) }
 func (w *worker) Fail(err error)                        { w.store.fail(err) }
+
+func (w *worker) Confirm(rangeID uint64, reading admission.Reading) {
+	w.store.confirmer.Confirm([]readindex.Read{{Reading: replica.Reading{Reading: reading, Replica: w.Local(rangeID)}}})
+}
 
 // exclusively runs a step after the current round.
 func (w *worker) exclusively(step func() error) { w.exclusive = append(w.exclusive, step) }

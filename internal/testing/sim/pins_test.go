@@ -3,6 +3,10 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
 )
 
 func TestStormsWithPins(t *testing.T) {
@@ -10,5 +14,20 @@ func TestStormsWithPins(t *testing.T) {
 	total := runSeeds(t, slices.Collect(Seeds(FirstPinSeed, 4)), false)
 	if t.Log(total); (total.Stores[pinnedReads] == 0 || total.Stores[pinsReached] == 0) && !t.Failed() {
 		t.Error("no pin was read at, or none held collection back")
+	}
+}
+
+// A node takes the answer to its poll for fresh, and would refuse reads at a pin that it lacks.
+func TestOnlyAConfirmedLeaderAnswersAPoll(t *testing.T) {
+	c := emptyCluster(t)
+	poll := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SYSTEM, System: &seampb.SystemOp{Prefixes: []string{system.PinsKey}}}}
+	i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Ask(poll.CloneVT()).Wait().Error == nil })
+	if i < 0 {
+		t.Fatal("no node answers a poll")
+	}
+	c.Partition(c.Nodes[i:i+1], slices.Delete(slices.Clone(c.Nodes), i, i+1))
+	c.RunFor(time.Millisecond)
+	if c.Nodes[i].Ask(poll).Wait().Error == nil {
+		t.Error("a leader that may have been deposed answered a poll")
 	}
 }

@@ -58,6 +58,7 @@ type Host interface {
 	Now() time.Duration
 	Post(func())
 	Resubmit(Call)
+	Confirm(rangeID uint64, _ Reading)
 }
 
 // Owner is the replica.

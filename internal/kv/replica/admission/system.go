@@ -7,11 +7,15 @@ import (
 )
 
 // handleSystemOp answers once the update would change nothing, and until then sees that it is in the log.
-// The answer is committed state. A leader that has just been deposed may not have the latest.
+// The answer is confirmed like a current read, so it has every update that was acknowledged before the call (R2).
 func (q *Queue) handleSystemOp(c Call, op *seampb.SystemOp) {
 	records := system.Records(q.machine.State.System)
 	if _, changes := records.Apply(op.Update); !changes {
-		c.Respond(&seampb.Response{System: records.Under(op.Prefixes...)})
+		if v := q.gate.View(); v.Serving && v.Term == q.raft.Term() {
+			q.host.Confirm(q.rangeID, Reading{Call: c, Response: &seampb.Response{System: records.Under(op.Prefixes...)}, View: v})
+		} else {
+			q.refuse(c, seampb.Error_UNAVAILABLE, "its leader has only just been elected")
+		}
 		return
 	}
 	logged := false
