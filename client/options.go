@@ -99,7 +99,7 @@ func Snapshot() ReadOption {
 //
 // It is off by default for its cost. Use it if other keys will be read at the timestamp. No gain was measured. The
 // etcd API always pays for it, and its current reads went from 0.7 to 2.2 ms at the median
-// (journal/f04-revisions-for-other-keys.md).
+// (journal/bugs/f04-revisions-for-other-keys.md).
 func Covering() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.covering = true

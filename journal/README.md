@@ -1,7 +1,7 @@
 # The journal
 
 Each file is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file tells
-of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md).
+of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md). Bug reports are in `bugs/`, and have [an index](bug-index.md).
 
 Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
 the present one for each.

@@ -7,16 +7,16 @@ and the checks that were stale or blind (C). The missing A numbers became [known
 
 | | what | how it stands |
 | --- | --- | --- |
-| A6 | A rival copy was heard through a relay. | [Fixed](bug-relayed-rival.md). |
-| A7 | `range recover` missed a stray copy. | [Fixed](f24-recovery-as-shown.md), and tested with a stand-in for the copy. |
-| A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bug-removal-that-nobody-heard-of.md), and the second [fixed](bug-suspended-forced-removal.md), with two more gaps that a second reader saw. |
-| A11 | Backups could make a second cluster. | Reproduced. [They now stop](bug-backups-keep-serving.md) once proof reaches them, and serve until then. |
-| A12 | A table's twin passed for sound. | [Fixed](f07-stale-sectors.md). |
-| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bug-decoding-charged-to-nobody.md) were attacked, and that is fixed, as is [what they read ahead](bug-processor-shares.md). So is [the wedged engine](bug-wedged-engines-piled-up.md), but for Pebble's memtables, which are the known issue `wedged-engine-memory`. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
-| A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bug-fetches-on-a-slow-disk.md), and [fixed](bug-no-room-for-a-snapshot.md) where another store has room. |
-| A16 | A restored node was ready too soon, or never. | The first is [fixed](bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
-| A17 | A large store's checks were too slow. | [Fixed](bug-checks-of-a-large-store.md). |
-| A18 | A forged Resolve; a node's certificate can panic memberlist; a stranger can close a distant client's handshakes. | The first is [refused where it can be](bug-forged-resolve.md). The second is [fixed](bug-gossip-panic.md). The third was reproduced. [Some attempts now get through](bug-distant-client-shut-out.md), and [no rule can save them all](strangers.md#what-is-left). |
+| A6 | A rival copy was heard through a relay. | [Fixed](bugs/bug-relayed-rival.md). |
+| A7 | `range recover` missed a stray copy. | [Fixed](bugs/f24-recovery-as-shown.md), and tested with a stand-in for the copy. |
+| A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bugs/bug-removal-that-nobody-heard-of.md), and the second [fixed](bugs/bug-suspended-forced-removal.md), with two more gaps that a second reader saw. |
+| A11 | Backups could make a second cluster. | Reproduced. [They now stop](bugs/bug-backups-keep-serving.md) once proof reaches them, and serve until then. |
+| A12 | A table's twin passed for sound. | [Fixed](bugs/f07-stale-sectors.md). |
+| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bugs/bug-decoding-charged-to-nobody.md) were attacked, and that is fixed, as is [what they read ahead](bugs/bug-processor-shares.md). So is [the wedged engine](bugs/bug-wedged-engines-piled-up.md), but for Pebble's memtables, which are the known issue `wedged-engine-memory`. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
+| A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bugs/bug-fetches-on-a-slow-disk.md), and [fixed](bugs/bug-no-room-for-a-snapshot.md) where another store has room. |
+| A16 | A restored node was ready too soon, or never. | The first is [fixed](bugs/bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
+| A17 | A large store's checks were too slow. | [Fixed](bugs/bug-checks-of-a-large-store.md). |
+| A18 | A forged Resolve; a node's certificate can panic memberlist; a stranger can close a distant client's handshakes. | The first is [refused where it can be](bugs/bug-forged-resolve.md). The second is [fixed](bugs/bug-gossip-panic.md). The third was reproduced. [Some attempts now get through](bugs/bug-distant-client-shut-out.md), and [no rule can save them all](strangers.md#what-is-left). |
 
 ## Unexplained failures
 
@@ -27,16 +27,16 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U1 | Five runs with transactions failed on crowded machines, and one report was lost unread. | Open. [Crowded runs since](promise-checks.md) have all been judged. |
 | U2 | A returned node refused recent reads for over 30 s. | Not explained, and not seen again in three runs of `restart` (seeds 156545529, 834466858 and 63048111). Its links were not stalled. |
 | U3 | `zone` called 26 ranges unavailable as an outage healed. | Not explained. In two runs (seeds 113039947 and 943284971) no range was called so. A third (113203238) shared two cores with `sleepers`, and its writes took up to 5.6 s, as then. It **failed**: during one outage a range was called unavailable, whose replica found no leader. As the outages healed, none was. |
-| U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bug-wide-counts.md) in [the product](bug-wide-scans-after-a-stall.md), which are fixed, also [for limited certificates](bug-limited-wide-scans.md) and [on slow disks](bug-scans-on-slow-disks.md). `wide` [still fails](promise-checks.md#the-eighth-check) with 27 nodes on six shared cores. `bank`'s pace [follows the host's](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
+| U4 | Failures that were blamed on starvation. | Counts in `wide` and `elastic` had [causes](bugs/bug-wide-counts.md) in [the product](bugs/bug-wide-scans-after-a-stall.md), which are fixed, also [for limited certificates](bugs/bug-limited-wide-scans.md) and [on slow disks](bugs/bug-scans-on-slow-disks.md). `wide` [still fails](promise-checks.md#the-eighth-check) with 27 nodes on six shared cores. `bank`'s pace [follows the host's](bugs/bug-tests-on-a-crowded-machine.md#time-that-the-host-takes). The rest is open. |
 | U5 | `sleepers` had 1,813 elections, of 1,810 allowed. | Not explained. Four failovers (seeds 81339121 and 382247718) had 0 to 6% more elections than ranges, where 25% are allowed. On two cores beside `zone` (72651059) it was 5%. That run **failed** later, with its nodes waiting 19 ms for a processor: one gave up on a leader about 5 s after a return. |
-| U6 | A count failed for 8 s while status said that all was well. | Not explained, but [status has since learned](f52-links-that-fail-in-turn.md) to report what callers are told. Three minutes of only its faults, `pause-majority`, `delay`, `kill` and `clone`, passed with its seed, in 92,929 operations. |
+| U6 | A count failed for 8 s while status said that all was well. | Not explained, but [status has since learned](bugs/f52-links-that-fail-in-turn.md) to report what callers are told. Three minutes of only its faults, `pause-majority`, `delay`, `kill` and `clone`, passed with its seed, in 92,929 operations. |
 | U7 | One seed of 1,300 made no progress while most nodes stayed slow. | [Found again, and explained](review-of-raft.md#the-seed-that-made-no-progress). One node was slow, and the next commit had fixed it. |
 | U8 | Reads failed with 60 million accounts, and writes stalled at 300 servers. | Open. Neither size has been run again. |
 | U9 | The engine's files crept up over an hour. | Open. |
 | U10 | Three things were mended on a guess. | Open. |
-| U11 | Under `intruder`'s flood of questions, with everything on two cores, the other clients' round of calls took over 30 s. | [Mostly explained](bug-processor-shares.md#a-second-reader): the attackers took the processor from the test's own clients. Another of its attacks shows [a known issue](bug-flood-of-large-writes.md), by which `intruder` has **failed** on four cores. |
+| U11 | Under `intruder`'s flood of questions, with everything on two cores, the other clients' round of calls took over 30 s. | [Mostly explained](bugs/bug-processor-shares.md#a-second-reader): the attackers took the processor from the test's own clients. Another of its attacks shows [a known issue](bugs/bug-flood-of-large-writes.md), by which `intruder` has **failed** on four cores. |
 | U12 | `threads-transactions` served too little on four cores. | [Explained](review-of-raft.md#delayed-threads). With two workers its own delays fill the run, and with eight it passes. |
-| U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | [Reproduced on starved cores, and explained](bug-repeat-needs-longer.md): no call had the time for all its commits while the faults lasted. That showed [one bug that is fixed](bug-repeat-stayed-aside.md), and the known issue `repeat-needs-longer`. A starved run can still **fail** so. |
+| U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | [Reproduced on starved cores, and explained](bugs/bug-repeat-needs-longer.md): no call had the time for all its commits while the faults lasted. That showed [one bug that is fixed](bugs/bug-repeat-stayed-aside.md), and the known issue `repeat-needs-longer`. A starved run can still **fail** so. |
 | U14 | `rolling` waited 116 s for its leaders to be balanced, in one crowded run. | The host took half of the processor time, and a node logged that it was avoided for 97 s because its work waited for a processor. |
 | U15 | In one crowded run of `unheard` at 7976f9a9, a node was ended by a SIGKILL that the scenario had not sent, so its ranges could not move. | The sender is not known. A node never sends that signal, and the kernel killed nothing for memory. Other fault tests were killing processes by number on that machine, whose numbers came round every two minutes. |
 
@@ -70,7 +70,7 @@ It did report 447 of 600 `serializable` reads, each of which has its own range's
 | C1 | The mutants had not been run whole. | [They have been](mutants.md). That entry says on which commit. |
 | C2 | The model had no unsynced log. | With one range, [a disk may stall](recovery-model.md#what-the-model-omits). With two, an append is still durable at once. |
 | C3 | No seed mixed the kinds of fault. | `TestMixedBands` plays six mixes. |
-| C4 | Only seeds with a bad disk tear the engine's files. | [A test of the engine](bug-torn-log-was-needed-twice.md) now tears them at every write, and one bug is fixed. Other seeds still do not, so that they replay exactly. |
+| C4 | Only seeds with a bad disk tear the engine's files. | [A test of the engine](bugs/bug-torn-log-was-needed-twice.md) now tears them at every write, and one bug is fixed. Other seeds still do not, so that they replay exactly. |
 | C5 | `make threads` never caught two planted races. | Open. They have not been planted again. |
 | C6 | CI plays no `Manual` scenario. | Still so. [The checks of the promises](promise-checks.md) play some, and name them. |
 | C7 | No scenario catches a seal that ignores holds, or a node's client that ignores a witness's term. | The scenario `held-scan` catches the first, though CI does not play it. [The second can give no stale answer](review-of-raft.md#two-blind-checks) while every range has a majority. |

@@ -113,7 +113,7 @@ for 100 s from the delete. No request failed, no answer was wrong, and `seam che
 
 ## What is left
 
-- A voter whose disk has room for writes, but not for a range's snapshot beside the old copy, stays behind until it has, [unless another store can take its place](bug-no-room-for-a-snapshot.md).
+- A voter whose disk has room for writes, but not for a range's snapshot beside the old copy, stays behind until it has, [unless another store can take its place](bugs/bug-no-room-for-a-snapshot.md).
 - A range of one key, or one that is mostly overlapping tombstones, cannot split. Nor can one while it has a learner. Its snapshot is let in alone.
 - Only the head of a scan is skipped. A scan across many queues steps over the dead keys of all but the first, and the first two scans after a restart step over them all.
 - The list of spans to compact is in memory. After a restart, that space comes back at Pebble's own pace.

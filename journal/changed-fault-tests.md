@@ -866,7 +866,7 @@ A second reader who had written none of these read each.
 | `TestAnyFlippedBitEndsTheConnection` (`998a980`) | **Stricter.** The same bits are flipped in frames of the same sizes, and now only a checksum can refuse them. |
 | `forger` leaves the bounds of routes out of its search for leaks (`15c0698`) | **Narrower, and rightly.** The guide already said that a limited client learns where ranges begin. Only those two fields are cleared, so a label in any row, message or other field still fails. The scenario has two more faults. |
 | The replay's judge allows for unanswered writes (`b678463`) | **As strict.** It guesses only at writes that have already failed the run as `replay-undecided`, so no run that failed can pass. With none, it judges as before. A guess could explain away a real wrong answer in such a run's report. |
-| `TestCopyOfAWholeClusterStaysApart` (`9936e7f`) | **As strict** about the originals, but over [fewer kinds of meeting](bug-backups-keep-serving.md#changed-tests). |
+| `TestCopyOfAWholeClusterStaysApart` (`9936e7f`) | **As strict** about the originals, but over [fewer kinds of meeting](bugs/bug-backups-keep-serving.md#changed-tests). |
 
 ## Three files that had lost lines
 
@@ -891,7 +891,7 @@ Both now have one rule, `checker.MayStayUnknown`. An error that blames a recover
 - It did not commit by the time that was shown for that span.
 
 Its outcome is still judged. In a run with recoveries every transfer puts a receipt, by which it must be whole or absent, and the balances are checked with it. Every other request must be answered, as before.
-`TestOnlyWhatARecoveryShowedMayStayUnknown` shows each condition failing. The rule found [a bug](bug-gaps-covered-across-recoveries.md) in its first run.
+`TestOnlyWhatARecoveryShowedMayStayUnknown` shows each condition failing. The rule found [a bug](bugs/bug-gaps-covered-across-recoveries.md) in its first run.
 
 ## Loosened tests, made strict again
 
@@ -950,7 +950,7 @@ A second reader, who wrote neither, compared both with `b48ec34`.
 ## The operator of a storm, after damage to a node's own files
 
 A storm of `copies` stopped for good in [the eighth check](promise-checks.md#the-eighth-check) (N22). The fault `damage` had deleted a node's `CLUSTER`, so the node could not show that the store which it set aside was its own.
-Such a store [is left to an operator](bug-replaced-but-not-gone.md#what-it-cost-and-what-is-left), as a wiped one is, and status lists it. The storm's operator declares wiped stores gone after a reboot (L5), but did not know of this one.
+Such a store [is left to an operator](bugs/bug-replaced-but-not-gone.md#what-it-cost-and-what-is-left), as a wiped one is, and status lists it. The storm's operator declares wiped stores gone after a reboot (L5), but did not know of this one.
 
 Now, if the fault has harmed `CLUSTER`, `PEERS` or `DAMAGED`, the stores that status lists as wiped are declared gone with the others at the next reboot. The cluster must still become whole by itself first.
 After harm to any other file the operator does no more than before. No limit or demand changed. That is **less strict** in that one case, where the test demanded what the guides do not promise.
@@ -970,10 +970,10 @@ None of them accepts an answer that it used to refuse.
 | change | verdict |
 | --- | --- |
 | `make test-rest` allows each package 30 minutes, not 15 (`44f1a676`) | **Looser** as a limit, for the storms' package too, and on every machine. No test's own limit changed, and none reads the deadline. A hang still fails, but a package that became twice as slow would pass, and so would a long stall in a wait that has no limit of its own. |
-| `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` (`2f22a668`) | **Looser in its workload**, and changed after a failure. It has 3,000 calls at once, not 9,000, and a slow machine renews them less often. No test now gives the leader all three floods together. It is as strict for its bug, and [failed four runs of four without the fix](bug-tests-on-a-crowded-machine.md#the-cause-and-the-change). |
-| `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers` (`81116a0b`) | **Looser in its callers**, who now stop at their deadlines. [The old form would fail](bug-queue-outlasts-its-callers.md#changed-tests), so nothing demands progress among callers that commit after their time. The Go client does not do that. The rate and the limit are the same, and two demands are new. |
+| `TestLimitedClientCannotShutOutEtcdCallsThatArePassedOn` (`2f22a668`) | **Looser in its workload**, and changed after a failure. It has 3,000 calls at once, not 9,000, and a slow machine renews them less often. No test now gives the leader all three floods together. It is as strict for its bug, and [failed four runs of four without the fix](bugs/bug-tests-on-a-crowded-machine.md#the-cause-and-the-change). |
+| `TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers` (`81116a0b`) | **Looser in its callers**, who now stop at their deadlines. [The old form would fail](bugs/bug-queue-outlasts-its-callers.md#changed-tests), so nothing demands progress among callers that commit after their time. The Go client does not do that. The rate and the limit are the same, and two demands are new. |
 | The audit passes over a logged merge that was replaced (`0024c679`) | **Looser, and rightly.** It needs an entry of a later term that a leader has sent at that index, and has committed. Such a merge can never apply. An entry that the audit did not see excuses nothing. No test shows that the exception is no wider. |
-| Three tests of old disks and backups (`9bda22c4`) | **As strict about answers, and looser about availability.** `TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite`, `TestBackupsStopServingOnceTheyAreShownToBeOld` and `TestRestoresInTurnDoNotStopACluster` had the operator's word taken while a node was away. [That is now refused](bug-accepted-old-disks.md#changed-tests), so each first gives that node up. The first demands the refusal. |
+| Three tests of old disks and backups (`9bda22c4`) | **As strict about answers, and looser about availability.** `TestForcedRemovalBesideADiskThatIsKnownToBeOldLosesNoWrite`, `TestBackupsStopServingOnceTheyAreShownToBeOld` and `TestRestoresInTurnDoNotStopACluster` had the operator's word taken while a node was away. [That is now refused](bugs/bug-accepted-old-disks.md#changed-tests), so each first gives that node up. The first demands the refusal. |
 | `TestFollowerReadsChooseTheirReplica` (`29c3711b`) | **Narrower**, and changed after a failure. It no longer judges the first read of a client that has no route. Every assertion is as it was. |
 | `TestGreetingsToASlowNodeDoNotPileUp` (`fdc41830`) | **Looser by design.** Its bound is the product's, which rose from four to eight. It waits 5 s, not 3, in which a node with no bound would begin about twelve, and that is still within the 8 s for which it judges. |
 | `TestFounderEndsWithItsRangeWhereverItsPowerIsCutThreeTimes` (`f9e33fb3`) | **Looser** under the race detector, where it cuts twice. `make test` still cuts three times. The tests of cut foundings also have logs of 1 MiB, and no longer the default. |
@@ -1006,7 +1006,7 @@ None of them accepts an answer that it used to refuse.
 ## The replica that missed a split
 
 `TestWrongLeaderIsFoundOutByAReplicaThatMissedASplit` was an expected failure, and is now an ordinary test with the same faults and waits. It read on C alone, and took only the right value or `UNAVAILABLE`.
-But [the fix](bug-copied-before-a-check.md#comparing-a-replica-on-its-return) leaves C with no data of the disputed half, so C redirects the read. The test now takes that too. It also reads on every other node, and requires a dispute, a refused current read, and a copy on C.
+But [the fix](bugs/bug-copied-before-a-check.md#comparing-a-replica-on-its-return) leaves C with no data of the disputed half, so C redirects the read. The test now takes that too. It also reads on every other node, and requires a dispute, a refused current read, and a copy on C.
 A tester who did not write the change found this test and `TestWrongLeaderIsFoundOutByAReplicaThatWasReplacedWhileAway` stricter. Both fail before the fix, with the wrong value.
 
 ## A repeat's age
@@ -1016,7 +1016,7 @@ the code needs 3 calls and the mutant 18, of the 30 that were allowed. The test 
 
 ## Votes that named no commit index
 
-`TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks` makes its votes by hand, and left out the commit index that every real one carries. Such a vote now [reads as an empty replica's](bug-forgotten-range-revived.md).
+`TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks` makes its votes by hand, and left out the commit index that every real one carries. Such a vote now [reads as an empty replica's](bugs/bug-forgotten-range-revived.md).
 They now name index 1. The test's two demands are as they were. A tester who did not write the change found it as strict: it fails under its own mutant and two others.
 
 ## The etcd model's serializable reads
@@ -1038,8 +1038,8 @@ A tester who did not write [these changes](upgrades.md#changed-fault-tests) comp
 
 ## Request IDs, etcd's responses, and nodes that coordinate
 
-A tester who wrote none of them compared with 9dd52c34 the changes for [redated IDs](bug-redated-id.md#changed-fault-tests), [drained values](bug-drain.md#changed-fault-tests),
-[etcd3](bug-etcd3-paid-twice.md#changed-fault-tests) and [coordination](a-node-coordinates.md#changed-fault-tests).
+A tester who wrote none of them compared with 9dd52c34 the changes for [redated IDs](bugs/bug-redated-id.md#changed-fault-tests), [drained values](bugs/bug-drain.md#changed-fault-tests),
+[etcd3](bugs/bug-etcd3-paid-twice.md#changed-fault-tests) and [coordination](a-node-coordinates.md#changed-fault-tests).
 
 | change | verdict |
 | --- | --- |
@@ -1065,13 +1065,13 @@ It did not read those of span deletes, the replay, or the table "Changed".
 | `removal-beside-a-restore` | **As strict about answers.** The same schedule, and one more. The range now waits. The disaster "death beside an old disk" goes on to a salvage, and repeats every payment. |
 | `originals-beside-a-restore` | **A narrower promise, by design.** Only the new cluster's clients are protected. The test shows that the originals still serve their own, as the README says. |
 | Disks lost at bad moments | **As strict.** The same faults and timing, and now with transactions. |
-| A disk is lost or restored after the plan | **Was weaker**, which hid [a bug](bug-salvage-without-a-node.md). `TestSalvageGoesWithoutNoDiskThatItsPlanHad` again requires a refusal that changes nothing. |
-| A slow clock | **Was weaker**, which hid [a wrong answer](bug-restore-on-a-slow-clock.md). `TestRestoreRefusesTheLostPastWhateverTheClock` has the old schedule and checks. At an hour's lag it also takes a refusal. |
+| A disk is lost or restored after the plan | **Was weaker**, which hid [a bug](bugs/bug-salvage-without-a-node.md). `TestSalvageGoesWithoutNoDiskThatItsPlanHad` again requires a refusal that changes nothing. |
+| A slow clock | **Was weaker**, which hid [a wrong answer](bugs/bug-restore-on-a-slow-clock.md). `TestRestoreRefusesTheLostPastWhateverTheClock` has the old schedule and checks. At an hour's lag it also takes a refusal. |
 | Voters put back before a split; a copy that gains a node or loses `PEERS` | **Were not played.** They are now, in `node/salvage_copies_test.go`, and held. |
 | Originals that lose `PEERS`; nodes that the backups never knew; given-up disks that are swapped back in | **Not played.** The old cluster no longer takes writes that they could contradict. They fall under the narrower promise above. |
 | A repeat of a finished transaction that has lost a leg | **Weaker.** It may get its first answer, where it got "unknown". To refuse just those, each range would have to keep its `until`, and each repeat ask all its legs. The README names the limit. |
 | The storm lets a repeat show another timestamp | Allowed only where the report says that the write may be lost. The cause is inferred, and was not confirmed. `TestSalvageKeepsWhatCallersWereTold` allows no such thing, and has met none. |
-| The enumeration let a leg apply twice | **Too loose**, and it lacked the states of [a bug](bug-salvage-of-two-attempts.md). Both are mended. |
+| The enumeration let a leg apply twice | **Too loose**, and it lacked the states of [a bug](bugs/bug-salvage-of-two-attempts.md). Both are mended. |
 
 ## The stricter count, disputes, remnants and sync counters
 
@@ -1079,7 +1079,7 @@ A tester who did not write them compared the changes for [the count](lost-majori
 
 | change | verdict |
 | --- | --- |
-| `TestTwoRestoredVotersDoNotStandInForTheLastCopy` | **Weakened, and it hid [a bug](bug-removed-voter-elected-an-old-log.md).** It has its old faults again. |
+| `TestTwoRestoredVotersDoNotStandInForTheLastCopy` | **Weakened, and it hid [a bug](bugs/bug-removed-voter-elected-an-old-log.md).** It has its old faults again. |
 | Storms on real processes declare a lost store gone before a reboot | Needed, but no storm then met a reboot beside a lost disk. The `salvage-…` scenarios are fixed stories, and `replay --salvage` first heals the cluster and stops its callers. `replay --strand` now plays it under load, straight after a fault. It is still a step of the script, and no draw of a storm's faults leads there. |
 | Rehearsals that end in a salvage | Weaker. They showed that the writes were on the disks, but no longer that those disks could elect and serve. One that only its own reboots have stranded is now played again without them, and must serve. That cannot be asked once the storm itself has rebooted a node. 70 seeds pass. |
 | `TestRollingUpgradeDuringAStorm` | As strict, since a seed that fails is never replaced, and only a lossless salvage leads to another. It could have gone on for ever, and now fails after five more. |
@@ -1089,7 +1089,7 @@ A tester who did not write them compared the changes for [the count](lost-majori
 | `schedule1_split_applied_on_one_store`, `TestReadsDuringSubsumptionAtEveryInterleaving` | As strict. Each still catches its four mutants, and 42 reads in 46 runs still outlive their data under one of them. |
 | `expectNoWrongRead` | As strict. No value and no absence passes, and a member must refuse. |
 | `TestDisputedRangeOutlastsTwoRestartsInTurn` | Weaker, since no voter is behind any more. `TestDisputeEndsThoughOneVoterIsRestoredAndAnotherReboots` brings that back. |
-| The other tests of disputes | As strict or stricter. None ruled out a voter that had kept no copy, which was [a bug](bug-ruled-out-while-away.md). |
+| The other tests of disputes | As strict or stricter. None ruled out a voter that had kept no copy, which was [a bug](bugs/bug-ruled-out-while-away.md). |
 | Sync counters in `/dev/shm` | As strict. No test, script or benchmark still keeps one on a disk, where each restart would pass for a reboot, but for the test of just that. |
 | `TestOldFoldersOpenWhole`, on [recovered archives](review-upgrades-and-pins.md#changed-fault-tests) | As strict. It requires one answer where it required another, and the contents still show any repeat that applies. |
 

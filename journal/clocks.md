@@ -3,7 +3,7 @@
 The cluster's clock goes forwards only on the word of two machines, and takes the earlier of two that disagree. It never falls more than half a second
 behind a committed timestamp. No range is raised more than half a second past it, whatever a caller claims.
 
-The rules below were later replaced by [one](f10-one-clock-moved-the-time.md), which also closes most of what this page says remains. The floor, the limit and the doubt of a jump are as described here.
+The rules below were later replaced by [one](bugs/f10-one-clock-moved-the-time.md), which also closes most of what this page says remains. The floor, the limit and the doubt of a jump are as described here.
 
 ## The problems
 

@@ -1,6 +1,6 @@
 # What did Seam need to run in containers?
 
-An audit of 9dd52c34 played containers with processes and a proxy, and found six mismatches. One was [a wrong answer](bug-counter-on-a-disk.md).
+An audit of 9dd52c34 played containers with processes and a proxy, and found six mismatches. One was [a wrong answer](bugs/bug-counter-on-a-disk.md).
 
 ## Joining
 

@@ -1,7 +1,7 @@
 # The core, read afresh, under storms that break the simulator's habits
 
 A second reader went through Raft, the replica, the store, snapshots, the controller and current reads. It found faults only in the handling of
-[entries](bug-disputed-entry-ended-early.md) and [copies](bug-overwritten-before-its-copy.md) around a consistency check.
+[entries](bugs/bug-disputed-entry-ended-early.md) and [copies](bugs/bug-overwritten-before-its-copy.md) around a consistency check.
 
 The simulator was then changed, for the occasion, to do what it never does. None of this is in the tree.
 

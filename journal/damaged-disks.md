@@ -77,7 +77,7 @@ Seam's own, and closing ends it. The pause after a failed compaction is off whil
 
 One wait remains inside Pebble. The flush of an ingest reads the tables around it, and if one is damaged it is repeated for ever,
 also inside `Open`. No option turns that off, except one that makes every ingest hold up all writes for a flush. After ten
-failures the engine counts as wedged. It can write nothing by then, so it is [left behind](bug-wedged-engines-piled-up.md), and the node goes on.
+failures the engine counts as wedged. It can write nothing by then, so it is [left behind](bugs/bug-wedged-engines-piled-up.md), and the node goes on.
 
 ## A copy is no second opinion
 
@@ -132,7 +132,7 @@ One node with 8,034 ranges and 2.0 GiB on disk answered 0.77 and 0.74 s after it
 ## What is left
 
 - Damage to the logs of two nodes at once sets both aside, though they may have lost different blocks. A store with a bad
-  table [waits until it can be spared](f39-two-flipped-bits.md).
+  table [waits until it can be spared](bugs/f39-two-flipped-bits.md).
 - No command reads a store that was set aside.
 - A table's block is checked when it is read. The consistency check reads all live data, but only now and then.
 - The storms on real processes cannot make a block unreadable. The simulator and `TestStoreThatCannotBeReadIsRebuilt` do.

@@ -30,6 +30,6 @@ A halted leader's followers elect another as soon as a client asks them the way,
 
 ## What remains
 
-- A stored version that makes no sense is found halfway through an entry, and [halts the replica by way of reopening the store](f41-senseless-version.md).
+- A stored version that makes no sense is found halfway through an entry, and [halts the replica by way of reopening the store](bugs/f41-senseless-version.md).
 - A halted replica is not replaced by itself, since its replacement may run the same version. An operator decides.
 - The random storms do not plant such entries.

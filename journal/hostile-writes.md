@@ -48,4 +48,4 @@ What is left is a bug, or bad memory. Halting only that range would spare the st
 - It would be a new state of the lifecycle, with a transition to and from most others, that no storm reaches unless a bug is planted.
 - If the cause is one machine's memory, stopping that node is the right answer.
 
-So the node exited and touched nothing, until [a way round these](f41-senseless-version.md) was found. An entry that can be seen to be wrong *before* any of it is applied is another matter: [only its replica halts](halting.md).
+So the node exited and touched nothing, until [a way round these](bugs/f41-senseless-version.md) was found. An entry that can be seen to be wrong *before* any of it is applied is another matter: [only its replica halts](halting.md).

@@ -2,7 +2,7 @@
 
 **The problem.** Three commands let a range go on without a safe quorum: `seam range recover`, `seam init --force` on old disks, and `seam node remove --force` beside a rebooted disk.
 Each left a cluster that had the old ID and lacked some of its writes. Lineages, forfeits, gaps and traces were all built to live with that. They caused 34 of the 236 indexed bugs, and each fix found more.
-Two wrong answers had no fix: [a repeat that paid twice](bug-removal-beside-a-restore.md), and [originals that served beside a restore](bug-newer-disks-beside-a-restore.md).
+Two wrong answers had no fix: [a repeat that paid twice](bugs/bug-removal-beside-a-restore.md), and [originals that served beside a restore](bugs/bug-newer-disks-beside-a-restore.md).
 
 **The rule.** No command lets a range go on without a safe quorum. It waits for its disks, or [a salvage](../docs/salvage.md) moves what survives to another cluster.
 
@@ -19,7 +19,7 @@ Ranges have three voters. The count is right for five all the same: it used to a
 | for a dead A beside a rebooted B | outcome |
 | --- | --- |
 | The operator excuses A, as before | A payment of 10 and its repeat leave 20. |
-| The same, with a gap or with traces | [Both were built](bug-removal-beside-a-restore.md). One refused requests after a mere reboot, and the other still paid twice on a busy key. |
+| The same, with a gap or with traces | [Both were built](bugs/bug-removal-beside-a-restore.md). One refused requests after a mere reboot, and the other still paid twice on a busy key. |
 | Only the command refuses | B can be restored just after the command. The second case of the test below plays that, and pays twice. |
 | **The count refuses too** | Chosen. A power cut that kills one machine now costs a salvage, which loses nothing. |
 
@@ -72,7 +72,7 @@ None was mended, since each mend that was found weakens a proof against old disk
 - **`copy-outran-the-newest-disk`** costs a salvage, which had the last write in one run of its test's story. The counter could pass over a copy's syncs until some range has recorded that copy. But a wide quorum counts the copy before the copy hears of it.
 - **`witness-of-copies-kept-out`** keeps its exit, which is to stop one node for a moment.
 - **Two disks that were restored in separate power cuts** cost a salvage. To forgive the first once it is recorded would miss a second from the same power cut, whose proof comes late.
-  To tell the two apart, each trust would have to name the others of its quorum, in records that [are too long already](bug-many-reboots.md).
+  To tell the two apart, each trust would have to name the others of its quorum, in records that [are too long already](bugs/bug-many-reboots.md).
 
 ## Changed fault tests
 

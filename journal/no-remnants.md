@@ -5,7 +5,7 @@
 A replica that has missed a split holds keys of the right half. The left half's snapshot clears them, though they may be the last copy, or the last that is no copy of a wrong leader.
 It asked the right half's voters first. If none answered within 1 to 10 s, it saved the keys in a file, a *remnant*, and went on.
 
-Only recovery in place read that file, and that is gone. Nothing compared it, so a wrong value could outlive the only right one: [`copied-before-a-check`](bug-copied-before-a-check.md).
+Only recovery in place read that file, and that is gone. Nothing compared it, so a wrong value could outlive the only right one: [`copied-before-a-check`](bugs/bug-copied-before-a-check.md).
 
 ## The options
 
@@ -42,7 +42,7 @@ Three mutants of the voter's word then survived, since the comparison now waits 
 | test | what became of it |
 | --- | --- |
 | the six `…StandInForARemnant` in `scenario`, and two in `store` | They are `…StandInForTheLastCopy`, with the same faults. They require the replica and its value to be still there, where they required a remnant. |
-| `TestTwoRestoredVotersDoNotStandInForTheLastCopy` | The two restored disks are also kept from electing a leader. C used to have moved on by then. It now has the same old descriptor, and three such voters are the limit of two restored disks, since the scripts run no membership that could find them out. That edit hid [a bug](bug-removed-voter-elected-an-old-log.md), and was taken back. |
+| `TestTwoRestoredVotersDoNotStandInForTheLastCopy` | The two restored disks are also kept from electing a leader. C used to have moved on by then. It now has the same old descriptor, and three such voters are the limit of two restored disks, since the scripts run no membership that could find them out. That edit hid [a bug](bugs/bug-removed-voter-elected-an-old-log.md), and was taken back. |
 | `last_copy_of_a_right_half` | C must keep the key, and a voter's return must end the wait. |
 | `schedule1_split_applied_on_one_store` | It lets the right half's control messages through, or C would never take the snapshot that the script is about. The transcript is the same. |
 | `TestReadsDuringSubsumptionAtEveryInterleaving` | The install has more steps, so the test held more scans than a store keeps pinned. It lets the oldest go after 16 steps. Each must still be answered. |

@@ -39,7 +39,7 @@ Traces used to catch that. So every range of a recovered cluster gets the doubt,
 | --- | --- |
 | Four archives from the real program: two killed under load, after `range recover`, and after `init --force`. In three, one node is a round of writes behind. | `seam check` compares only values, and passed while the ranges' own digests differed. The test now waits for those too. Two mutants survived, since the first archive's open merge had its Commit in a log. The archive `frozen` has none. |
 | 40 histories of 300 arbitrary steps, with the states that the original code reached. They cover 88% of the frozen statements. | Clipping traces when they are next read is not the same as clipping them at the split, for an empty span. |
-| A power cut at each of the first 600 steps (`-crash-every 1`, 205 s). | [Holds were not saved](bug-holds-of-old-entries.md). The five steps that CI samples had passed. All 600 pass now. |
+| A power cut at each of the first 600 steps (`-crash-every 1`, 205 s). | [Holds were not saved](bugs/bug-holds-of-old-entries.md). The five steps that CI samples had passed. All 600 pass now. |
 
 Reading found one more. A range is read for dated records only if `DatedSince` is set, and a collection that ran beside an old entry could unset that, as `DatedBytes` was not carried over.
 `TestCollectionDoesNotHideADatedRecordThatCameMeanwhile` failed until it was.

@@ -35,7 +35,7 @@ A read that is older than `history.keep` has always been refused, even while its
 | **Refuse only by a fresh copy that was asked for after the timestamp** | The creator of a pin of the past must wait out the copies that lack it: 3.5 s. |
 
 The last rests on time, but only for whether an error is given. Data is guarded by R38 alone. A clock that is off by over a quarter of a second, or an answer from a leader that was just
-deposed, could have a node refuse a read at a new pin until its next poll, if the pin is already older than `history.keep`. The simulator later showed the second, which is [fixed](bug-poll-of-a-deposed-leader.md).
+deposed, could have a node refuse a read at a new pin until its next poll, if the pin is already older than `history.keep`. The simulator later showed the second, which is [fixed](bugs/bug-poll-of-a-deposed-leader.md).
 
 A covering timestamp alone was not enough for a pin of the present: a leader whose clock is behind could commit a later delete before it. So the creator reads every range at the pin, which closes them.
 

@@ -59,7 +59,7 @@ unanswered writes that are missing from the model. The others were not examined,
 | with TLS | After two recoveries, a node whose clock was a year behind rebooted and refused every certificate, so its ranges waited and nothing was read back. The checks that need that failed. The three lost values among them that were traced each have an unanswered span delete. |
 | without TLS | Every check held, with two recoveries. |
 
-Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bug-repeat-after-a-recovery.md#two-cases-were-left-open).
+Two replays with only the fault `recover` (seeds 587706548 and 372531574) passed, with twelve recoveries that rebuilt something. The first had [hung before](bugs/bug-repeat-after-a-recovery.md#two-cases-were-left-open).
 
 ## The second check, after the fixes
 
@@ -92,11 +92,11 @@ which the missing receipt would have explained. A run now reads back even if a r
 
 | | new bug | cause |
 | --- | --- | --- |
-| N5 | With every clock set back, a read at an acknowledged write's timestamp was refused as in the future (P10, P18). | [The wall clocks were taken to bound the other stores' time.](bug-future-with-clocks-set-back.md) |
-| N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bug-clock-before-the-certificates.md) |
-| N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
-| N8 | In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). [The fix of F52](f52-links-that-fail-in-turn.md), which showed alike, came later, and no check has seen it since. |
-| N9 | The same check failed in `copies`, at a different moment in each run. No answer was wrong. | [The collector of garbage never rested.](bug-heap-limit-of-a-small-node.md) Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
+| N5 | With every clock set back, a read at an acknowledged write's timestamp was refused as in the future (P10, P18). | [The wall clocks were taken to bound the other stores' time.](bugs/bug-future-with-clocks-set-back.md) |
+| N6 | Under TLS, one clock that was a year behind shut its node out, and two ranges waited for it after a reboot (P11, P39). | [The certificates were not yet valid by that clock.](bugs/bug-clock-before-the-certificates.md) |
+| N7 | A transaction was acknowledged 0.1 s before a second disk was lost. After the recovery every repeat of it got "outcome unknown" (P34, P49). | It fell in the time that a rebuilt range may lack, where [a repeat is not confirmed](bugs/bug-repeat-after-a-recovery.md). 37de9da narrows that time, and this run was not repeated on it. |
+| N8 | In a `tangle` of 12 s, a node called every range available for 8 s while no count of all ranges succeeded (P53). Both runs failed in the same stretch, and no answer was wrong. | Not starvation, since the first run's median request took 17 to 40 ms meanwhile. Probably the cuts, which moved every 1.2 s, never ailed one replica for the 2 s that status waits. That is not proved. It was [seen before](black-box-check.md). [The fix of F52](bugs/f52-links-that-fail-in-turn.md), which showed alike, came later, and no check has seen it since. |
+| N9 | The same check failed in `copies`, at a different moment in each run. No answer was wrong. | [The collector of garbage never rested.](bugs/bug-heap-limit-of-a-small-node.md) Every part of the keys was served, with medians of up to 300 ms, scans took nearly all of their 2 s, and nodes logged waits of up to 0.66 s for a processor. This storm has `node.memory=64MiB`, and did a sixth of the operations of `every-fault`. Side by side, 59bf68e was about as slow and failed alike, so the fixes did not cause it. |
 
 ## The check after the last fixes
 
@@ -144,9 +144,9 @@ that put one in their first branch. The other keys were not compared, and the ca
 
 | | bug | cause |
 | --- | --- | --- |
-| N10 | With all five nodes up, over half of the ranges stopped until an operator acted (P11, P42, P44). Damage had made a node set its store aside, and it had refilled. Later a copy took another store's place and was killed, nodes rebooted, and the copy was declared gone. | After a forced removal a range waits for every store that is neither reachable nor gone, even one that was set aside and holds no replica. This is the exception X13. `seam status` names the store, and `seam node remove --force` of it ends the wait. [Only the process that had set the store aside knew to declare it gone](bug-replaced-but-not-gone.md), which has since been fixed. |
-| N11 | Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | [Each repeat began anew](bug-repeats-began-anew.md), which has since been fixed, but for repeats through a new client (the known issue `repeat-begins-anew`). Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
-| N12 | When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | [News was dialed at the neighbors' old addresses](bug-moved-node-stays-apart.md), which has since been fixed. |
+| N10 | With all five nodes up, over half of the ranges stopped until an operator acted (P11, P42, P44). Damage had made a node set its store aside, and it had refilled. Later a copy took another store's place and was killed, nodes rebooted, and the copy was declared gone. | After a forced removal a range waits for every store that is neither reachable nor gone, even one that was set aside and holds no replica. This is the exception X13. `seam status` names the store, and `seam node remove --force` of it ends the wait. [Only the process that had set the store aside knew to declare it gone](bugs/bug-replaced-but-not-gone.md), which has since been fixed. |
+| N11 | Two transactions with request IDs were repeated for 75 s, and never got an answer, so `replay-undecided` failed (perhaps P35). No other check did. | [Each repeat began anew](bugs/bug-repeats-began-anew.md), which has since been fixed, but for repeats through a new client (the known issue `repeat-begins-anew`). Faults ran for over nine tenths of that time, with 78 kills in 93 s and syncs of up to 640 ms, and each attempt had at most 2 s. Other transactions took up to 52 s, and 0.9 s at the median. |
+| N12 | When the five nodes of `copies` were first started again by hand, all rebooted and all at new addresses, one stayed apart from the other four, though `--join` named all five (P62). It did so for 49 s, and again after a restart, and no log said why. At their old addresses all five met within 5 s. | [News was dialed at the neighbors' old addresses](bugs/bug-moved-node-stays-apart.md), which has since been fixed. |
 | N4 | **Open then; see [the seventh check](#the-seventh-check).** In `wide`, 1 of 65 counted scans succeeded through each API, and it demands 50 (P35, X16). The rest ran out of time, and no answer was wrong. | Not found. The machine was at its most crowded, but starvation is not shown: the median get took 18 ms, and 234 of 237 snapshot scans succeeded through the Go client. Of the Go client's 64 failures, 22 say that a range's writers had waited long for other fences. |
 
 ## The fourth check
@@ -194,15 +194,15 @@ A new range's followers are behind for a moment, and status reports one that is 
 
 | | bug | cause |
 | --- | --- | --- |
-| N13 | A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so could raise that alert. No answer was wrong. | [Every long wait counted, whoever had caused it.](bug-callers-falsify-status.md) That has since been fixed. |
-| N14 | A range was split 3,014 times in a minute (P11, P60). | [A large value was its last.](bug-large-last-value.md) |
-| N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bug-refused-current-read.md) |
-| N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bug-overload-for-want-of-memory.md) |
-| N17 | As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | [A span delete's repeats waited for held keys, and its last piece was missing from the judge's model.](bug-span-delete-repeats-waited.md) Both have since been fixed. What is left is the known issue `repeat-begins-anew`. |
+| N13 | A limited client that kept waiting for its own held keys had status call one range unavailable for as long as it liked, and so could raise that alert. No answer was wrong. | [Every long wait counted, whoever had caused it.](bugs/bug-callers-falsify-status.md) That has since been fixed. |
+| N14 | A range was split 3,014 times in a minute (P11, P60). | [A large value was its last.](bugs/bug-large-last-value.md) |
+| N15 | One read by a limited client ended all three nodes (P11, P56). | [A refusal was taken for a read to confirm.](bugs/bug-refused-current-read.md) |
+| N16 | Status did not tell of overload (P53). | [It missed refusals for want of memory.](bugs/bug-overload-for-want-of-memory.md) |
+| N17 | As N11, but with no slow syncs: four writes had no answer after 75 s of repeats (P35). `replay-read` (164) and `replay-write` (19) then failed too. | [A span delete's repeats waited for held keys, and its last piece was missing from the judge's model.](bugs/bug-span-delete-repeats-waited.md) Both have since been fixed. What is left is the known issue `repeat-begins-anew`. |
 
 ## Why `copies` does too little on four cores
 
-`copies` with the seed 833444718 failed `sufficient` after [the fix for stores that were never declared gone](bug-replaced-but-not-gone.md), so it was run again on four cores, with and without the latest changes.
+`copies` with the seed 833444718 failed `sufficient` after [the fix for stores that were never declared gone](bugs/bug-replaced-but-not-gone.md), so it was run again on four cores, with and without the latest changes.
 
 | commit | run | operations | etcd transfers, of 30 needed | verdict |
 | --- | --- | --- | --- | --- |
@@ -212,7 +212,7 @@ A new range's followers are behind for a moment, and status reports one that is 
 | 0773736 | `mixed`, seed 312357732, which had shown N10 | 16,818 + 19,452 | 205 | passed |
 
 Each recovered, and every other check held. Alone, the storm kept 3.5 of the four cores busy on either commit. Puts then took about 200 ms, and the median etcd transaction 1 to 2 s of the 2 s that it is given. A transfer needs two in a row.
-So the storm is short of processors, and was before these changes. [Most of that went to the collector of garbage](bug-heap-limit-of-a-small-node.md).
+So the storm is short of processors, and was before these changes. [Most of that went to the collector of garbage](bugs/bug-heap-limit-of-a-small-node.md).
 
 ## The fifth check
 
@@ -307,9 +307,9 @@ Before it harmed another disk it asked only status and `/readyz`, and no operato
 
 | | bug | cause |
 | --- | --- | --- |
-| N19 | Repeats of transactions that had committed before the time that a recovery showed were left unknown (P34, P49). | [A merged range covered the gaps of different recoveries by one.](bug-gaps-covered-across-recoveries.md) That has since been fixed. |
-| N20 | A restored node was not ready for up to 35 s (P11, P60). | [It chased a range that kept splitting.](bug-voter-chased-a-splitting-range.md) That has since been fixed. |
-| N21 | Status called every range whole, another disk was restored on its word, and four ranges lost their majority (P11, P53). | [It counted a joint range's voters together.](bug-status-of-a-joint-range.md) That has since been fixed. |
+| N19 | Repeats of transactions that had committed before the time that a recovery showed were left unknown (P34, P49). | [A merged range covered the gaps of different recoveries by one.](bugs/bug-gaps-covered-across-recoveries.md) That has since been fixed. |
+| N20 | A restored node was not ready for up to 35 s (P11, P60). | [It chased a range that kept splitting.](bugs/bug-voter-chased-a-splitting-range.md) That has since been fixed. |
+| N21 | Status called every range whole, another disk was restored on its word, and four ranges lost their majority (P11, P53). | [It counted a joint range's voters together.](bugs/bug-status-of-a-joint-range.md) That has since been fixed. |
 
 At fd36f12, `TestStormOfThreeNodes` failed `sufficient` once, beside the judge's five nodes and other tests on the same six cores. It did 9,507 operations, and one etcd transaction of the two needed.
 With the cores to itself it passed three times, each with about 100,000 operations and over 120 such transactions.
@@ -368,7 +368,7 @@ These are the current counts that succeeded in the three runs of `wide`, each wi
 
 | | bug | cause |
 | --- | --- | --- |
-| N4 | **[Its cause is fixed](bug-wide-counts.md), but `wide` can still fail on starved cores** (P35, X16). The seed that had 2 to 7 counts through each API now had 35 and 36 beside five lanes, and 71 and 73 without them. Every other check held. | Very likely a want of processors, since the same program and faults passed with more room. A count has 4 s. Of those for which 2 s or more were free of faults, 16 of 34 succeeded in the failed run, and 45 of 50 in the other. All but two of the 77 failures ran out of time, and none names the bars that were the old cause, though most name no reason. The attempts were not traced. |
+| N4 | **[Its cause is fixed](bugs/bug-wide-counts.md), but `wide` can still fail on starved cores** (P35, X16). The seed that had 2 to 7 counts through each API now had 35 and 36 beside five lanes, and 71 and 73 without them. Every other check held. | Very likely a want of processors, since the same program and faults passed with more room. A count has 4 s. Of those for which 2 s or more were free of faults, 16 of 34 succeeded in the failed run, and 45 of 50 in the other. All but two of the 77 failures ran out of time, and none names the bars that were the old cause, though most name no reason. The attempts were not traced. |
 
 The promises that the list marks "nothing yet" were not checked, nor were the scenarios that the script leaves out. The README's known issues were left to their own tests, and no commit after df6a9a9 was played.
 
@@ -452,7 +452,7 @@ Nodes had the default folder for sync counters, and in three runs one machine's 
 
 | | bug | cause |
 | --- | --- | --- |
-| N23 | With syncs of a second, a current scan of busy ranges never ended, even if none split or merged (P35, P40). | [Its fences lifted too soon.](bug-scans-on-slow-disks.md) That has since been fixed. Spans that also split and merge on such disks were not tried again. |
+| N23 | With syncs of a second, a current scan of busy ranges never ended, even if none split or merged (P35, P40). | [Its fences lifted too soon.](bugs/bug-scans-on-slow-disks.md) That has since been fixed. Spans that also split and merge on such disks were not tried again. |
 
 About a hundred commands were also tried by hand on one node, with odd numbers, reused request IDs and output that cannot be written. None gave a wrong answer.
 The scenarios behind four [unexplained failures](admitted.md#unexplained-failures) were played too. Only seven of the lanes' runs were played on later commits, none after ed654da, and the README's known issues were left to their own tests.
@@ -506,9 +506,9 @@ Of the 32 runs, 28 passed, 3 failed, and 1 has no verdict. No lost write or wron
 
 | | bug | cause |
 | --- | --- | --- |
-| N24 | `bank` made 363 transfers through the Go client, of the 1,000 that it demands, and fell short of six other counts. Every other check held. | Probably the crowded machine, since `bank` is [bound by its processors](bug-tests-on-a-crowded-machine.md#what-bank-and-the-backlog-tests-need). The median current get took 321 ms before the first fault, and syncs took 25 to 68 ms after the last. The host's share was not sampled during this run, and was 59% a minute later. |
-| N25 | As N11: eight transactions with request IDs had no answer after 75 s of repeats (P35). | [Since reproduced and explained](bug-repeat-needs-longer.md), and in part the known issue `repeat-needs-longer`. Faults ran for 68 of the first 76 s, with 47 kills and syncs of up to 640 ms. But three of the eight had been seen to apply by 37 s, and their repeats went unanswered for 38 s more. |
-| N26 | During `intruder`'s attack "listings of many holds", `wipe` waited a minute for the cluster to be whole, and gave up. The attacks after that one were not played. Every other check held. | The attack and the fault are those of [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md). Answers fell from about 200 a second to about 20, and came back as the flood ended. But besides one under-replicated range, status called four unavailable, which that issue's file does not record. The crowded machine may be why; that was not shown. |
+| N24 | `bank` made 363 transfers through the Go client, of the 1,000 that it demands, and fell short of six other counts. Every other check held. | Probably the crowded machine, since `bank` is [bound by its processors](bugs/bug-tests-on-a-crowded-machine.md#what-bank-and-the-backlog-tests-need). The median current get took 321 ms before the first fault, and syncs took 25 to 68 ms after the last. The host's share was not sampled during this run, and was 59% a minute later. |
+| N25 | As N11: eight transactions with request IDs had no answer after 75 s of repeats (P35). | [Since reproduced and explained](bugs/bug-repeat-needs-longer.md), and in part the known issue `repeat-needs-longer`. Faults ran for 68 of the first 76 s, with 47 kills and syncs of up to 640 ms. But three of the eight had been seen to apply by 37 s, and their repeats went unanswered for 38 s more. |
+| N26 | During `intruder`'s attack "listings of many holds", `wipe` waited a minute for the cluster to be whole, and gave up. The attacks after that one were not played. Every other check held. | The attack and the fault are those of [the known issue `flood-of-large-writes`](bugs/bug-flood-of-large-writes.md). Answers fell from about 200 a second to about 20, and came back as the flood ended. But besides one under-replicated range, status called four unavailable, which that issue's file does not record. The crowded machine may be why; that was not shown. |
 
 The run of N25 also had 82 findings of `replay-read` and 31 of `replay-write`, because its unanswered transactions were missing from the judge's model.
 The judge adds one at a time, and only if that puts off the first wrong answer. Here two had added to one account at neighboring timestamps, so neither helped alone.
@@ -646,7 +646,7 @@ These stories had no other load.
 | | bug | cause |
 | --- | --- | --- |
 | N27 | **The reader's mistake.** In `power`, a node could not open `LOCK` after a power cut, and exited. The script stopped, and the storm read nothing back. | The reader's own judge had begun a second earlier, in a mount namespace that kept the node's file system in use. So the same shut-down one was mounted again; the kernel logged no unmount for that cut, as it had for those before. |
-| N28 | **The Raft logs outgrow `log.max-bytes`** (P59), with plain puts and no fault. With 32 MiB allowed, they took 9 MiB at 2 MiB/s, 30 at 8, 54 at 14, and 94 and 91 at 20. The README's known issues did not have it. | [Its last fix left this](f49-logs-and-deleted-space.md): the files are trimmed once a second, and nothing holds writers back. They keep about four seconds of writes, whatever the setting. |
+| N28 | **The Raft logs outgrow `log.max-bytes`** (P59), with plain puts and no fault. With 32 MiB allowed, they took 9 MiB at 2 MiB/s, 30 at 8, 54 at 14, and 94 and 91 at 20. The README's known issues did not have it. | [Its last fix left this](bugs/f49-logs-and-deleted-space.md): the files are trimmed once a second, and nothing holds writers back. They keep about four seconds of writes, whatever the setting. |
 | N4 | `wide` had 22 and 23 current counts through the two APIs, and then 10 and 6, of the 50 that it demands. Every other check held. | As before, its 27 nodes were short of cores: the median current get took 105 and 97 ms. Nearly all the failed counts of the first run ran out of time, and they were not traced. |
 | N29 | `threads-transactions` fell short of four counts, and then of one: 3 transfers through the etcd API, of 5. Every other check held. | Probably [its own delays on too few cores](review-of-raft.md#delayed-threads), as in U12. That was not shown. |
 | N30 | In `overload` and `overload-etcd-quick` the driver could not offer three times the peak, and lagged by 1 to 5 s. The first still served over 130% of its peak. The second served **10% and 4%**, where P45's check demands 70%. No answer was wrong. | [As in L11](overload.md#the-etcd-api-with-no-busy-loops), the driver lagged. Whether the nodes alone would have kept up was not shown. |
@@ -767,9 +767,9 @@ Of the 46 runs, 39 passed.
 
 | | failure | cause |
 | --- | --- | --- |
-| N31 | `mixed`, `large-values` and `salvage` failed `replay-error`, 43 times in all. | All 43 are [one bug](bug-negative-birth.md): a node that had just started called named writes invalid, repeats too. With the fix, the seed of `mixed` passed, with 24,326 + 19,140 operations. |
+| N31 | `mixed`, `large-values` and `salvage` failed `replay-error`, 43 times in all. | All 43 are [one bug](bugs/bug-negative-birth.md): a node that had just started called named writes invalid, repeats too. With the fix, the seed of `mixed` passed, with 24,326 + 19,140 operations. |
 | N32 | Both `stranded` runs failed `replay-undecided`, for ten writes. | The new callers were wrong. All ten had dates, and the guide says that a span refuses those even once its doubt is cleared. They now repeat without the date. The first seed then passed, with 16,824 + 5,885 operations. |
-| N33 | In `intruder`, `wipe` waited a minute for the cluster to be whole, during "slow scans among large writes". The later attacks were not played. | It matches [the known issue `flood-of-large-writes`](bug-flood-of-large-writes.md), as N26 did. Its cores were shared with the lane `disks`. The cluster served within 4 s of the flood's end. It was not repeated. |
+| N33 | In `intruder`, `wipe` waited a minute for the cluster to be whole, during "slow scans among large writes". The later attacks were not played. | It matches [the known issue `flood-of-large-writes`](bugs/bug-flood-of-large-writes.md), as N26 did. Its cores were shared with the lane `disks`. The cluster served within 4 s of the flood's end. It was not repeated. |
 | N4 | `wide` had 5 current counts through the Go client and 3 through the etcd API, of the 50 that it demands. Every other check held. | Its 27 nodes had four cores. It is no regression: side by side on four cores each, with that seed, 9dd52c34 had 5 and 5, and this code 4 and 5. It now has a lane of its own, so that it can be given more. |
 
 Three trials also failed while this was built:
@@ -778,7 +778,7 @@ Three trials also failed while this was built:
 - Seed 234933307, with `--strand`, left nine writes undecided. Salvage then marked an undecided transaction's ID as unknown for good, which f34ba8ed had just changed. Others had dates, as in N32.
 - A first draft of the new step in `disputed` named no store.
 
-Reading [the changed fault tests](changed-fault-tests.md#the-stricter-count-disputes-remnants-and-sync-counters) found two more bugs: [an old log that was elected](bug-removed-voter-elected-an-old-log.md), and [a replica that kept no copy](bug-ruled-out-while-away.md).
+Reading [the changed fault tests](changed-fault-tests.md#the-stricter-count-disputes-remnants-and-sync-counters) found two more bugs: [an old log that was elected](bugs/bug-removed-voter-elected-an-old-log.md), and [a replica that kept no copy](bugs/bug-ruled-out-while-away.md).
 
 `pins` had 213 reads at five old pins, but none of the past was granted. Its seed was played again to see why pins are refused. That passed too, with 350 such reads and one pin of the past. Two refusals were broken connections, and one said that too few nodes had answered.
 

@@ -41,4 +41,4 @@ as the store compared every survivor with every span.
 ## What is left
 
 - Survivors of one generation are ranked by what they have applied, not by the length of their logs. That matters only if two survive, in a joint configuration or with a learner.
-- A lagging replica that hears of its living left half may be cleared, or replaced by a snapshot, before any operator comes. If it was the last copy of a lost right half, that span had no survivor, until [remnants](f23-last-copy-of-a-right-half.md).
+- A lagging replica that hears of its living left half may be cleared, or replaced by a snapshot, before any operator comes. If it was the last copy of a lost right half, that span had no survivor, until [remnants](bugs/f23-last-copy-of-a-right-half.md).

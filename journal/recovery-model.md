@@ -202,11 +202,11 @@ is that promise. The store therefore waits for the acknowledgement.
 ## What the model omits
 
 - It is a model of the rule, and shares no code with the store. The simulator tests the code.
-- Two restores in turn are searched only with one range. With two, [a range that was merged away came back](bug-forgotten-range-revived.md).
+- Two restores in turn are searched only with one range. With two, [a range that was merged away came back](bugs/bug-forgotten-range-revived.md).
 - There are two keys and two ranges, so a range is never split again after a merge, and a snapshot subsumes one replica at most.
 - It has no timers, sleeping ranges, hand-overs of leadership, timestamps or follower reads. Liveness means that a run exists,
   not that the store's timers find it.
-- In scenarios of one range, one disk at a time may stall, and a restart then loses all that was written since ([F1](f01-votes-for-an-unsynced-log.md)).
+- In scenarios of one range, one disk at a time may stall, and a restart then loses all that was written since ([F1](bugs/f01-votes-for-an-unsynced-log.md)).
   With two ranges an append is durable at once, and a split or a merge is durable as it is applied, so
   R13, R14 and R16 to R18 are assumed. A snapshot is a prefix of the log, installed in one step.
 - A leader can always send what a follower lacks. So the new term that a leader starts when a restored follower rejects what it had

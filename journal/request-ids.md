@@ -2,7 +2,7 @@
 
 A request ID ages by monotonic time that its range writes in its log, and never by comparing timestamps with a clock. A retry that was born before the
 oldest records is refused, and reported as unknown. One key's records are bounded: IDs that carry a date are forgotten early, and others are refused.
-That bound [has since been replaced](bug-redated-id.md), because a retry that lost its date paid again.
+That bound [has since been replaced](bugs/bug-redated-id.md), because a retry that lost its date paid again.
 
 ## The problems
 
@@ -56,4 +56,4 @@ for both kinds, a single plain ID would have held all the dated ones for a day. 
 
 ## What remains
 
-A second call with a plain ID, which began within `request.keep` of the first but reached the range only after it, applied again. That [has since been closed](f11-late-repeats.md).
+A second call with a plain ID, which began within `request.keep` of the first but reached the range only after it, applied again. That [has since been closed](bugs/f11-late-repeats.md).

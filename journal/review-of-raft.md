@@ -1,7 +1,7 @@
 # A review of Raft, and of what stands on it
 
 A reader who had not written it went through `raftgroup`, `readindex`, `rangestate`, the controller, the replica's lifecycle, the store's workers, snapshots, the log and the links.
-**It found no lost write, wrong answer or crash.** It found [a diverged leader that never handed over](bug-diverged-leader-could-commit-nothing.md), and [two ways for a dispute to stick](bug-dispute-stuck-in-a-repair.md).
+**It found no lost write, wrong answer or crash.** It found [a diverged leader that never handed over](bugs/bug-diverged-leader-could-commit-nothing.md), and [two ways for a dispute to stick](bugs/bug-dispute-stuck-in-a-repair.md).
 
 ## Storms with faults that the simulator lacks
 
@@ -14,7 +14,7 @@ No seed had ever made replicas differ, or paused one on purpose. A copy of the s
 | A record that no request can see, planted in one replica after another; drains; an operator who removes dissenters. Half also had the faults above. | over 2,000 | The bugs above, and the waits below. |
 
 In all of them, half of the exclusive steps were put off until other workers had run, as real threads may. The usual simulator runs them at the end of their round.
-Most of the seeds also had a first version of [the checks around a copy](bug-copied-before-a-check.md). About half kept a disputed range's whole log, so that the first wait below would hide less.
+Most of the seeds also had a first version of [the checks around a copy](bugs/bug-copied-before-a-check.md). About half kept a disputed range's whole log, so that the first wait below would hide less.
 
 One or two in a hundred of the last kind ended in a wait that is by design. Some thirty of those were read, and not all:
 

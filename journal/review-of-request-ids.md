@@ -1,12 +1,12 @@
 # A review of request IDs and the public API
 
-A tester who wrote none of it tried to make real processes pay twice or answer wrongly, after [IDs came to be found by themselves](bug-redated-id.md) and [nodes to coordinate](a-node-coordinates.md).
+A tester who wrote none of it tried to make real processes pay twice or answer wrongly, after [IDs came to be found by themselves](bugs/bug-redated-id.md) and [nodes to coordinate](a-node-coordinates.md).
 
 ## What was found
 
-- [A dropped ID that is dated anew](bug-dropped-id-redated.md), which was known.
-- [A coordinator that lost a call's age](bug-coordinator-lost-the-age.md).
-- [Four kinds of request that only seemed to work](bug-ids-that-seemed-to-work.md).
+- [A dropped ID that is dated anew](bugs/bug-dropped-id-redated.md), which was known.
+- [A coordinator that lost a call's age](bugs/bug-coordinator-lost-the-age.md).
+- [Four kinds of request that only seemed to work](bugs/bug-ids-that-seemed-to-work.md).
 
 ## The storm
 

@@ -1,7 +1,7 @@
 # A reading of salvage's tails, and of the stricter count
 
 A second reader looked for schedules that lose a write, duplicate or drop a key, or pay twice. There were two, both with a split in a tail:
-[a settled split](bug-salvage-of-a-settled-split.md) and [a cut of one half](bug-salvage-cut-one-half.md). Their tests run the real plan, settling and evaluation on stores that are described by hand. Neither was played in the simulator.
+[a settled split](bugs/bug-salvage-of-a-settled-split.md) and [a cut of one half](bugs/bug-salvage-cut-one-half.md). Their tests run the real plan, settling and evaluation on stores that are described by hand. Neither was played in the simulator.
 
 The rest held by reading alone. No test was written for it.
 

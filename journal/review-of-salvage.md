@@ -1,8 +1,8 @@
 # A review of salvage and restore
 
 A tester who wrote neither followed [the guide](../docs/salvage.md) on real processes, and tried to lose a write, divide a transaction unreported, pay twice, or be left with no way on.
-It found [a salvage that left out a node](bug-salvage-without-a-node.md), [wrong advice](bug-dropped-writes-made-twice.md), and [three smaller faults](bug-restore-and-open.md).
-Two wrong answers came from [reading the changed tests](changed-fault-tests.md#recovery-in-place-and-salvage): [a slow clock](bug-restore-on-a-slow-clock.md), and [a payment applied twice](bug-salvage-of-two-attempts.md).
+It found [a salvage that left out a node](bugs/bug-salvage-without-a-node.md), [wrong advice](bugs/bug-dropped-writes-made-twice.md), and [three smaller faults](bugs/bug-restore-and-open.md).
+Two wrong answers came from [reading the changed tests](changed-fault-tests.md#recovery-in-place-and-salvage): [a slow clock](bugs/bug-restore-on-a-slow-clock.md), and [a payment applied twice](bugs/bug-salvage-of-two-attempts.md).
 
 ## Under load
 
@@ -26,7 +26,7 @@ every request ID is repeated, and it is checked again. A run has 1,000 to 17,000
 | Repeats of a declined transfer, of a delete, and of 150 adds to a key with a small `request.max-bytes` | None applied again. |
 | A destination under a file, in `/proc`, behind a dead link, or `s3://` | Refused before the end. |
 | A destination that the nodes do not share | Refused before the end. |
-| 3,001 ranges, split by hand | [The restore failed for good](bug-restore-of-a-full-trail.md). |
+| 3,001 ranges, split by hand | [The restore failed for good](bugs/bug-restore-of-a-full-trail.md). |
 | Relative paths, spaces, links, `..`, a node's own folder | They work. The command that the salvage prints lacked quotes, and now has them. |
 | Writes that fail partway, by a limit on file size; a node killed while it writes | An error that names the file or the node. The next run finishes. |
 | A truncated manifest, another salvage's manifest, the wrong folder | Refused, and the cluster then took good files. |

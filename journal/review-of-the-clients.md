@@ -1,6 +1,6 @@
 # A second reading of the etcd API, the client's errors, and reads of the past
 
-It found two ways for a revision to miss an acknowledged write: [behind a fence](bug-revision-behind-a-fence.md), and [from a replaced process](bug-revision-from-a-replaced-process.md). What follows held.
+It found two ways for a revision to miss an acknowledged write: [behind a fence](bugs/bug-revision-behind-a-fence.md), and [from a replaced process](bugs/bug-revision-from-a-replaced-process.md). What follows held.
 
 **Run.** Five callers sent the random requests of `TestAgainstModel` to one node at once, with open ends, keys that end in a zero byte, span deletes of over 32 keys, and reads of the near future added.
 Meanwhile ranges split, merged and changed leaders, and the other nodes were killed in turn, 164 times, on three nodes and on five. The history was 3 s. The 108,000 answers were put in the order of their

@@ -38,8 +38,8 @@ None gave a wrong answer. With an archive taken away, `TestNoArchiveIsMissingOrC
 
 | fault | fix |
 | --- | --- |
-| [Half of a transaction was told that it had committed.](bug-half-a-transaction-after-the-upgrade.md) | Its outcome is unknown. |
-| [`node.max-version=1` did not keep the way back open.](bug-max-version-did-not-hold.md) | The node refuses. |
+| [Half of a transaction was told that it had committed.](bugs/bug-half-a-transaction-after-the-upgrade.md) | Its outcome is unknown. |
+| [`node.max-version=1` did not keep the way back open.](bugs/bug-max-version-did-not-hold.md) | The node refuses. |
 | A member that still ran 9dd52c34 only looked silent. No log had the message that the guide names. | Its peers warn, at most every 10 s. |
 | `seam status` showed nothing while new request IDs got "outcome unknown". | Leaders gossip it, and it is a finding that names `seam doubt`. |
 | `range.max-bytes=1,5GiB` set 15 GiB. | A comma may only group thousands. |

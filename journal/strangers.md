@@ -24,7 +24,7 @@ A review found two ways for a stranger to stop a cluster that runs with certific
 The receiver keeps a window of 64 numbers for each run of each sender, in memory. After it restarts, a recorded packet can therefore
 be delivered one more time. That is a late packet, which gossip must bear anyway.
 
-memberlist's TCP exchange had the same flaw, for a holder of a node's certificate. Its encryption is [no longer used](bug-gossip-panic.md).
+memberlist's TCP exchange had the same flaw, for a holder of a node's certificate. Its encryption is [no longer used](bugs/bug-gossip-panic.md).
 
 ## Connections
 
@@ -60,6 +60,6 @@ A stranger at the same address as a real client, more than 100 ms away, can have
 
 No rule can save them all. A certificate comes in the client's second flight, so for one round trip the stranger can send, from the same address, just what the client does. A node keeps only so many handshakes, and
 once more than that many begin within one round trip it must close or turn away some, with nothing to choose by. A longer grace for all only moves the loss to the kernel's queue, which all addresses share.
-But [a lot lets one attempt in sixteen through](bug-distant-client-shut-out.md), from up to 500 ms away. Connections that are open and clients at other addresses are safe.
+But [a lot lets one attempt in sixteen through](bugs/bug-distant-client-shut-out.md), from up to 500 ms away. Connections that are open and clients at other addresses are safe.
 
 With `--insecure` nobody is a stranger, and anyone may stop a node.

@@ -7,12 +7,12 @@ A, B and C are a range's voters.
 
 ## X1: two restored disks
 
-**Fixed** where each is shown to be old by a voter that heard it get further, or by its own machine's sync counter ([F25](f25-two-doubtful-disks.md)).
+**Fixed** where each is shown to be old by a voter that heard it get further, or by its own machine's sync counter ([F25](bugs/f25-two-doubtful-disks.md)).
 
 **Impossible** otherwise, across a reboot. C is cut off. In one history A and B then lose power. In the other they are imaged, acknowledge a write, and have the images put back. To refuse both would
 need an operator after every power cut, against P11.
 
-The same holds if only a fourth node D heard them get further, and its news has not come. A, B and C see the same as in a power cut that D did not survive, and to wait for D would stop a range that has all its voters, against P11. Once the news does come, [the cluster refuses requests](bug-backups-keep-serving.md).
+The same holds if only a fourth node D heard them get further, and its news has not come. A, B and C see the same as in a power cut that D did not survive, and to wait for D would stop a range that has all its voters, against P11. Once the news does come, [the cluster refuses requests](bugs/bug-backups-keep-serving.md).
 
 ## X2: copies that arrive while their originals are silent
 
@@ -21,7 +21,7 @@ a second once it has recorded the first. Before that, they are X1.
 
 ## X3: the image of a sole voter
 
-**Impossible** across a reboot, if its `--join` list names none of the later nodes: see [F18](f18-sole-voters-old-disk.md#a-second-reader).
+**Impossible** across a reboot, if its `--join` list names none of the later nodes: see [F18](bugs/f18-sole-voters-old-disk.md#a-second-reader).
 
 ## X4: a clone made with its memory
 
@@ -32,13 +32,13 @@ away, then the clone and the third have the same memory, disks and messages in b
 
 **Impossible** if C heard nothing of B after the copy was made. A is dead. In one history B rebooted. In the other B and A acknowledged a write, and B was restored. The range waits in both, and only the operator can know which it is.
 
-That the repeat of a transaction can then apply twice is [a known issue](bug-removal-beside-a-restore.md).
+That the repeat of a transaction can then apply twice is [a known issue](bugs/bug-removal-beside-a-restore.md).
 
-**Fixed** if C did hear B get further, or B's machine has not rebooted: [the removal is refused](bug-forced-removal-beside-an-old-disk.md).
+**Fixed** if C did hear B get further, or B's machine has not rebooted: [the removal is refused](bugs/bug-forced-removal-beside-an-old-disk.md).
 
 ## X10: init on a wiped node
 
-**Fixed** while a seed is merely stopped ([F20](f20-init-on-a-wiped-node.md)), and while a running member can reach a wiped seed: it greets its missing seeds five times a second, [whoever else is missing](bug-greetings-and-seeds.md).
+**Fixed** while a seed is merely stopped ([F20](bugs/f20-init-on-a-wiped-node.md)), and while a running member can reach a wiped seed: it greets its missing seeds five times a second, [whoever else is missing](bugs/bug-greetings-and-seeds.md).
 
 **Impossible** once the seeds are all wiped and no member's call arrives. In one history A, B and C are new, and name only each other in `--join`. In the other they had a cluster with D and E, and were wiped; D and E are stopped, cut off, or slower
 than any given wait. The three have the same empty folders, command lines and messages, and get the same `seam init`. To found no cluster in both is against P47, and no wait is long enough, since D's call may always come just after it.
@@ -48,15 +48,15 @@ Only something outside the folders can tell the two apart, which is what `--clus
 ## A store's line cannot be shortened
 
 A store's record keeps where its disk ended at each reboot, and whether a quorum took that on trust. In one history a reboot of long ago was a power cut. In the other it was a restore, and the only node that heard the disk get further has been away ever since.
-The cluster is the same in both until that node returns, and must then [refuse in the second](bug-backups-keep-serving.md). Nor does the word of every known store end this, since the old disk may have forgotten the witness. So no note can be dropped. That a hello has room for only about 30,000 is [a known issue](bug-many-reboots.md).
+The cluster is the same in both until that node returns, and must then [refuse in the second](bugs/bug-backups-keep-serving.md). Nor does the word of every known store end this, since the old disk may have forgotten the witness. So no note can be dropped. That a hello has room for only about 30,000 is [a known issue](bugs/bug-many-reboots.md).
 
 ## X12: what a node has not heard
 
 - **Impossible:** a copy that passes for an heir. In one history a store stops, and reboots. In the other it stops and is copied, and the copy starts while the original runs out of this node's hearing. To believe neither would keep out every rebooted node, against P11.
-- **Impossible:** a rebooted node that meets copies first. In one history its disk is a backup, and its peers have since been restored one at a time. In the other its disk is the original, and the peers are copies that ran with a copy of it. To refuse both is [F31](f31-restored-disk-never-rejoins.md).
+- **Impossible:** a rebooted node that meets copies first. In one history its disk is a backup, and its peers have since been restored one at a time. In the other its disk is the original, and the peers are copies that ran with a copy of it. To refuse both is [F31](bugs/f31-restored-disk-never-rejoins.md).
 - **Impossible:** a restore and a power cut, both while the node was away. In one history a spare S that it knows is restored, a store is removed, and D, E and F lose power. In the other, backups of D, E and F are started together beside a backup of S, and remove that store.
   The node never heard D, E and F get further, and is told the same in both. It keeps them out, since to join the second would deny acknowledged writes. The same holds if a quorum needed the restored disk itself, or if that disk has yet to be recorded.
-- **Fixed:** a damaged backup has its silent original declared gone only once no range names that store, so no write is lost ([F21](f21-damaged-store-without-its-successors.md)).
+- **Fixed:** a damaged backup has its silent original declared gone only once no range names that store, so no write is lost ([F21](bugs/f21-damaged-store-without-its-successors.md)).
 - **Impossible:** two replicas that are wrong alike, when the third is damaged before a check. They agree, and the third cannot be read, just as if both were right. Only never deleting a damaged store would keep its evidence, and the disk would then fill.
 
 ## X13: a reboot while another voter is away

@@ -50,7 +50,7 @@ func newPlayer(cmd *cobra.Command, rate int) *player {
 	flags.StringVar(&p.Binary, "seam", filepath.Join(filepath.Dir(self), "seam"), "the seam `program`")
 	flags.StringVar(&p.Dir, "dir", "", "keep the evidence in this `folder` (default: a temporary one, kept only after a failure)")
 	// --certs puts TLS under the faults too. It is off by default, as it needs certificates. Give it after a change to
-	// connections. No gain was measured, but such a run found journal/bug-clock-before-the-certificates.md.
+	// connections. No gain was measured, but such a run found journal/bugs/bug-clock-before-the-certificates.md.
 	flags.StringVar(&p.Certs, "certs", "", "a `folder` made by seam certs (default: insecure)")
 	flags.Uint64Var(&p.Seed, "seed", 0, "fixes the order of faults and the clients' choices (default: random)")
 	flags.IntVar(&p.Rate, "rate", rate, "the most operations a second")

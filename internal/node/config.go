@@ -41,7 +41,7 @@ type Config struct {
 	// Cluster, if set, is the ID of the only cluster that the node may be in.
 	//
 	// It keeps a wiped node from joining or founding another. It is off by default, as there is no ID before "seam
-	// init". Set it on every node after that. No gain was measured (journal/f20-init-on-a-wiped-node.md).
+	// init". Set it on every node after that. No gain was measured (journal/bugs/f20-init-on-a-wiped-node.md).
 	Cluster string
 	// Machine defaults to the host's name.
 	//

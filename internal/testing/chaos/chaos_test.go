@@ -23,7 +23,7 @@ var clusters = func() chan struct{} {
 	cores := runtime.GOMAXPROCS(0)
 	n := min(few, max(1, cores/leastCores))
 	// It is off by default, as crowded storms serve too little to be judged
-	// (journal/bug-tests-on-a-crowded-machine.md). Set it to save time when this package runs alone on many cores. No
+	// (journal/bugs/bug-tests-on-a-crowded-machine.md). Set it to save time when this package runs alone on many cores. No
 	// gain is recorded.
 	if os.Getenv("SEAM_ROOM_FOR_STORMS") != "" {
 		n = max(n, cores/ampleCores)

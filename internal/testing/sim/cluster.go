@@ -52,7 +52,7 @@ type Config struct {
 	Pins bool
 	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
 	//
-	// It slows a run, so one seed in three has it. It catches the bug of journal/f01-votes-for-an-unsynced-log.md.
+	// It slows a run, so one seed in three has it. It catches the bug of journal/bugs/f01-votes-for-an-unsynced-log.md.
 	Audit bool
 	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
 	ReconcileShare time.Duration
