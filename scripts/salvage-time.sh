@@ -7,9 +7,10 @@
 # The clusters take turns in a folder under DATA, and need about 0.8 GB for each million accounts. The files
 # go under FILES, and need 0.2 GB. SEAM names the program, and PORT the first of 12 ports.
 set -euo pipefail
+shopt -s inherit_errexit
 accounts=$1 seam=${SEAM:-bin/seam} port=${PORT:-7000}
 shift
-flags=("$@") pids=()
+flags=("$@") pids=() seed=$((RANDOM + 1))
 data=$(mktemp -d "${DATA:-${TMPDIR:-/tmp}}/salvage-time.XXXXXX")
 files=$(mktemp -d "${FILES:-/dev/shm}/salvage-time.XXXXXX")
 counters=$(mktemp -d /dev/shm/salvage-time.XXXXXX)
@@ -48,16 +49,26 @@ found() {
 }
 
 # contents prints a checksum of all keys, values, timestamps and version counts, and how many bytes that covers.
+# Each core scans one span, and the spans tile the keyspace.
 contents() {
-	local at
+	local at i start="" end scan scans=() spans
+	spans=$(nproc)
 	at=$("$seam" pin create contents --ttl 1h --json | grep -oP '"timestamp":"\K[0-9]+')
-	"$seam" scan "" "" --at "$at" --json | cksum
+	for ((i = 1; i <= spans; i++)); do
+		end=""
+		((i == spans)) || printf -v end 'ledger/%x/acct/%010d' "$seed" $((accounts * i / spans))
+		("$seam" scan "$start" "$end" --at "$at" --json | cksum >"$data/$i.sum") &
+		scans+=($!) start=$end
+	done
+	for scan in "${scans[@]}"; do wait "$scan"; done
+	echo "$(cat "$data"/*.sum | cksum | cut -d' ' -f1) $(awk '{ n += $2 } END { printf "%.0f", n }' "$data"/*.sum)"
 }
 
 found 0 1 2
-"$seam" bench ledger --accounts "$accounts" --ranges $((accounts / 200000 + 1)) --rate 5000 --duration 5s --request-ids --json >"$data/ledger.log" 2>&1
+"$seam" bench ledger --seed "$seed" --accounts "$accounts" --ranges $((accounts / 200000 + 1)) --rate 5000 --duration 5s --request-ids --json >"$data/ledger.log" 2>&1
 "$seam" check >"$data/check.log" # so the survivor has every write
 before=$(contents)
+echo "loaded and checked: $SECONDS s"
 destroy 0 1
 
 salvage=$({ time "$seam" salvage --to "$files" --yes >"$data/salvage.log" 2>&1; } 2>&1)
