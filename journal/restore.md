@@ -43,6 +43,31 @@ cleared is not compared. Each of the three guards has a mutant.
 The restore is bound by the processors, at about 9 µs for a key on a replica. Of a node's profile, 31% is Pebble's flushes and compactions, 20% is the lookup that makes a
 repeated load harmless, and 9% is filling the cache. No part stood out, so none was changed. Ingesting tables would save most of all three, but needs a second way to replicate data, and the target does not call for it.
 
+### On 32 cores
+
+The target is to salvage and restore 60 million accounts within 15 minutes on one machine. **It has not been shown yet**: the one run at that size was stopped during its restore.
+
+The machine was a virtual one that ran nothing else, with 32 AMD EPYC cores and 128 GiB. The nodes' data was on its ext4 disk, and the files were in `/dev/shm`, so they cost no disk time.
+Two commits took turns, with no warm-up, at `scripts/salvage-time.sh 2000000 --set node.memory=16GiB`. Each run loaded a new ledger, and the checksum of every key was the same after the restore.
+The newer program is that of 783dc609. The last column is how long the 32 cores waited for the host, in all, over the whole script.
+
+| run | commit | salvage | restore | both | whole script | waited for the host |
+| --: | --- | --: | --: | --: | --: | --: |
+| 1 | 65610a0e | 6.5 s | 6.6 s | 13.1 s | 60 s | 98 s |
+| 2 | newer | 5.5 s | 8.0 s | 13.5 s | 47 s | 114 s |
+| 3 | 65610a0e | 6.3 s | 7.3 s | 13.6 s | 45 s | 69 s |
+| 4 | newer | 6.2 s | 6.5 s | 12.7 s | 46 s | 65 s |
+| 5 | 65610a0e | 5.1 s | 5.3 s | 10.4 s | 41 s | 35 s |
+| 6 | newer | 5.0 s | 5.4 s | 10.4 s | not timed apart | 14 s, with the large run |
+
+The commits do not differ by more than the runs do.
+
+The newer one then ran once with 60,000,000 accounts and 79 GiB of free disk. Loading and checking took 341 s. The salvage took 47.4 s, and wrote 8.3 GiB.
+The run had been given 485 s in all, which was too little: it was stopped less than 97 s into the restore, so its files were never verified.
+At the small runs' rate the restore would take 160 to 240 s. That is only an estimate, and compactions cost more in a larger store. Allow the script 20 minutes or more at this size.
+
+The script's two checksums now scan one span on each core. What that gains by itself was not measured.
+
 ## What the storms found
 
 A salvage that is run just after an interrupted one met stores that were opening again, and took them for missing. All eight scenarios failed so. It now waits for a node that says that its store is opening.
