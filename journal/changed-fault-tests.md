@@ -1142,3 +1142,8 @@ The two rows on storms were judged above.
 | `bug_range_id_given_twice` | As strict. Two old disks lose the grant, and the same reads must be right. |
 | `returning_disks`, `bug_reboot_then_a_lost_store` | Stricter about answers. They require the refusal, and the errors name the awaited node. |
 | `bug_merge_known_only_by_descriptor`, `bug_promotion_forgotten` | Milder faults lead to the same states. The table still names them for their mutants, which were not run again here. |
+
+### Two backups
+
+`TestTwoBackupsAreNeverMixed` changed in f36bbb3d, and is as strict. Since 11f0cc4c a loader takes a range that has its backup for done, so its error no longer shows a refusal.
+The test now requires that every load is refused, that there is one, and that the items are unchanged. A tester who did not write that took out each half of the guard, the phase and the backup's ID. It failed both times.
