@@ -783,3 +783,76 @@ Reading [the changed fault tests](changed-fault-tests.md#the-stricter-count-disp
 `pins` had 213 reads at five old pins, but none of the past was granted. Its seed was played again to see why pins are refused. That passed too, with 350 such reads and one pin of the past. Two refusals were broken connections, and one said that too few nodes had answered.
 
 Not checked under faults: limited certificates over HTTP, gRPC's and HTTP's status codes as against the reasons, settings, the audit trail, and the upgrade from 9dd52c34.
+
+## The thirteenth check
+
+This repeats the twelfth after the last fixes, at 4909247d, from a fresh clone. Its reader wrote none of the product.
+Six lanes ran side by side, on five cores each. `wide` had twelve, while the last four lanes ended. The machine's load average was 40 to 77.
+
+Of the 47 runs, 46 passed. No acknowledged write was lost, and no answer was wrong.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `every-fault` | 227434077 | 289,369 | passed |
+| `every-fault-tls` | 947539628 | 232,817 | passed |
+| `copies` | 279959007 | 180,393 | passed |
+| `tangle` | 821050283 | 67,000 | passed |
+| `mixed` | 23098752 | 29,384 + 19,719 | passed |
+| `limited` | 174992754 | 21,278 + 14,084 | passed |
+| `clocks` | 317674159 | 21,752 + 11,856 | passed |
+| `large-values` | 679208026 | 22,311 + 15,129 | passed |
+| `power` | 854455386 | 24,848 + 17,264 | passed |
+| `slow-syncs` | 455929916 | 11,206 + 10,762 | passed |
+| `fsync` | 805711328 | 441 | passed |
+| `corrupt` | 211511585 | 4,038 | passed |
+| `disk-needed` | 84206450 | 278 | passed |
+| `disk-all-full` | 4676884 | 780 | passed |
+| `space` | 53413693 | 91,160 | passed |
+| `kept` | 523818719 | 18,869 | passed |
+| `unmended` | 706695131 | 142,379 | passed |
+| `disputed` | 386279938 | 128 | passed |
+| `alone` | 41366566 | 9,300 | passed |
+| `bank` | 180693270 | 24,401 | passed |
+| `dated-ids` | 581103490 | 6,747 | passed |
+| `dead-coordinators` | 533153636 | 1,735 | passed |
+| `deposed` | 199926551 | 15,660 | passed |
+| `elastic` | 132814304 | 187,374 | passed |
+| `fold-one-down` | 546394333 | 53,078 | passed |
+| `forgetful-reboot` | 763897215 | 21,051 | passed |
+| `reboot-in-turn` | 534015667 | 60,004 | passed |
+| `undecided` | 277436082 | 2,317 | passed |
+| `upgrade` | 489335679 | 114,674 | passed |
+| `salvage` | 48674303 | 20,426 + 8,288 | passed |
+| `stranded-1` | 519864806 | 19,368 + 5,702 | passed |
+| `stranded-2` | 495763729 | 21,684 + 5,641 | passed |
+| `salvage-reboot` | 487400062 | 28 | passed |
+| `salvage-two-of-five` | 887948406 | 28 | passed |
+| `salvage-two-of-three` | 965379031 | 28 | passed |
+| `salvage-three-of-five` | 941528135 | 28 | passed |
+| `salvage-old-disk` | 847110431 | 28 | passed |
+| `salvage-old-disks` | 620290345 | 28 | passed |
+| `salvage-clock` | 671611579 | 28 | passed |
+| `salvage-twice` | 42760229 | 28 | passed |
+| `pins` | 844815832 | 28,936 + 20,978 | passed |
+| `access` | 328197754 | 51,809 | passed |
+| `intruder` | 290363300 | 177,881 | passed |
+| `forger` | 420569900 | 82,351 | passed |
+| `swamped` | 83905961 | 228 | passed |
+| `spilled-ids` | 395525255 | 41,903 | passed |
+| `wide` | 14108358 | 117,782 | **failed** `script`: N34 |
+
+**N34, which is open.** In `wide`, the driver's proxies failed 5,190 times to take a connection. Every other check held, `sufficient` included, and the cluster served 2 s after the last fault.
+
+The seed was played again to count the driver's open files every 2 s, beside 9dd52c34, on twelve cores each. It cuts 10 nodes off from the other 17 for 9 s.
+
+| | before the cut | during it | after it | verdict |
+| --- | --- | --- | --- | --- |
+| 4909247d | 3,790 | 4,091; 8,108; 13,231; 18,062; 20,002 | 3,808 | failed alike, 4,548 times |
+| 9dd52c34 | 3,659 | 4,672; 8,797; 14,264; 19,280 | 5,420 | none: it was stopped for want of time |
+
+So the driver reaches its limit of 20,000 files during that cut, and at no other time. Both builds add about 2,500 a second, so it is no regression.
+The likely cause is that a proxy keeps both sockets of each attempt across a cut until it heals, even if the node has hung up. That would be under four attempts a second, each way, for each of 170 pairs.
+The nodes' own files were not counted, so that is inferred. It resembles [what was left of an earlier bug](bugs/bug-storm-of-hellos.md). Neither the test nor its limit was changed, and no expected-failure test shows it yet.
+
+The list of promises lacked five of the README's known issues, and P77's exception for clusters that were once recovered in place. It has them now.
+Not checked: the scenarios that the script leaves out, what the list marks "nothing yet", and what the twelfth check names as not checked under faults.
