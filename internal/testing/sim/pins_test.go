@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/system"
 )
 
@@ -30,4 +31,17 @@ func TestOnlyAConfirmedLeaderAnswersAPoll(t *testing.T) {
 	if c.Nodes[i].Ask(poll).Wait().Error == nil {
 		t.Error("a leader that may have been deposed answered a poll")
 	}
+}
+
+func emptyCluster(t *testing.T) *Cluster {
+	t.Parallel()
+	s := settings.Default()
+	s.LogMaxEntries, s.RangeMergeAfter = 4, 0
+	c := New(Config{Nodes: 3, Settings: s, Still: true, Keys: []string{"a", "z"}})
+	t.Cleanup(func() {
+		if c.Close(); c.Err() != nil {
+			t.Error(c.Err())
+		}
+	})
+	return c
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -49,19 +48,6 @@ func makeUpFiles(t *testing.T, spans int, at int64) madeUpFiles {
 		t.Fatal(err)
 	}
 	return f
-}
-
-func emptyCluster(t *testing.T) *Cluster {
-	t.Parallel()
-	s := settings.Default()
-	s.LogMaxEntries, s.RangeMergeAfter = 4, 0
-	c := New(Config{Nodes: 3, Settings: s, Still: true, Keys: []string{"a", "z"}})
-	t.Cleanup(func() {
-		if c.Close(); c.Err() != nil {
-			t.Error(c.Err())
-		}
-	})
-	return c
 }
 
 // restoreWith runs a restore, and calls fn just before the first request that matches.
