@@ -41,6 +41,8 @@ Exit codes:
   4  a write may or may not have happened
   5  a write has happened, but its result could not be printed`
 
+func init() { cobra.EnableCommandSorting = false }
+
 // Main runs a command line, and returns its exit code. The first interrupt asks
 // the command to end, and a second ends the process.
 func Main(args []string, stdout, stderr io.Writer) int {
@@ -88,7 +90,6 @@ func exitCode(err error) int {
 }
 
 func newRoot() *cobra.Command {
-	cobra.EnableCommandSorting = false
 	root := group("seam", "", nil)
 	root.Long, root.Version = rootHelp, version()
 	root.SilenceErrors, root.SilenceUsage = true, true
