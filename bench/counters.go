@@ -12,6 +12,7 @@ const (
 	subsumedMetric  = "seam_replicas_subsumed_total"
 	snapshotsMetric = "seam_snapshots_applied_total"
 	followerMetric  = "seam_follower_reads_total"
+	allocatedMetric = "go_memstats_alloc_bytes_total"
 	stagedMetric    = "seam_snapshot_staged_bytes"
 )
 
@@ -50,7 +51,7 @@ func (c *counters) scrape(ctx context.Context) (failed error) {
 func (c *counters) observe(n *node, text string) {
 	now := map[string]float64{}
 	for line := range strings.Lines(text) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "seam_") {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "seam_") || name == allocatedMetric {
 			now[name], _ = strconv.ParseFloat(value, 64)
 		}
 	}

@@ -24,7 +24,10 @@ import (
 
 type options struct {
 	source, bin, data, out string
-	baseline               string
+	program, baseline      string
+	profile                string
+	port                   int
+	brief                  bool
 	systems, faults        []string
 	rates                  []int
 	repeats                int
@@ -62,7 +65,7 @@ func parseFlags() (*options, error) {
 	// the first baseline's are in journal/baseline.md.
 	systems := flag.String("systems", "seam,seam-etcd,etcd", "what to run: seam, seam-etcd (Seam through the etcd API), seam-tls, seam-calm (no archival), etcd, baseline")
 	rates := flag.String("rates", "20000", "requests a second, one run for each; 0 is a closed loop")
-	faults := flag.String("faults", "pause,restart", "what befalls one node after another, in turn: pause or restart (after a drain), kill, or none")
+	faults := flag.String("faults", "pause,restart", "what befalls one node after another, in turn: pause or restart (after a drain), kill, freeze or wipe (with no warning), or none")
 	flag.IntVar(&o.repeats, "repeats", 1, "how often to go through all the rates and systems")
 	flag.IntVar(&o.accounts, "accounts", 1_000_000, "how many accounts to load")
 	flag.IntVar(&o.ranges, "ranges", 48, "how many ranges to split them into")
@@ -82,6 +85,10 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.out, "out", "", "a folder for results.csv, latency.svg and each run's report and logs")
 	flag.StringVar(&o.bin, "bin", "../bin/bench", "the folder for the programs that are built")
 	flag.StringVar(&o.source, "source", "..", "Seam's source")
+	flag.StringVar(&o.program, "program", "", "a seam program to run, in place of one built from --source")
+	flag.StringVar(&o.profile, "profile", "", "a folder for each node's profiles of CPU and allocations during the traffic")
+	flag.IntVar(&o.port, "port", 0, "the first port to try for the nodes (default random)")
+	flag.BoolVar(&o.brief, "brief", false, "end with a short line for each run")
 	flag.StringVar(&o.baseline, "baseline", "", "the seam program of another version, for the system \"baseline\"")
 	flag.Usage = func() {
 		log.Println("usage: go -C bench run . [FLAGS] [-- FLAGS FOR seam bench ledger]")
@@ -113,7 +120,7 @@ func (o *options) validate() error {
 		}
 	}
 	for _, f := range o.faults {
-		if !slices.Contains([]string{"pause", "restart", "kill"}, f) {
+		if !slices.Contains([]string{"pause", "restart", "kill", "freeze", "wipe"}, f) {
 			return fmt.Errorf("unknown fault %q", f)
 		}
 	}
@@ -147,9 +154,13 @@ func (o *options) compare(ctx context.Context) error {
 	if o.out != "" {
 		err = errors.Join(writeCSV(filepath.Join(o.out, "results.csv"), results), writePlot(filepath.Join(o.out, "latency.svg"), results))
 	}
-	fmt.Println("\nLatencies are p50/p99/p99.9/max in ms; staged bytes are at their peak/at the end.")
+	fmt.Println("\nLatencies are p50/p99/p99.9/max in ms.")
 	for _, res := range results {
-		fmt.Println(res)
+		if o.brief {
+			fmt.Println(res.brief())
+		} else {
+			fmt.Println(res)
+		}
 		if res.void != nil && err == nil {
 			err = errors.New("some runs are void")
 		}
@@ -158,7 +169,11 @@ func (o *options) compare(ctx context.Context) error {
 }
 
 func (o *options) build(ctx context.Context) error {
-	targets := [][3]string{{o.source, "./cmd/seam", "seam"}}
+	var targets [][3]string
+	if o.program == "" {
+		o.program = filepath.Join(o.bin, "seam")
+		targets = append(targets, [3]string{o.source, "./cmd/seam", "seam"})
+	}
 	if slices.Contains(o.systems, "etcd") {
 		targets = append(targets, [3]string{filepath.Join(o.source, "bench"), "go.etcd.io/etcd/server/v3", "etcd"})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,12 +25,18 @@ type result struct {
 		Answered     float64  `json:"follower_reads_answered"`
 		ByFollowers  *float64 `json:"follower_reads_by_followers"`
 		Write, Read  latency
-		HotAdd       latency `json:"hot_add"`
-		FollowerRead latency `json:"follower_read"`
-		SendLag      latency `json:"send_lag"`
-		Seconds      float64 `json:"duration_s"`
-		LoadSeconds  float64 `json:"load_s"`
+		HotAdd       latency                   `json:"hot_add"`
+		FollowerRead latency                   `json:"follower_read"`
+		SendLag      latency                   `json:"send_lag"`
+		Seconds      float64                   `json:"duration_s"`
+		LoadSeconds  float64                   `json:"load_s"`
+		Periods      []struct{ Write latency } // of a second each
+		Driver       struct {
+			Allocated float64 `json:"allocated_bytes"`
+		}
 	}
+	allocated                        float64         // bytes, by the servers
+	losses                           []time.Duration // when nodes were lost without warning
 	serverCPU, driverCPU             time.Duration
 	restart                          time.Duration // the longest, until the node was ready
 	peakRSS, disk                    int64         // of any one node
@@ -59,9 +66,42 @@ func short(v float64) string {
 	return strconv.FormatFloat(v, 'f', 0, 64)
 }
 
+func (r *result) served() float64 { return max(1, r.report.OpsPerSecond*r.report.Seconds) }
+
 // perOp returns microseconds for each request that was served.
-func (r *result) perOp(cpu time.Duration) float64 {
-	return cpu.Seconds() * 1e6 / max(1, r.report.OpsPerSecond*r.report.Seconds)
+func (r *result) perOp(cpu time.Duration) float64 { return cpu.Seconds() * 1e6 / r.served() }
+
+// recovery is how long after the loss of a node the write p99 may be high.
+const recovery = 2 * time.Second
+
+// seconds returns the write p99 of the median second and of the worst, apart from those in a recovery.
+func (r *result) seconds() (median, worst float64) {
+	var all []float64
+	for i, p := range r.report.Periods {
+		from := time.Duration(i) * time.Second
+		if !slices.ContainsFunc(r.losses, func(at time.Duration) bool { return at < from+time.Second && from < at+recovery }) {
+			all = append(all, p.Write.P99)
+		}
+	}
+	if slices.Sort(all); len(all) == 0 {
+		return 0, 0
+	}
+	return all[len(all)/2], all[len(all)-1]
+}
+
+func (r *result) brief() string {
+	p := r.report
+	median, worst := r.seconds()
+	return fmt.Sprintf("ops/s=%.0f cpu/op=%sus alloc/op=%.0fB write=%v seconds=%s/%s read99=%s follower99=%s errors=%d wrong=%d subsumed=%.0f disk=%dMiB driver=%sus/%.0fB%s",
+		p.OpsPerSecond, short(r.perOp(r.serverCPU)), r.allocated/r.served(), p.Write, short(median), short(worst), short(p.Read.P99), short(p.FollowerRead.P99),
+		p.Errors, p.Wrong, r.subsumed, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.verdict())
+}
+
+func (r *result) verdict() string {
+	if r.void == nil {
+		return ""
+	}
+	return " VOID: " + strings.ReplaceAll(r.void.Error(), "\n", "; ")
 }
 
 func (r *result) String() string {
@@ -82,10 +122,7 @@ func (r *result) String() string {
 	if r.restart > 0 {
 		text += fmt.Sprintf(" restart=%.1fs", r.restart.Seconds())
 	}
-	if r.void != nil {
-		text += " VOID: " + strings.ReplaceAll(r.void.Error(), "\n", "; ")
-	}
-	return text
+	return text + r.verdict()
 }
 
 func (r *result) columns() (names, values []string) {
@@ -107,6 +144,7 @@ func (r *result) columns() (names, values []string) {
 	add("void", r.void != nil)
 	add("ops_per_s", p.OpsPerSecond)
 	add("server_us_per_op", r.perOp(r.serverCPU))
+	add("server_bytes_per_op", r.allocated/r.served())
 	add("driver_us_per_op", r.perOp(r.driverCPU))
 	addLatency("write", p.Write)
 	addLatency("read", p.Read)

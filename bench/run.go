@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -81,11 +82,13 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 	if err := r.drive(ctx, filepath.Join(dir, "report.json")); err != nil {
 		return err
 	}
+	began := time.Now()
+	defer func() { log.Printf("   the replicas were compared in %.0fs", time.Since(began).Seconds()) }()
 	return r.conclude(ctx)
 }
 
 func (o *options) newRun(ctx context.Context, res *result, dir, syncCounterDir string) (r *run, err error) {
-	r = &run{options: o, result: res, program: filepath.Join(o.bin, "seam"), security: "--insecure"}
+	r = &run{options: o, result: res, program: o.program, security: "--insecure"}
 	var secure *tls.Config
 	if res.system == "seam-tls" {
 		certs := filepath.Join(syncCounterDir, "certs") // which is not kept with the logs
@@ -94,7 +97,7 @@ func (o *options) newRun(ctx context.Context, res *result, dir, syncCounterDir s
 		}
 		r.security = "--certs=" + certs
 	}
-	addrs := freeAddrs(2 * nodeCount)
+	addrs := freeAddrs(cmp.Or(o.port, 10_000+rand.IntN(9000)), 2*nodeCount)
 	for i, cpus := range o.nodeCPUs {
 		name := fmt.Sprint("node", i+1)
 		r.nodes = append(r.nodes, &node{name: name, dir: filepath.Join(dir, name), cpus: cpus, addr: addrs[2*i], otherAddr: addrs[2*i+1], tls: secure})
@@ -110,10 +113,10 @@ func (o *options) newRun(ctx context.Context, res *result, dir, syncCounterDir s
 	return r, nil
 }
 
-// freeAddrs stays below the ephemeral ports, one of which an outgoing connection
+// freeAddrs should start below the ephemeral ports, one of which an outgoing connection
 // might take while a node is down.
-func freeAddrs(n int) (addrs []string) {
-	for port := 10_000 + rand.IntN(9000); len(addrs) < n; port++ {
+func freeAddrs(port, n int) (addrs []string) {
+	for ; len(addrs) < n; port++ {
 		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			addrs = append(addrs, l.Addr().String())
 			l.Close()
@@ -131,6 +134,7 @@ func (r *run) driverCommand() []string {
 		r.program, "bench", "ledger", "--json", r.security, "--endpoints", endpoints(r.nodes), "--api", api,
 		"--accounts", strconv.Itoa(r.accounts), "--ranges", strconv.Itoa(r.ranges), "--rate", strconv.Itoa(r.result.rate),
 		"--duration", r.duration.String(), fmt.Sprint("--archive=", r.archive && r.result.system != "seam-calm"), "--ask-merge-after", "0",
+		"--period", "1s",
 	}
 	if r.hotRate > 0 { // an older driver lacks the flag
 		args = append(args, "--hot-rate", strconv.Itoa(r.hotRate))
@@ -164,6 +168,11 @@ func (r *run) drive(ctx context.Context, reportFile string) error {
 		if strings.HasPrefix(last, "running") && !began {
 			began = true
 			traffic.Go(func() { r.meter(ctx, cmd.Process.Pid) })
+			if r.profile != "" {
+				for _, n := range r.nodes {
+					traffic.Go(func() { r.takeProfiles(ctx, n) })
+				}
+			}
 			traffic.Go(func() { faultErr = r.disturb(ctx) })
 		}
 	}
@@ -191,6 +200,28 @@ func (r *run) meter(ctx context.Context, driver int) {
 		_ = r.counters.scrape(ctx) // a node may be away
 	}
 	r.result.serverCPU, r.result.driverCPU = spent()-serversBefore, cpuTime(driver)-driverBefore
+	_ = r.counters.scrape(context.WithoutCancel(ctx))
+	r.result.allocated = r.counters.grown[allocatedMetric]
+}
+
+// takeProfiles saves what a node does during the traffic. A node that is restarted meanwhile has none.
+func (r *run) takeProfiles(ctx context.Context, n *node) {
+	seconds := max(1, int(r.duration.Seconds())-2)
+	ctx, cancel := context.WithTimeout(ctx, r.duration+fetchTime)
+	defer cancel()
+	var both sync.WaitGroup
+	for name, page := range map[string]string{"cpu": "profile", "allocs": "allocs"} {
+		both.Go(func() {
+			data, err := fetch(ctx, n.tls, n.otherAddr, fmt.Sprintf("/debug/pprof/%s?seconds=%d", page, seconds), "")
+			if err == nil {
+				err = errors.Join(os.MkdirAll(r.profile, 0o755), os.WriteFile(filepath.Join(r.profile, n.name+"."+name), data, 0o644))
+			}
+			if err != nil {
+				log.Printf("   no %s profile of %s: %v", name, n.name, err)
+			}
+		})
+	}
+	both.Wait()
 }
 
 // disturb takes one node after another away, while there is time to bring it back.
@@ -203,6 +234,9 @@ func (r *run) disturb(ctx context.Context) error {
 		}
 		n, kind := r.nodes[i%nodeCount], r.faults[i%len(r.faults)]
 		log.Printf("   %s %s at %v", kind, n.name, due.Round(time.Second))
+		if !announced(kind) {
+			r.result.losses = append(r.result.losses, due)
+		}
 		if err := r.fault(ctx, n, kind); err != nil {
 			return fmt.Errorf("%s of %s: %w", kind, n.name, err)
 		}
@@ -210,23 +244,31 @@ func (r *run) disturb(ctx context.Context) error {
 	return nil
 }
 
+// announced reports whether a node hands off its leaders before a kind of fault.
+func announced(kind string) bool { return kind == "pause" || kind == "restart" }
+
 func (r *run) fault(ctx context.Context, n *node, kind string) error {
-	if kind != "kill" {
+	if announced(kind) {
 		if err := r.system.drain(ctx, n, r.nodes); err != nil {
 			return err
 		}
 	}
-	if kind == "pause" {
+	if kind == "pause" || kind == "freeze" {
 		n.signal(syscall.SIGSTOP)
 		sleep(ctx, r.faultFor)
 		n.signal(syscall.SIGCONT)
 		return r.system.undrain(ctx, n)
 	}
 	_ = r.counters.scrape(ctx) // at worst, a second of its counts is lost
-	if kind == "kill" {
-		n.end(syscall.SIGKILL)
-	} else {
+	if announced(kind) {
 		n.end(syscall.SIGTERM)
+	} else {
+		n.end(syscall.SIGKILL)
+	}
+	if kind == "wipe" {
+		if err := os.RemoveAll(n.dir); err != nil {
+			return err
+		}
 	}
 	r.counters.restarted(n)
 	sleep(ctx, r.faultFor)

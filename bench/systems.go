@@ -186,10 +186,16 @@ func endpoints(all []*node) string {
 	return strings.Join(addrs, ",")
 }
 
+// fetchTime bounds a fetch that has no deadline.
+const fetchTime = 10 * time.Second
+
 // fetch gets a page, or posts a body if there is one.
 func fetch(ctx context.Context, secure *tls.Config, addr, path, body string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
+	if _, limited := ctx.Deadline(); !limited {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, fetchTime)
+		defer cancel()
+	}
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
