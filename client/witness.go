@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -11,10 +12,12 @@ import (
 const (
 	// A witness is waited for twice as long as it or the leader usually takes, and this much more.
 	witnessGrace = time.Millisecond
-	// The second is given this many times as long. After that the leader is asked again.
+	// A spare is given this many times as long. After that the leader is asked again.
 	secondPatience = 4
-	// One read in so many asks both voters, to notice when the other has become the quicker.
-	askBothEvery = 64
+	// One read in so many asks every voter, to notice when another has become the quicker.
+	askAllEvery = 64
+	// maxWitnesses is all the voters of five but the leader.
+	maxWitnesses = 4
 )
 
 // An inquiry is the witnesses' side of one current read. Connections keep it until they
@@ -24,9 +27,10 @@ type inquiry struct {
 
 	mu    sync.Mutex
 	tally witness.Tally
-	// spare is a voter that has not been asked, or nil.
-	spare *node
-	// usual is how long the first witness was expected to take.
+	// spares are the voters that have not been asked.
+	spares []*node
+	room   [maxWitnesses]*node
+	// usual is how long those that were asked first were expected to take.
 	usual time.Duration
 
 	waiting  *call
@@ -36,55 +40,67 @@ type inquiry struct {
 }
 
 // sendTo runs under mu, and passes the call to a node's connection. With the first attempt at a
-// current read of one key it also asks a witness, unless none is prompt or the leader is crowded.
+// current read of one key it also asks witnesses, unless too few are prompt or the leader is crowded.
 func (k *call) sendTo(n *node) *seampb.Error {
 	read := k.req.Read
 	if read == nil || read.Mode != seampb.Read_CURRENT || read.Shape != seampb.Read_GET ||
 		k.inquiry != nil || k.target.addr != "" || k.store != k.route.Leader || n.connection().crowding.at(k.sent) {
 		return n.send(k)
 	}
-	first, second, usual := k.witnesses()
-	if first == nil {
+	var room [maxWitnesses]*node
+	voters, needed, usual := k.witnesses(room[:0])
+	if len(voters) < needed {
 		return n.send(k)
 	}
-	q := &inquiry{rangeID: k.route.Range.Id, spare: second, usual: usual}
-	remote := append(make([]*node, 0, 2), first)
-	switch q.tally.Asked(); {
-	case first.local:
-		q.tally.Heard(k.c.config.Local.Witness([]*seampb.Question{{Range: q.rangeID}})[0])
-		remote = nil
-	case second != nil && k.spin%askBothEvery == 0:
-		q.tally.Asked()
-		remote, q.spare = append(remote, second), nil
+	q, asked := &inquiry{rangeID: k.route.Range.Id, usual: usual}, needed
+	if k.spin%askAllEvery == 0 && !voters[needed-1].local {
+		asked = len(voters)
 	}
-	k.inquiry, read.Witnessed = q, true
+	voters, q.spares = voters[:asked], append(q.room[:0], voters[asked:]...)
+	for range voters {
+		q.tally.Asked()
+	}
+	if voters[0].local {
+		q.tally.Heard(k.c.config.Local.Witness([]*seampb.Question{{Range: q.rangeID}})[0])
+		voters = voters[1:]
+	}
+	k.inquiry, read.Witnessed, read.MoreWitnesses = q, true, uint32(needed-1)
 	if failure := n.send(k); failure != nil {
 		k.inquiry = nil
 		return failure
 	}
-	for _, voter := range remote {
+	for _, voter := range voters {
 		q.ask(voter)
 	}
 	return nil
 }
 
-// witnesses returns the two other voters that should answer soonest, and how soon the first should.
-func (k *call) witnesses() (first, second *node, soonest time.Duration) {
-	stores, next := k.c.nodes.stores(), time.Duration(0)
+// witnesses appends the other voters that are prompt, quickest first. It also returns how many
+// make a majority with the leader, and how soon that many should answer.
+func (k *call) witnesses(voters []*node) (_ []*node, needed int, usual time.Duration) {
+	var room [maxWitnesses]time.Duration
+	stores, delays := k.c.nodes.stores(), room[:0]
+	var before, after int
 	for _, m := range k.route.Range.Members {
+		if m.VotedBefore() {
+			before++
+		}
+		if m.VotesAfter() {
+			after++
+		}
 		s, ok := stores[m.Store]
 		if !ok || m.Store == k.store || m.Learner || m.Joining || m.Leaving || !s.node.usable() || s.node.avoid(k.spin) {
 			continue
 		}
-		switch delay, ok := s.node.wordDelay(k.sent); {
-		case !ok:
-		case first == nil || delay < soonest:
-			first, soonest, second, next = s.node, delay, first, soonest
-		case second == nil || delay < next:
-			second, next = s.node, delay
+		if delay, ok := s.node.wordDelay(k.sent); ok {
+			at, _ := slices.BinarySearch(delays, delay+1)
+			voters, delays = slices.Insert(voters, at, s.node), slices.Insert(delays, at, delay)
 		}
 	}
-	return first, second, soonest
+	if needed = max(before/2, after/2, 1); len(delays) >= needed {
+		usual = delays[needed-1]
+	}
+	return voters, needed, usual
 }
 
 // wordDelay estimates how long the node would take to answer a question, unless it should not be asked.
@@ -158,20 +174,24 @@ func (q *inquiry) overdue() {
 	q.moveOn()
 }
 
-// moveOn turns to the other voter, or else to the leader. It releases mu.
+// moveOn turns to the other voters, or else to the leader. It releases mu.
 func (q *inquiry) moveOn() {
-	switch k, spare := q.waiting, q.spare; {
+	switch k, spares := q.waiting, q.spares; {
 	case k == nil:
 		q.mu.Unlock()
-	case spare == nil:
+	case len(spares) == 0:
 		q.letGo()
 		k.attempt()
 	default:
-		q.spare = nil
-		q.tally.Asked()
+		q.spares = nil
+		for range spares {
+			q.tally.Asked()
+		}
 		q.giveUpIn(secondPatience * q.patience)
 		q.mu.Unlock()
-		q.ask(spare)
+		for _, spare := range spares {
+			q.ask(spare)
+		}
 	}
 }
 

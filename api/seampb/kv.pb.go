@@ -774,15 +774,16 @@ func (x *Word) GetTerm() uint64 {
 	return 0
 }
 
-// Claim says which words would show that a read's answer is current. It is if one
-// Word, asked for after the read began, names this range, a term no later than
-// this one, and one of these witnesses.
+// Claim says which words would show that a read's answer is current. It is if one of these
+// witnesses, and so many more, each give a Word that was asked for after the read began,
+// and names this range and a term no later than this one.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Two numbers for each witness: its replica and its incarnation.
 	Witnesses     []uint64 `protobuf:"varint,3,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	More          uint32   `protobuf:"varint,280,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +837,13 @@ func (x *Claim) GetWitnesses() []uint64 {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Claim) GetMore() uint32 {
+	if x != nil {
+		return x.More
+	}
+	return 0
 }
 
 // Request holds exactly one of write, read, range_op and txn.
@@ -1287,6 +1295,8 @@ type Read struct {
 	// Saves a current GET one round trip. The caller sends a Question to another of the
 	// range's voters at the same time, and the leader may answer at once, with a claim.
 	Witnessed bool `protobuf:"varint,31,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The caller has asked so many more witnesses than one. No claim needs more than that.
+	MoreWitnesses uint32 `protobuf:"varint,280,opt,name=more_witnesses,json=moreWitnesses,proto3" json:"more_witnesses,omitempty"`
 	// The caller will go on reading at the timestamp of a current read, so that must be no older
 	// than a twentieth of history.keep. Otherwise it may be as old as half. This may cost an entry in the log.
 	Fresh bool `protobuf:"varint,80,opt,name=fresh,proto3" json:"fresh,omitempty"`
@@ -1418,6 +1428,13 @@ func (x *Read) GetWitnessed() bool {
 		return x.Witnessed
 	}
 	return false
+}
+
+func (x *Read) GetMoreWitnesses() uint32 {
+	if x != nil {
+		return x.MoreWitnesses
+	}
+	return 0
 }
 
 func (x *Read) GetFresh() bool {
@@ -2052,6 +2069,10 @@ type Descriptor struct {
 	Heading []uint64 `protobuf:"varint,9,rep,packed,name=heading,proto3" json:"heading,omitempty"`
 	// The generation by which these keys last lost a voter that nobody had compared with the leader, or 0.
 	Unheard uint64 `protobuf:"varint,10,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// What the range has taken from the cluster's policies: how many voters it should have, or 0
+	// for three, and the zone that it should be led from, if any.
+	Replicas   uint32 `protobuf:"varint,280,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	LeaderZone string `protobuf:"bytes,281,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
 	// The cluster that the range belongs to. Generations compare only within one.
 	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2156,6 +2177,20 @@ func (x *Descriptor) GetUnheard() uint64 {
 		return x.Unheard
 	}
 	return 0
+}
+
+func (x *Descriptor) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Descriptor) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
 }
 
 func (x *Descriptor) GetCluster() string {
@@ -3088,11 +3123,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"O\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"d\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\"\xdd\x02\n" +
+	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\x12\x13\n" +
+	"\x04more\x18\x98\x02 \x01(\rR\x04more\"\xdd\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
@@ -3140,7 +3176,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\xc2\x04\n" +
+	"\x06_floor\"\xea\x04\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3154,7 +3190,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bdescribe\x18\x1e \x01(\bR\bdescribe\x12\x1a\n" +
 	"\bsnapshot\x18F \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\x03fix\x18\x14 \x01(\v2\f.seam.v1.FixR\x03fix\x12\x1c\n" +
-	"\twitnessed\x18\x1f \x01(\bR\twitnessed\x12\x14\n" +
+	"\twitnessed\x18\x1f \x01(\bR\twitnessed\x12&\n" +
+	"\x0emore_witnesses\x18\x98\x02 \x01(\rR\rmoreWitnesses\x12\x14\n" +
 	"\x05fresh\x18P \x01(\bR\x05fresh\x12\x1d\n" +
 	"\n" +
 	"not_before\x18Q \x01(\x10R\tnotBefore\x12!\n" +
@@ -3262,7 +3299,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tBAD_BIRTH\x10\a\x12\v\n" +
 	"\aREFUSED\x10\b\x12\r\n" +
 	"\tFORGOTTEN\x10d\x12\t\n" +
-	"\x05SPILL\x10e\"\xc4\x02\n" +
+	"\x05SPILL\x10e\"\x83\x03\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -3278,7 +3315,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"changeTerm\x12\x18\n" +
 	"\aheading\x18\t \x03(\x04R\aheading\x12\x18\n" +
 	"\aunheard\x18\n" +
-	" \x01(\x04R\aunheard\x12\x18\n" +
+	" \x01(\x04R\aunheard\x12\x1b\n" +
+	"\breplicas\x18\x98\x02 \x01(\rR\breplicas\x12 \n" +
+	"\vleader_zone\x18\x99\x02 \x01(\tR\n" +
+	"leaderZone\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\"\x86\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +

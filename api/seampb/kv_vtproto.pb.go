@@ -134,6 +134,7 @@ func (m *Claim) CloneVT() *Claim {
 	r := new(Claim)
 	r.Range = m.Range
 	r.Term = m.Term
+	r.More = m.More
 	if rhs := m.Witnesses; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -292,6 +293,7 @@ func (m *Read) CloneVT() *Read {
 	r.Snapshot = m.Snapshot
 	r.Fix = m.Fix.CloneVT()
 	r.Witnessed = m.Witnessed
+	r.MoreWitnesses = m.MoreWitnesses
 	r.Fresh = m.Fresh
 	r.NotBefore = m.NotBefore
 	r.IfUnchanged = m.IfUnchanged
@@ -487,6 +489,8 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.ChangeIndex = m.ChangeIndex
 	r.ChangeTerm = m.ChangeTerm
 	r.Unheard = m.Unheard
+	r.Replicas = m.Replicas
+	r.LeaderZone = m.LeaderZone
 	r.Cluster = m.Cluster
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -988,6 +992,9 @@ func (this *Claim) EqualVT(that *Claim) bool {
 			return false
 		}
 	}
+	if this.More != that.More {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1218,6 +1225,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.IfUnchanged != that.IfUnchanged {
+		return false
+	}
+	if this.MoreWitnesses != that.MoreWitnesses {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1547,6 +1557,12 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 		return false
 	}
 	if this.Cluster != that.Cluster {
+		return false
+	}
+	if this.Replicas != that.Replicas {
+		return false
+	}
+	if this.LeaderZone != that.LeaderZone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2285,6 +2301,13 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.More != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.More))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Witnesses) > 0 {
 		var pksize2 int
 		for _, num := range m.Witnesses {
@@ -2743,6 +2766,13 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MoreWitnesses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoreWitnesses))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IfUnchanged {
 		i--
@@ -3473,6 +3503,22 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LeaderZone) > 0 {
+		i -= len(m.LeaderZone)
+		copy(dAtA[i:], m.LeaderZone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeaderZone)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Replicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Cluster) > 0 {
 		i -= len(m.Cluster)
@@ -4562,6 +4608,9 @@ func (m *Claim) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.More != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.More))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4771,6 +4820,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.IfUnchanged {
 		n += 3
+	}
+	if m.MoreWitnesses != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoreWitnesses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5037,6 +5089,13 @@ func (m *Descriptor) SizeVT() (n int) {
 	l = len(m.Cluster)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Replicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replicas))
+	}
+	l = len(m.LeaderZone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6119,6 +6178,25 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field More", wireType)
+			}
+			m.More = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.More |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7536,6 +7614,25 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfUnchanged = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreWitnesses", wireType)
+			}
+			m.MoreWitnesses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoreWitnesses |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9272,6 +9369,57 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Cluster = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+			m.Replicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 281:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderZone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12153,6 +12301,25 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field More", wireType)
+			}
+			m.More = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.More |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13548,6 +13715,25 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IfUnchanged = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreWitnesses", wireType)
+			}
+			m.MoreWitnesses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoreWitnesses |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15274,6 +15460,61 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Cluster = stringValue
+			iNdEx = postIndex
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+			m.Replicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 281:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LeaderZone = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

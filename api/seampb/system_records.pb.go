@@ -230,6 +230,124 @@ func (x *ClusterSettings) GetAssignments() []string {
 	return nil
 }
 
+// Policies is the record "policies".
+type Policies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order. No two overlap, and no two that touch say the same.
+	Policies      []*Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policies) Reset() {
+	*x = Policies{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policies) ProtoMessage() {}
+
+func (x *Policies) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policies.ProtoReflect.Descriptor instead.
+func (*Policies) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Policies) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+// Policy says how the ranges of a span are kept. A range begins at each of its bounds.
+type Policy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty means the end of the keyspace.
+	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// 3 or 5, or 0 to follow the setting "replicas".
+	Replicas uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The ranges keep a replica in this zone, and are led from it while that is well.
+	LeaderZone    string `protobuf:"bytes,4,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Policy) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Policy) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Policy) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Policy) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
+}
+
 // Pins is the record "pins".
 type Pins struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +361,7 @@ type Pins struct {
 
 func (x *Pins) Reset() {
 	*x = Pins{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[4]
+	mi := &file_api_seampb_system_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +373,7 @@ func (x *Pins) String() string {
 func (*Pins) ProtoMessage() {}
 
 func (x *Pins) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[4]
+	mi := &file_api_seampb_system_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +386,7 @@ func (x *Pins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pins.ProtoReflect.Descriptor instead.
 func (*Pins) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{4}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pins) GetPins() []*Pin {
@@ -300,7 +418,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[5]
+	mi := &file_api_seampb_system_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +430,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[5]
+	mi := &file_api_seampb_system_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +443,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{5}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pin) GetName() string {
@@ -381,7 +499,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[6]
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +511,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[6]
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +524,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -462,7 +580,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +592,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +605,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Actor) GetName() string {
@@ -516,7 +634,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +646,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +659,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -571,14 +689,15 @@ type SystemStatus struct {
 	Settings []string               `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
 	Pins     []*Pin                 `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	// The node cannot read the system keyspace just now, and so collects no newer history.
-	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale         bool      `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Policies      []*Policy `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +709,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +722,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -627,6 +746,13 @@ func (x *SystemStatus) GetStale() bool {
 	return false
 }
 
+func (x *SystemStatus) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
 type SystemUpdate_Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -642,7 +768,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +780,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +835,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +847,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +901,15 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"3\n" +
 	"\x0fClusterSettings\x12 \n" +
-	"\vassignments\x18\x01 \x03(\tR\vassignments\"B\n" +
+	"\vassignments\x18\x01 \x03(\tR\vassignments\"7\n" +
+	"\bPolicies\x12+\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\"m\n" +
+	"\x06Policy\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1f\n" +
+	"\vleader_zone\x18\x04 \x01(\tR\n" +
+	"leaderZone\"B\n" +
 	"\x04Pins\x12 \n" +
 	"\x04pins\x18\x01 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x10R\ahorizon\"{\n" +
@@ -800,11 +934,12 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"b\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\x90\x01\n" +
 	"\fSystemStatus\x12\x1a\n" +
 	"\bsettings\x18\x01 \x03(\tR\bsettings\x12 \n" +
 	"\x04pins\x18\x02 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05staleB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12,\n" +
+	"\bpolicies\x18\x98\x02 \x03(\v2\x0f.seam.v1.PolicyR\bpoliciesB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_system_records_proto_rawDescOnce sync.Once
@@ -818,32 +953,36 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 	return file_api_seampb_system_records_proto_rawDescData
 }
 
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(*SystemRecord)(nil),      // 0: seam.v1.SystemRecord
 	(*SystemOp)(nil),          // 1: seam.v1.SystemOp
 	(*SystemUpdate)(nil),      // 2: seam.v1.SystemUpdate
 	(*ClusterSettings)(nil),   // 3: seam.v1.ClusterSettings
-	(*Pins)(nil),              // 4: seam.v1.Pins
-	(*Pin)(nil),               // 5: seam.v1.Pin
-	(*AuditEntry)(nil),        // 6: seam.v1.AuditEntry
-	(*Actor)(nil),             // 7: seam.v1.Actor
-	(*SpanDelete)(nil),        // 8: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 9: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 10: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 11: seam.v1.SystemUpdate.Trim
+	(*Policies)(nil),          // 4: seam.v1.Policies
+	(*Policy)(nil),            // 5: seam.v1.Policy
+	(*Pins)(nil),              // 6: seam.v1.Pins
+	(*Pin)(nil),               // 7: seam.v1.Pin
+	(*AuditEntry)(nil),        // 8: seam.v1.AuditEntry
+	(*Actor)(nil),             // 9: seam.v1.Actor
+	(*SpanDelete)(nil),        // 10: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 11: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 12: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 13: seam.v1.SystemUpdate.Trim
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	2,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	10, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	11, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
-	5,  // 3: seam.v1.Pins.pins:type_name -> seam.v1.Pin
-	5,  // 4: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	13, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	5,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
+	7,  // 4: seam.v1.Pins.pins:type_name -> seam.v1.Pin
+	7,  // 5: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	5,  // 6: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -851,14 +990,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

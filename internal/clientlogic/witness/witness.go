@@ -1,17 +1,21 @@
 // Package witness is the caller's half of a current read in one round trip (R2).
 //
-// The caller asks the leader for the value and, at the same time, another voter for
-// its term. The leader answers without waiting, and adds a claim: its own term, and the
-// voters of which any one makes a majority with it. If one of those says that it has voted
-// in no later term, then no later leader had been elected when the read began, and the
-// value holds every write that had been acknowledged by then.
+// The caller asks the leader for the value and, at the same time, other voters for their
+// terms: one if the range has three, and two if it has five. The leader answers without waiting,
+// and adds a claim: its own term, and the voters of which so many make a majority with it. If
+// those say that they have voted in no later term, then no later leader had been elected when
+// the read began, and the value holds every write that had been acknowledged by then.
 //
-// The two answers may come in either order, and any time apart. Whom to ask, and how
+// The answers may come in any order, and any time apart. Whom to ask, and how
 // long to wait, cannot make an answer wrong, and is left to the caller. The Go client
 // and the simulator's callers both use this.
 package witness
 
-import "github.com/seamkv/seam/api/seampb"
+import (
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+)
 
 // Verdict is what a read's answers amount to so far.
 type Verdict int
@@ -21,7 +25,7 @@ const (
 	Wait Verdict = iota
 	// Confirmed means that the leader's answer is current.
 	Confirmed
-	// Short means that no witness bears it out. Ask another, or have the leader confirm a new read.
+	// Short means that too few witnesses bear it out. Ask another, or have the leader confirm a new read.
 	Short
 )
 
@@ -53,10 +57,14 @@ func (t *Tally) Verdict() Verdict {
 	if t.claim == nil {
 		return Wait
 	}
-	for _, word := range t.words {
-		if word != nil && bearsOut(word, t.claim) {
-			return Confirmed
+	var seconds uint32
+	for listed := t.claim.Witnesses; len(listed) >= 2; listed = listed[2:] { // so each counts once, however often it was asked
+		if slices.ContainsFunc(t.words, func(word *seampb.Word) bool { return word != nil && bearsOut(word, t.claim, listed) }) {
+			seconds++
 		}
+	}
+	if seconds > t.claim.More {
+		return Confirmed
 	}
 	if t.owed > 0 {
 		return Wait
@@ -64,14 +72,10 @@ func (t *Tally) Verdict() Verdict {
 	return Short
 }
 
-func bearsOut(word *seampb.Word, claim *seampb.Claim) bool {
+// bearsOut reports whether a word is that of the first witness listed, and supports the claim.
+func bearsOut(word *seampb.Word, claim *seampb.Claim, listed []uint64) bool {
 	if word.Range != claim.Range || word.Term > claim.Term {
 		return false
 	}
-	for listed := claim.Witnesses; len(listed) >= 2; listed = listed[2:] {
-		if word.Replica == listed[0] && word.Incarnation == listed[1] {
-			return true
-		}
-	}
-	return false
+	return word.Replica == listed[0] && word.Incarnation == listed[1]
 }

@@ -123,6 +123,16 @@ func (c *Config) Majority(s Set) bool {
 	return (s&c.halves[0]).Len() >= majority(c.halves[0]) && (s&c.halves[1]).Len() >= majority(c.halves[1])
 }
 
+// Seconds returns the voters of which any so many make a majority with one member. In a joint
+// configuration it leaves out those that vote in only one half.
+func (c *Config) Seconds(position int) (among Set, needed int) {
+	self := At(position)
+	for _, half := range c.halves {
+		needed = max(needed, majority(half)-(half&self).Len())
+	}
+	return c.halves[0] & c.halves[1] &^ self, needed
+}
+
 func majority(half Set) int { return half.Len()/2 + 1 }
 
 // wide is the least size of a wide quorum: both of two voters, all of three, four of five, and more than a sole voter has.

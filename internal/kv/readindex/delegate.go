@@ -2,21 +2,20 @@ package readindex
 
 import (
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
-// Delegate leaves the confirming of a current read to its caller, if that has asked a
-// witness, and reports whether it did. The response then has a claim, which lists the voters
-// whose word would make a majority with this replica's own. The counting is thus still
+// Delegate leaves the confirming of a current read to its caller, if that has asked enough
+// witnesses, and reports whether it did. The response then has a claim, which says
+// whose words would make a majority with this replica's own. The counting is thus still
 // done here, by the members that the read saw, and the caller only compares.
 func (c *Confirmer) Delegate(reading replica.Reading) bool {
 	read, members := reading.Call.Request.Read, reading.View.Members
 	if !read.Witnessed || read.Shape != seampb.Read_GET {
 		return false
 	}
-	self := quorum.At(members.OnStore(c.env.Store)) // it passed the gate, so its own word counts in full
-	if members.Majority(self) {
+	among, needed := members.Seconds(members.OnStore(c.env.Store)) // it passed the gate, so its own word counts in full
+	if needed == 0 || uint32(needed-1) > read.MoreWitnesses {
 		return false
 	}
 	claim := new(struct {
@@ -25,12 +24,13 @@ func (c *Confirmer) Delegate(reading replica.Reading) bool {
 	})
 	claim.Range, claim.Term, claim.Witnesses = reading.Replica.RangeID(), reading.View.Term, claim.room[:0]
 	for position, m := range members.Members {
-		if m.Incarnation != 0 && members.Majority(self|quorum.At(position)) {
+		if m.Incarnation != 0 && among.Has(position) {
 			claim.Witnesses = append(claim.Witnesses, m.Replica, m.Incarnation)
 		}
 	}
-	if len(claim.Witnesses) > 0 {
-		reading.Response.Claim = &claim.Claim
+	if len(claim.Witnesses) < 2*needed {
+		return false
 	}
-	return len(claim.Witnesses) > 0
+	claim.More, reading.Response.Claim = uint32(needed-1), &claim.Claim
+	return true
 }

@@ -1396,19 +1396,21 @@ type Change struct {
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Split      *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
 	// The right half of an open split.
-	SettleSplit uint64               `protobuf:"varint,3,opt,name=settle_split,json=settleSplit,proto3" json:"settle_split,omitempty"`
-	CloseSplit  uint64               `protobuf:"varint,4,opt,name=close_split,json=closeSplit,proto3" json:"close_split,omitempty"`
-	Begin       *seampb.Descriptor   `protobuf:"bytes,5,opt,name=begin,proto3" json:"begin,omitempty"`
-	Freeze      *Attempt             `protobuf:"bytes,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Commit      *Commit              `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Abort       *Attempt             `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
-	Thaw        *Attempt             `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
-	CloseMerge  *Attempt             `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
-	Restore     *Restore             `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
-	Members     *MemberChange        `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
-	Thresholds  *Thresholds          `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
-	GrantIds    *IDRequest           `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
-	System      *seampb.SystemUpdate `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
+	SettleSplit uint64             `protobuf:"varint,3,opt,name=settle_split,json=settleSplit,proto3" json:"settle_split,omitempty"`
+	CloseSplit  uint64             `protobuf:"varint,4,opt,name=close_split,json=closeSplit,proto3" json:"close_split,omitempty"`
+	Begin       *seampb.Descriptor `protobuf:"bytes,5,opt,name=begin,proto3" json:"begin,omitempty"`
+	Freeze      *Attempt           `protobuf:"bytes,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Commit      *Commit            `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Abort       *Attempt           `protobuf:"bytes,8,opt,name=abort,proto3" json:"abort,omitempty"`
+	Thaw        *Attempt           `protobuf:"bytes,9,opt,name=thaw,proto3" json:"thaw,omitempty"`
+	CloseMerge  *Attempt           `protobuf:"bytes,10,opt,name=close_merge,json=closeMerge,proto3" json:"close_merge,omitempty"`
+	Restore     *Restore           `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
+	Members     *MemberChange      `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
+	// Becomes the descriptor's. It has no span.
+	Policy     *seampb.Policy       `protobuf:"bytes,280,opt,name=policy,proto3" json:"policy,omitempty"`
+	Thresholds *Thresholds          `protobuf:"bytes,12,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
+	GrantIds   *IDRequest           `protobuf:"bytes,13,opt,name=grant_ids,json=grantIds,proto3" json:"grant_ids,omitempty"`
+	System     *seampb.SystemUpdate `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
 	// The replicas whose data is wrong.
 	Diverged []uint64       `protobuf:"varint,14,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	Record   *Incarnations  `protobuf:"bytes,15,opt,name=record,proto3" json:"record,omitempty"`
@@ -1539,6 +1541,13 @@ func (x *Change) GetRestore() *Restore {
 func (x *Change) GetMembers() *MemberChange {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Change) GetPolicy() *seampb.Policy {
+	if x != nil {
+		return x.Policy
 	}
 	return nil
 }
@@ -2264,7 +2273,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
 	"\x06spills\x18d \x01(\bR\x06spills\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\xd9\b\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\x83\t\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2282,7 +2291,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	" \x01(\v2\x15.seam.wire.v1.AttemptR\n" +
 	"closeMerge\x120\n" +
 	"\arestore\x18\x82\x01 \x01(\v2\x15.seam.wire.v1.RestoreR\arestore\x124\n" +
-	"\amembers\x18\v \x01(\v2\x1a.seam.wire.v1.MemberChangeR\amembers\x128\n" +
+	"\amembers\x18\v \x01(\v2\x1a.seam.wire.v1.MemberChangeR\amembers\x12(\n" +
+	"\x06policy\x18\x98\x02 \x01(\v2\x0f.seam.v1.PolicyR\x06policy\x128\n" +
 	"\n" +
 	"thresholds\x18\f \x01(\v2\x18.seam.wire.v1.ThresholdsR\n" +
 	"thresholds\x124\n" +
@@ -2389,7 +2399,8 @@ var file_internal_kv_wire_state_proto_goTypes = []any{
 	(*seampb.Restoration)(nil),  // 27: seam.v1.Restoration
 	(*seampb.SystemRecord)(nil), // 28: seam.v1.SystemRecord
 	(*seampb.Write)(nil),        // 29: seam.v1.Write
-	(*seampb.SystemUpdate)(nil), // 30: seam.v1.SystemUpdate
+	(*seampb.Policy)(nil),       // 30: seam.v1.Policy
+	(*seampb.SystemUpdate)(nil), // 31: seam.v1.SystemUpdate
 }
 var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	3,  // 0: seam.wire.v1.Identity.past:type_name -> seam.wire.v1.Reach
@@ -2420,25 +2431,26 @@ var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	13, // 25: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
 	19, // 26: seam.wire.v1.Change.restore:type_name -> seam.wire.v1.Restore
 	22, // 27: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	23, // 28: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	24, // 29: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	30, // 30: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
-	7,  // 31: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 32: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 33: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	6,  // 34: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	18, // 35: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
-	27, // 36: seam.wire.v1.Restore.next:type_name -> seam.v1.Restoration
-	23, // 37: seam.wire.v1.Restore.thresholds:type_name -> seam.wire.v1.Thresholds
-	15, // 38: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	26, // 39: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 40: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 41: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 28: seam.wire.v1.Change.policy:type_name -> seam.v1.Policy
+	23, // 29: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	24, // 30: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	31, // 31: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
+	7,  // 32: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 33: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 34: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 35: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 36: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
+	27, // 37: seam.wire.v1.Restore.next:type_name -> seam.v1.Restoration
+	23, // 38: seam.wire.v1.Restore.thresholds:type_name -> seam.wire.v1.Thresholds
+	15, // 39: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	26, // 40: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 41: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 42: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }

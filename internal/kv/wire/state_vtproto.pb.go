@@ -495,6 +495,13 @@ func (m *Change) CloneVT() *Change {
 			r.Begin = proto.Clone(rhs).(*seampb.Descriptor)
 		}
 	}
+	if rhs := m.Policy; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Policy }); ok {
+			r.Policy = vtpb.CloneVT()
+		} else {
+			r.Policy = proto.Clone(rhs).(*seampb.Policy)
+		}
+	}
 	if rhs := m.System; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.SystemUpdate }); ok {
 			r.System = vtpb.CloneVT()
@@ -1491,6 +1498,13 @@ func (this *Change) EqualVT(that *Change) bool {
 			return false
 		}
 	} else if !proto.Equal(this.System, that.System) {
+		return false
+	}
+	if equal, ok := interface{}(this.Policy).(interface{ EqualVT(*seampb.Policy) bool }); ok {
+		if !equal.EqualVT(that.Policy) {
+			return false
+		}
+	} else if !proto.Equal(this.Policy, that.Policy) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3063,6 +3077,30 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Policy != nil {
+		if vtmsg, ok := interface{}(m.Policy).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Policy)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.System != nil {
 		if vtmsg, ok := interface{}(m.System).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4408,6 +4446,16 @@ func (m *Change) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.System)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Policy != nil {
+		if size, ok := interface{}(m.Policy).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Policy)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8217,6 +8265,50 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.System); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Policy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Policy == nil {
+				m.Policy = &seampb.Policy{}
+			}
+			if unmarshal, ok := interface{}(m.Policy).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Policy); err != nil {
 					return err
 				}
 			}
@@ -12812,6 +12904,50 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.System); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Policy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Policy == nil {
+				m.Policy = &seampb.Policy{}
+			}
+			if unmarshal, ok := interface{}(m.Policy).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Policy); err != nil {
 					return err
 				}
 			}

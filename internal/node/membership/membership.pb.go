@@ -391,6 +391,10 @@ type Usage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders  uint32                 `protobuf:"varint,2,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	// How many of those are of ranges that should have five replicas, and how many leaders prefer a zone.
+	ReplicasOfFive uint32 `protobuf:"varint,280,opt,name=replicas_of_five,json=replicasOfFive,proto3" json:"replicas_of_five,omitempty"`
+	LeadersOfFive  uint32 `protobuf:"varint,281,opt,name=leaders_of_five,json=leadersOfFive,proto3" json:"leaders_of_five,omitempty"`
+	ZonedLeaders   uint32 `protobuf:"varint,282,opt,name=zoned_leaders,json=zonedLeaders,proto3" json:"zoned_leaders,omitempty"`
 	// Requests a second.
 	Load uint32 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
 	// Replicas that take no part since a restart, until these stores answer.
@@ -473,6 +477,27 @@ func (x *Usage) GetReplicas() uint32 {
 func (x *Usage) GetLeaders() uint32 {
 	if x != nil {
 		return x.Leaders
+	}
+	return 0
+}
+
+func (x *Usage) GetReplicasOfFive() uint32 {
+	if x != nil {
+		return x.ReplicasOfFive
+	}
+	return 0
+}
+
+func (x *Usage) GetLeadersOfFive() uint32 {
+	if x != nil {
+		return x.LeadersOfFive
+	}
+	return 0
+}
+
+func (x *Usage) GetZonedLeaders() uint32 {
+	if x != nil {
+		return x.ZonedLeaders
 	}
 	return 0
 }
@@ -1844,10 +1869,13 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x0enewest_version\x18\v \x01(\rR\rnewestVersion\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0efolder_version\x18n \x01(\rR\rfolderVersion\x12\x14\n" +
-	"\x05build\x18o \x01(\tR\x05build\"\xc7\x05\n" +
+	"\x05build\x18o \x01(\tR\x05build\"\xc1\x06\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
-	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x12\n" +
+	"\aleaders\x18\x02 \x01(\rR\aleaders\x12)\n" +
+	"\x10replicas_of_five\x18\x98\x02 \x01(\rR\x0ereplicasOfFive\x12'\n" +
+	"\x0fleaders_of_five\x18\x99\x02 \x01(\rR\rleadersOfFive\x12$\n" +
+	"\rzoned_leaders\x18\x9a\x02 \x01(\rR\fzonedLeaders\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\rR\x04load\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\rR\awaiting\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\x04R\n" +

@@ -89,6 +89,9 @@ func (m *Usage) CloneVT() *Usage {
 	r := new(Usage)
 	r.Replicas = m.Replicas
 	r.Leaders = m.Leaders
+	r.ReplicasOfFive = m.ReplicasOfFive
+	r.LeadersOfFive = m.LeadersOfFive
+	r.ZonedLeaders = m.ZonedLeaders
 	r.Load = m.Load
 	r.Waiting = m.Waiting
 	r.NeedsTcp = m.NeedsTcp
@@ -759,6 +762,15 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		}
 	}
 	if this.HistoryBytes != that.HistoryBytes {
+		return false
+	}
+	if this.ReplicasOfFive != that.ReplicasOfFive {
+		return false
+	}
+	if this.LeadersOfFive != that.LeadersOfFive {
+		return false
+	}
+	if this.ZonedLeaders != that.ZonedLeaders {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1622,6 +1634,27 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ZonedLeaders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZonedLeaders))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.LeadersOfFive != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadersOfFive))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ReplicasOfFive != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicasOfFive))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HistoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
@@ -3195,6 +3228,15 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.HistoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
+	}
+	if m.ReplicasOfFive != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicasOfFive))
+	}
+	if m.LeadersOfFive != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadersOfFive))
+	}
+	if m.ZonedLeaders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZonedLeaders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4973,6 +5015,63 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasOfFive", wireType)
+			}
+			m.ReplicasOfFive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicasOfFive |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadersOfFive", wireType)
+			}
+			m.LeadersOfFive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadersOfFive |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZonedLeaders", wireType)
+			}
+			m.ZonedLeaders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZonedLeaders |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9002,6 +9101,63 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasOfFive", wireType)
+			}
+			m.ReplicasOfFive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicasOfFive |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadersOfFive", wireType)
+			}
+			m.LeadersOfFive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadersOfFive |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZonedLeaders", wireType)
+			}
+			m.ZonedLeaders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZonedLeaders |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -77,7 +77,7 @@ func (n *Node) AskWitnessed(request *seampb.Request, rangeID uint64, witnesses [
 	}
 	take := call.finish
 	if len(witnesses) > 0 {
-		request.Read.Witnessed = true
+		request.Read.Witnessed, request.Read.MoreWitnesses = true, uint32(len(witnesses)-1)
 		take = call.inquire(n, rangeID, witnesses, func(then func()) { then() }, call.finish)
 	}
 	call.submit(n, request, take)

@@ -120,7 +120,7 @@ func (w *workload) read() {
 	}
 	switch {
 	case read.Mode == seampb.Read_CURRENT && read.Shape == seampb.Read_GET:
-		read.Witnessed = c.chance(0.5)
+		read.Witnessed, read.MoreWitnesses = c.chance(0.5), 1
 	case read.Mode != seampb.Read_AT:
 	case len(w.moments) > 0 && c.chance(0.4):
 		back := c.rnd.IntN(min(len(w.moments), pick(c, 3, 300)))
