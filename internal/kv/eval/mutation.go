@@ -102,14 +102,14 @@ func holdsOf(c *seampb.Condition, v mvcc.Version) bool {
 }
 
 // report fills in the response to a write that found previous at ts.
-func (o *outcome) report(w *seampb.Write, previous mvcc.Version, ts int64, out *seampb.Response) {
+func (o *outcome) report(a *attempt, previous mvcc.Version, ts int64, out *seampb.Response) {
 	if o.err != nil {
 		out.Error = o.err
 		return
 	}
-	if !w.WantPrevious {
+	if !a.w.WantPrevious {
 		previous.Value = nil
 	}
-	out.Timestamp, out.Item = ts, previous.Item()
+	out.Timestamp, out.Item = ts, previous.ItemIn(a.proposed.Item)
 	out.Skipped, out.Total, out.BelowFloor = o.skipped, o.total, o.belowFloor
 }

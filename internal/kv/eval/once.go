@@ -123,7 +123,7 @@ func (a *attempt) answerFromVersion(out *seampb.Response) (bool, error) {
 		return true, err
 	}
 	o := decide(a.w.Mutation, previous)
-	o.report(a.w, previous, ts, out)
+	o.report(a, previous, ts, out)
 	return true, nil
 }
 

@@ -21,6 +21,8 @@ type Proposal struct {
 	Spills, NamesFull bool
 	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
 	Applied time.Duration
+	// Item, unless it is nil, is memory for the response's.
+	Item *seampb.Item
 }
 
 // Write applies w, whose key is within bounds, at a timestamp no earlier than
@@ -87,7 +89,7 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 		a.s.Handled += int64(len(present.Value))
 	}
 	if out != nil {
-		o.report(a.w, present, ts, out)
+		o.report(a, present, ts, out)
 	}
 	switch o.change {
 	case seampb.Mutation_PUT:

@@ -18,11 +18,8 @@ func (c *Confirmer) Delegate(reading replica.Reading) bool {
 	if needed == 0 || uint32(needed-1) > read.MoreWitnesses {
 		return false
 	}
-	claim := new(struct {
-		seampb.Claim
-		room [4]uint64
-	})
-	claim.Range, claim.Term, claim.Witnesses = reading.Replica.RangeID(), reading.View.Term, claim.room[:0]
+	claim := reading.Claim
+	claim.Range, claim.Term = reading.Replica.RangeID(), reading.View.Term
 	for position, m := range members.Members {
 		if m.Incarnation != 0 && among.Has(position) {
 			claim.Witnesses = append(claim.Witnesses, m.Replica, m.Incarnation)
@@ -31,6 +28,6 @@ func (c *Confirmer) Delegate(reading replica.Reading) bool {
 	if len(claim.Witnesses) < 2*needed {
 		return false
 	}
-	claim.More, reading.Response.Claim = uint32(needed-1), &claim.Claim
+	claim.More, reading.Response.Claim = uint32(needed-1), claim
 	return true
 }

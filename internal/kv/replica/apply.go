@@ -72,8 +72,8 @@ func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
 	return r.machine.Decode(r.host.Scratch(), e.Writes)
 }
 
-// take makes an entry the applied one, and returns the calls that this replica proposed it for.
-func (r *Replica) take(e raftgroup.Entry) []admission.Call {
+// take makes an entry the applied one, and returns the proposal that this replica made of it, or nil.
+func (r *Replica) take(e raftgroup.Entry) *admission.Proposal {
 	r.raft.Take(e)
 	r.changed = r.changed || e.Change != nil
 	return r.requests.TakeProposal(e.Position)
@@ -81,14 +81,15 @@ func (r *Replica) take(e raftgroup.Entry) []admission.Call {
 
 // applyEntry takes an entry from Raft to the machine, and the result to the parts that it concerns.
 func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writes) error {
-	calls, before := r.take(e), r.machine.State
-	entry := apply.Entry{Position: e.Position, Change: e.Change, Encoded: e.Writes, Writes: writes, Now: r.host.Now(), Awaited: calls != nil}
+	proposal, before := r.take(e), r.machine.State
+	entry := apply.Entry{Position: e.Position, Change: e.Change, Encoded: e.Writes, Writes: writes, Now: r.host.Now()}
+	entry.Responses, entry.Items = proposal.Room()
 	result, err := r.machine.Apply(b, r.host.Scratch(), &entry)
 	if c := e.Change.GetConvert(); c != nil && err == nil {
 		err = r.machine.Convert(r.env.Engine, b, b.Commit, c, entry.Now)
 	}
 	if err != nil {
-		r.requests.GiveUp(calls)
+		r.requests.GiveUp(proposal)
 		return err
 	}
 	if r.machine.State != before {
@@ -102,8 +103,8 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 			r.meter.Count(writes.Writes[i].Key)
 		}
 	}
-	if calls != nil {
-		r.requests.TakeResult(calls, result)
+	if proposal != nil {
+		r.requests.TakeResult(proposal, result)
 	}
 	return nil
 }

@@ -33,15 +33,13 @@ func eachPrefetched[T any](inputs []T, replicaOf func(T) *replica.Replica, handl
 	}
 }
 
-// eachRead handles the reads among some calls, each with the replica that holds its key. It fetches
+// eachRead handles some reads, each with the replica that holds its key. It fetches
 // what their gates will look at just before.
 func (s *Store) eachRead(calls []admission.Call, handle func(admission.Call, *replica.Replica)) {
 	for len(calls) > 0 {
 		group, holders := calls[:min(len(calls), prefetchGroup)], [prefetchGroup]*replica.Replica{}
 		for i, c := range group {
-			if c.Request.Read != nil {
-				holders[i] = s.holderFor(c)
-			}
+			holders[i] = s.holderFor(c)
 		}
 		for depth := range replica.ReadPrefetchDepth {
 			for _, r := range holders[:len(group)] {

@@ -197,8 +197,9 @@ func (s *Store) finishScan(reading replica.Reading) {
 	if err := reading.Finish(); err != nil {
 		s.failCall(reading.Call, err)
 	} else {
-		current, _ := s.conclude(reading, nil)
-		s.confirmer.Confirm(current)
+		r := s.beginRouting()
+		r.conclude(reading)
+		r.end()
 	}
 }
 

@@ -200,7 +200,7 @@ func TestInstallBesideABadPageKeepsTheKeysAroundIt(t *testing.T) {
 		for i := range layeredKeys {
 			for at := int64(1); at <= layers; at++ {
 				want := must(source.Get(numbered("k", i), at, Tombstones{})).GetModified()
-				for name, get := range map[string]func([]byte, int64, Tombstones) (*seampb.Item, error){"Get": e.Get, "TryGet": e.TryGet} {
+				for name, get := range map[string]func([]byte, int64, Tombstones) (*seampb.Item, error){"Get": e.Get, "TryGet": func(key []byte, at int64, t Tombstones) (*seampb.Item, error) { return e.TryGet(key, at, t, nil) }} {
 					if got, err := get(numbered("k", i), at, Tombstones{}); err == nil && got.GetModified() != want {
 						t.Errorf("with %s, %s has key %d at %d from %d, not %d", damage, name, i, at, got.GetModified(), want)
 						return

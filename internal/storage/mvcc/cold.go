@@ -40,8 +40,8 @@ func (c *coldness) tidy() {
 // Cold reports whether lookups have lately needed the disk.
 func (e *Engine) Cold() bool { return e.cold.left.Load() > 0 || e.opts.Uncached != nil }
 
-// TryGet is Get, unless that would wait for the disk.
-func (e *Engine) TryGet(key []byte, at int64, tombstones Tombstones) (*seampb.Item, error) {
+// TryGet is Get, unless that would wait for the disk. It fills in room, as [Version.ItemIn] does.
+func (e *Engine) TryGet(key []byte, at int64, tombstones Tombstones, room *seampb.Item) (*seampb.Item, error) {
 	f := finders.Get().(*finder)
 	defer finders.Put(f)
 	if err := f.hurry(e, key); err != nil {
@@ -49,7 +49,7 @@ func (e *Engine) TryGet(key []byte, at int64, tombstones Tombstones) (*seampb.It
 	}
 	v, err := f.committed(e, pointread.Hash(key), key, at)
 	f.NoWait = false
-	return tombstones.visible(key, v, at).Item(), err
+	return tombstones.visible(key, v, at).ItemIn(room), err
 }
 
 // hurry tells the finder not to wait, in reading what is under a key.

@@ -25,20 +25,20 @@ func TestAColdEngineDoesNotWaitUntilAKeyIsFetched(t *testing.T) {
 		if pagecache.Forget(dir); i == 10_000 {
 			t.Skip("this file system has no disk, or does not tell")
 		}
-		must(e.TryGet(numbered("k", i), never, Tombstones{}))
+		must(e.TryGet(numbered("k", i), never, Tombstones{}, nil))
 	}
 
 	waits := 0
 	for i := 500; i < 10_000; i += 1000 {
 		pagecache.Forget(dir)
 		key := numbered("k", i)
-		if _, err := e.TryGet(key, never, Tombstones{}); errors.Is(err, ErrWouldWait) {
+		if _, err := e.TryGet(key, never, Tombstones{}, nil); errors.Is(err, ErrWouldWait) {
 			waits++
 		}
 		check(t, e.Fetch(read(key)))
 		pagecache.Forget(dir)
 		check(t, e.Probe(key, read(key)))
-		equal(t, must(e.TryGet(key, never, Tombstones{})).GetModified(), 1)
+		equal(t, must(e.TryGet(key, never, Tombstones{}, nil)).GetModified(), 1)
 	}
 	if waits == 0 {
 		t.Error("every read waited for the disk")

@@ -89,7 +89,7 @@ func (n *tenant) read() {
 	b := n.e.NewBatch()
 	for range 100 {
 		key, at := n.key(), n.readable()
-		got, err := n.e.TryGet([]byte(key), at, n.tombstones)
+		got, err := n.e.TryGet([]byte(key), at, n.tombstones, nil)
 		if errors.Is(err, ErrWouldWait) {
 			got, err = n.e.Get([]byte(key), at, n.tombstones)
 		}

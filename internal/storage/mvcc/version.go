@@ -25,11 +25,22 @@ type Version struct {
 func (v Version) Live() bool { return v.Count > 0 }
 
 // Item returns a copy of v without a key, or nil unless v is live.
-func (v Version) Item() *seampb.Item {
+func (v Version) Item() *seampb.Item { return v.ItemIn(nil) }
+
+// ItemIn is Item in the memory of room and of its value, unless that is nil.
+func (v Version) ItemIn(room *seampb.Item) *seampb.Item {
 	if !v.Live() {
 		return nil
+	} else if room == nil {
+		room = new(seampb.Item)
 	}
-	return &seampb.Item{Value: bytes.Clone(v.Value), Modified: v.Timestamp, Created: v.Created, Version: v.Count}
+	if len(v.Value) == 0 || len(v.Value) > cap(room.Value) {
+		room.Value = bytes.Clone(v.Value)
+	} else {
+		room.Value = append(room.Value[:0], v.Value...)
+	}
+	room.Modified, room.Created, room.Version = v.Timestamp, v.Created, v.Count
+	return room
 }
 
 // LiveSize is what a key and its value add to a range's live bytes.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/room"
 )
 
 // Responder receives the response to a request exactly once, on any goroutine.
@@ -17,6 +18,8 @@ type Responder interface {
 type Call struct {
 	Request *seampb.Request
 	To      Responder
+	// Room, unless it is nil, holds the request. The call owns it, and its responder keeps no response.
+	Room *room.Room
 	// Fetched is set once its data has been fetched. That is done once at most, so that it ends.
 	Fetched bool
 
@@ -68,10 +71,17 @@ func (c *Call) unlimited() bool {
 	return ok && to.Unlimited() && !c.Request.Read.Fix.Limited
 }
 
-// Respond answers the call.
+// Keep leaves the call's room to the collector, so that the request's bytes may be used after it is answered.
+func (c *Call) Keep() { c.Room = nil }
+
+// Respond answers the call. Neither its request nor the response may be used afterwards.
+// After an error the room is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag = c.Request.Tag
-	c.To.Respond(response)
+	done := c.Room != nil && response.Error == nil
+	if c.To.Respond(response); done {
+		c.Room.Release()
+	}
 }
 
 // Refuse answers the call with an error and, if it is not nil, a better route.

@@ -46,11 +46,11 @@ func (r *Reader) Probe(v *lifecycle.View, w *seampb.Write, keep func(*seampb.Wri
 }
 
 // get completes a read of one key, or leaves it with a Fetch. Call it inside the gate.
-func (g *Reading) get(e *mvcc.Engine) (err error) {
+func (g *Reading) get(e *mvcc.Engine, item *seampb.Item) (err error) {
 	key, at, tombstones := g.Call.Request.Read.Key, g.Response.Timestamp, g.View.Tombstones
 	if g.Call.Fetched {
 		g.Response.Item, err = e.Get(key, at, tombstones)
-	} else if g.Response.Item, err = e.TryGet(key, at, tombstones); errors.Is(err, mvcc.ErrWouldWait) {
+	} else if g.Response.Item, err = e.TryGet(key, at, tombstones, item); errors.Is(err, mvcc.ErrWouldWait) {
 		g.Response, g.Fetch = nil, func() error {
 			_, err := e.Get(key, at, tombstones)
 			return err

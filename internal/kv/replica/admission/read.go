@@ -50,6 +50,8 @@ type Reading struct {
 	Call     Call
 	Response *seampb.Response
 	View     *lifecycle.View
+	// Claim is empty, and may be added to the response.
+	Claim *seampb.Claim
 	// Fetch takes the place of the response if the read would wait for the disk.
 	Fetch  Fetch
 	pinned *mvcc.View
@@ -86,16 +88,15 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	if read.IfUnchanged {
 		at = read.Timestamp
 	}
-	reading = Reading{
-		Call:     c,
-		Response: &seampb.Response{Timestamp: at, ByFollower: read.Mode != seampb.Read_CURRENT && !v.Serving}, View: v,
-	}
+	reply := c.Room.Reply()
+	reply.Response.Timestamp, reply.Response.ByFollower = at, read.Mode != seampb.Read_CURRENT && !v.Serving
+	reading = Reading{Call: c, Response: &reply.Response, View: v, Claim: &reply.Claim}
 	if !c.Fetched {
 		r.count(v, read, at, now)
 	}
 	switch {
 	case read.Shape == seampb.Read_GET && !read.IfUnchanged:
-		err = reading.get(r.env.Engine)
+		err = reading.get(r.env.Engine, &reply.Item)
 	case read.Shape == seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span, at, read, reading.Response)
 		if read.Describe {

@@ -34,7 +34,7 @@ type Queue struct {
 	leading *leadership
 	// writes wait for the end of the round, and proposed ones for their entry to be applied.
 	writes   []Call
-	proposed []proposal
+	proposed []*Proposal
 	commits  commitTime
 	pace     commitPace
 	// appliedAt is when the log last got on.
@@ -43,7 +43,7 @@ type Queue struct {
 	lazyUntil time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.
 	// The log has shown the retries to have changed nothing.
-	answers []answers
+	answers []*Proposal
 	retries []Call
 	// parked calls wait for something to change, or for their timeout.
 	parked []Call
@@ -69,7 +69,9 @@ func (q *Queue) HasWrites() bool { return len(q.writes) > 0 }
 // Prefetch fetches what a write will use, and the queue points to.
 func (q *Queue) Prefetch() {
 	prefetch.Value(q.leading)
-	prefetch.Slice(q.proposed)
+	prefetch.Next(q.writes)
+	prefetch.Slice(q.proposed[:cap(q.proposed)])
+	prefetch.Next(q.answers)
 }
 
 // Elected begins a term in which the replica leads, and a controller decides for it.
@@ -164,6 +166,7 @@ func (q *Queue) park(c Call, why string) {
 	case len(q.parked) >= maxWaiting:
 		q.refuse(c, seampb.Error_OVERLOADED, why)
 	default:
+		c.Keep() // what it waits for may have noted its key
 		q.parked = append(q.parked, c)
 	}
 }
@@ -213,7 +216,7 @@ func (q *Queue) Expire() {
 		return
 	}
 	givingWay, timeout := q.raft.GivingWay(), q.entryTimeout()
-	q.proposed = slices.DeleteFunc(q.proposed, func(p proposal) bool {
+	q.proposed = slices.DeleteFunc(q.proposed, func(p *Proposal) bool {
 		deadline := max(p.at, q.appliedAt) + timeout
 		if givingWay {
 			deadline = p.at + parkTimeout // another replica may well be able to say what became of it
@@ -223,7 +226,7 @@ func (q *Queue) Expire() {
 			if q.raft.Leads() && len(p.calls) > 0 {
 				q.NoteTimeout()
 			}
-			q.GiveUp(p.calls)
+			q.GiveUp(p)
 		}
 		return expired
 	})
@@ -231,11 +234,8 @@ func (q *Queue) Expire() {
 
 // Abandon answers every call, because the store is closing.
 func (q *Queue) Abandon() {
-	for _, p := range q.proposed {
-		q.GiveUp(p.calls)
-	}
-	for _, a := range q.answers {
-		q.GiveUp(a.calls)
+	for _, p := range slices.Concat(q.proposed, q.answers) {
+		q.GiveUp(p)
 	}
 	for _, c := range slices.Concat(q.parked, q.writes, q.retries) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, "the store is closing")
@@ -246,7 +246,7 @@ func (q *Queue) Abandon() {
 // replaced or dropped.
 func (q *Queue) Release() {
 	for _, p := range q.proposed {
-		q.GiveUp(p.calls)
+		q.GiveUp(p)
 	}
 	q.parked = slices.Concat(q.parked, q.writes, q.retries)
 	q.proposed, q.writes, q.retries = nil, nil, nil

@@ -8,7 +8,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // A current scan of several ranges needs an instant at which all of them stood still
@@ -68,7 +67,7 @@ func (q *Queue) handleFence(c Call) {
 	first := f.put(fix.Fence, c.unlimited(), c.since, hold, q.host.Now())
 	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
 	changing := q.raft.HasLoggedChanges() || q.machine.State.Merge != nil || q.leading.Transferring()
-	writes := func(p proposal) bool { return len(p.writes.Writes) > 0 }
+	writes := func(p *Proposal) bool { return len(p.writes.Writes) > 0 }
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
@@ -110,26 +109,27 @@ func (q *Queue) handleSeal(c Call) {
 		q.park(c, "the timestamp is ahead of the clock")
 		return
 	}
-	entry := &wire.Writes{Proposed: read.Timestamp}
-	index, ok := q.proposeWrites(entry)
+	p := newProposal(read.Timestamp)
+	index, ok := q.proposeWrites(&p.writes)
 	if !ok {
 		q.refuse(c, seampb.Error_OVERLOADED, "the log cannot take an entry now")
 		return
 	}
-	q.await(index, entry, []Call{c})
+	q.await(index, p, c)
 }
 
 // sealApplied follows the entry that was proposed for a seal.
-func (q *Queue) sealApplied(c Call) {
+func (q *Queue) sealApplied(p *Proposal) {
+	c := p.calls[0]
 	if !q.machine.Span().Contains(c.Request.Key()) { // a split came first
 		q.retries = append(q.retries, c)
 		return
 	}
 	// A transaction that holds a key may have committed at any moment (R28).
 	read := c.Request.Read
-	responses := []seampb.Response{{Changed: q.machine.Written(read) > read.Fix.Since || q.machine.Data.Holds.Holds().Doubt(legOf(read)) != 0}}
-	q.bounded(c, &responses[0])
-	q.answers = append(q.answers, answers{[]Call{c}, responses})
+	p.responses[0].Changed = q.machine.Written(read) > read.Fix.Since || q.machine.Data.Holds.Holds().Doubt(legOf(read)) != 0
+	q.bounded(c, &p.responses[0])
+	q.answers = append(q.answers, p)
 }
 
 // FlushSeals logs the seals that were put off. Neither a write nor a change may overtake them: after

@@ -27,20 +27,6 @@ const (
 	maxScans = 8
 )
 
-// proposal is an entry of writes that this replica put in the log as leader.
-type proposal struct {
-	rangestate.Position
-	at     time.Duration
-	writes *wire.Writes
-	calls  []Call
-}
-
-// answers are the responses to one entry's calls.
-type answers struct {
-	calls     []Call
-	responses []seampb.Response
-}
-
 func (q *Queue) handleWrite(c Call) {
 	q.recallAge(&c)
 	w := c.Request.Write
@@ -89,6 +75,7 @@ func (q *Queue) FlushWrites() {
 func (q *Queue) proposeWaitingWrites() {
 	calls, now := q.writes, q.env.Peers.Now()
 	q.writes = nil
+	defer q.reuseList(calls)
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
 		if q.disputes(c.Request) { // it was admitted before the verdict
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
@@ -104,8 +91,8 @@ func (q *Queue) proposeWaitingWrites() {
 		holdLast(calls)
 	}
 	for calls = q.rationScans(calls); len(calls) > 0; {
-		writes := &wire.Writes{Proposed: now, Writes: make([]*seampb.Write, 0, len(calls))}
-		named := false
+		p := newProposal(now)
+		writes, named := &p.writes, false
 		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
 			w := q.toLog(calls[len(writes.Writes)].Request)
 			writes.Writes = append(writes.Writes, w)
@@ -128,7 +115,14 @@ func (q *Queue) proposeWaitingWrites() {
 			}
 			continue
 		}
-		q.await(index, writes, batch)
+		q.await(index, p, batch...)
+	}
+}
+
+// reuseList takes back the memory of the writes that were waiting, none of which is left in it.
+func (q *Queue) reuseList(calls []Call) {
+	if clear(calls); q.writes == nil && cap(calls) <= keptCalls {
+		q.writes = calls[:0]
 	}
 }
 
@@ -166,8 +160,9 @@ func (q *Queue) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 }
 
 // await keeps the calls of the entry that was just proposed at an index.
-func (q *Queue) await(index uint64, writes *wire.Writes, calls []Call) {
-	q.proposed = append(q.proposed, proposal{rangestate.Position{Index: index, Term: q.raft.Term()}, q.host.Now(), writes, calls})
+func (q *Queue) await(index uint64, p *Proposal, calls ...Call) {
+	p.Position, p.at, p.calls = rangestate.Position{Index: index, Term: q.raft.Term()}, q.host.Now(), append(p.calls, calls...)
+	q.proposed = append(q.proposed, p)
 	q.clock.WakeIn(proposalTimeout)
 }
 
@@ -179,53 +174,56 @@ func (q *Queue) entryTimeout() time.Duration {
 // ProposedAt returns the writes of the next entry to apply, if it was proposed here.
 func (q *Queue) ProposedAt(at rangestate.Position) *wire.Writes {
 	if len(q.proposed) > 0 && q.proposed[0].Position == at {
-		return q.proposed[0].writes
+		return &q.proposed[0].writes
 	}
 	return nil
 }
 
-// TakeProposal returns the calls of the local proposal that became the entry, if there is
+// TakeProposal returns the local proposal that became the entry, if there is
 // one. A proposal that another entry replaced can never apply, and is tried again.
-func (q *Queue) TakeProposal(at rangestate.Position) []Call {
+func (q *Queue) TakeProposal(at rangestate.Position) *Proposal {
 	q.appliedAt = q.host.Now()
 	for len(q.proposed) > 0 {
 		p := q.proposed[0]
 		if p.Index > at.Index && p.Term >= at.Term {
 			break
 		}
-		q.proposed[0] = proposal{}
-		q.proposed = q.proposed[1:]
+		if len(q.proposed) <= keptCalls {
+			q.proposed = slices.Delete(q.proposed, 0, 1) // which keeps the list's memory
+		} else {
+			q.proposed[0], q.proposed = nil, q.proposed[1:]
+		}
 		if p.Position == at {
 			q.commits.note(q.host.Now() - p.at)
 			q.pace.note(p.at, q.appliedAt)
-			return p.calls
+			return p
 		}
 		q.retries = append(q.retries, p.calls...)
 	}
 	return nil
 }
 
-// TakeResult is told what became of the calls that takeProposal returned.
-func (q *Queue) TakeResult(calls []Call, result apply.Result) {
-	switch {
+// TakeResult is told what became of the proposal that TakeProposal returned, whose Room has the responses.
+func (q *Queue) TakeResult(p *Proposal, result apply.Result) {
+	switch calls := p.calls; {
 	case q.machine.State.Frozen != nil:
 		q.retries = append(q.retries, calls...)
 	case calls[0].Request.Read != nil:
-		q.sealApplied(calls[0])
+		q.sealApplied(p)
 	case q.doubted(): // they were proposed before the verdict, and the right replica may answer otherwise
-		q.GiveUp(calls)
+		q.GiveUp(p)
 	default:
-		q.takeFates(calls, result)
+		q.takeFates(p, result)
 	}
 }
 
-func (q *Queue) takeFates(calls []Call, result apply.Result) {
-	answered := calls[:0]
+func (q *Queue) takeFates(p *Proposal, result apply.Result) {
+	calls, answered := p.calls, p.calls[:0]
 	for i, fate := range result.Fates {
 		switch c := &calls[i]; fate {
 		case apply.Done:
 			if c.Request.Write.Txn != nil {
-				q.applied(c.Request, &result.Responses[len(answered)])
+				q.applied(c.Request, &p.responses[len(answered)])
 			}
 			answered = append(answered, *c)
 		case apply.Overtaken:
@@ -236,7 +234,8 @@ func (q *Queue) takeFates(calls []Call, result apply.Result) {
 			q.blocked(*c, fate == apply.NeedsKeyAlone)
 		}
 	}
-	q.answers = append(q.answers, answers{answered, result.Responses})
+	clear(calls[len(answered):])
+	p.calls, q.answers = answered, append(q.answers, p)
 	q.env.Counters.Writes.Add(uint64(len(calls)))
 }
 
@@ -255,19 +254,20 @@ func (q *Queue) putOff(c Call) {
 
 // Answer responds to the calls that were applied. The batch must have been committed.
 func (q *Queue) Answer() {
-	for _, a := range q.answers {
-		for i, c := range a.calls {
-			c.Respond(&a.responses[i])
-		}
+	for _, p := range q.answers {
+		p.answer()
 	}
 	clear(q.answers)
 	q.parked = append(q.parked, q.retries...)
 	q.answers, q.retries = q.answers[:0], nil
 }
 
-// GiveUp answers writes whose fate this replica will not learn (R3).
-func (q *Queue) GiveUp(calls []Call) {
-	for _, c := range calls {
+// GiveUp answers writes whose fate this replica will not learn (R3). p may be nil.
+func (q *Queue) GiveUp(p *Proposal) {
+	if p == nil {
+		return
+	}
+	for _, c := range p.calls {
 		q.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
 	}
 }

@@ -26,8 +26,10 @@ type Entry struct {
 	Writes  *wire.Writes
 	// Now is the replica's monotonic clock, which only dates its holds.
 	Now time.Duration
-	// Awaited asks for responses.
-	Awaited bool
+	// Responses is nil unless the writes are awaited. It is then filled in from its start, with one for
+	// each write that is Done. Items is memory for theirs.
+	Responses []seampb.Response
+	Items     []seampb.Item
 }
 
 // Result is what an entry did.
@@ -36,8 +38,6 @@ type Result struct {
 	Changed bool
 	// Fates has one for each of its writes, and lasts until the Scratch is next used.
 	Fates []Fate
-	// Responses has one for each write that is Done, if they were awaited.
-	Responses []seampb.Response
 }
 
 // Fate is what became of a write. Any but Done has changed nothing on any replica, and may be tried again.
@@ -98,9 +98,6 @@ func (m *Machine) Apply(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
 func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
 	proposed := eval.Proposal{At: e.Writes.Proposed, Latest: e.Writes.Latest, Spills: e.Writes.Spills, NamesFull: e.Writes.NamesFull, Applied: e.Now}
 	result, handled, done := Result{Fates: s.fates[:0]}, m.Data.Handled, 0
-	if e.Awaited {
-		result.Responses = make([]seampb.Response, len(e.Writes.Writes))
-	}
 	for _, w := range e.Writes.Writes {
 		fate := Overtaken
 		switch {
@@ -109,15 +106,15 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 			fate = PutOff
 		default:
 			var response *seampb.Response
-			if e.Awaited {
-				response = &result.Responses[done]
+			if e.Responses != nil {
+				response, proposed.Item = &e.Responses[done], &e.Items[done]
 			}
 			switch blocked, err := eval.Write(b, &m.Data, m.span, proposed, w, response); {
 			case err != nil:
 				return Result{}, err
 			case !blocked:
 				fate, done = Done, done+1
-			case e.Awaited && !eval.Blocked(m.Data.Holds.Holds(), w, false):
+			case response != nil && !eval.Blocked(m.Data.Holds.Holds(), w, false):
 				fate = NeedsKeyAlone
 			default:
 				fate = Blocked

@@ -1,0 +1,77 @@
+// Package room decodes the common requests into memory that is used again, and makes no garbage for them.
+//
+// A Room holds one plain request: a read of one key, or a write of one key that is no step of a transaction.
+// It has one owner at a time. That is the connection's reader, and from Submit on the store, which releases
+// it when it has answered. Whoever is given the answer must have finished with it, and with the request, on return.
+//
+// No room has to be released. Whoever cannot tell that nothing points into one leaves it to the collector.
+package room
+
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Size is the memory that a room takes.
+const Size = int64(unsafe.Sizeof(Room{}))
+
+// A Request is one to submit.
+type Request struct {
+	*seampb.Request
+	// Room is where it lies, or nil.
+	Room *Room
+}
+
+// A Room is the memory of one request and, if that is a read, of its response.
+type Room struct {
+	request   seampb.Request
+	read      seampb.Read
+	reply     Reply
+	write     seampb.Write
+	mutation  seampb.Mutation
+	condition seampb.Condition
+	first     [1]*seampb.Condition
+	// bytes has the request's encoding, which its strings point into, and then the value that was read.
+	// What does not fit has memory of its own.
+	used  int
+	bytes [512]byte
+}
+
+// A Reply is a response to a read, with memory for what that may point to.
+type Reply struct {
+	Response  seampb.Response
+	Item      seampb.Item
+	Claim     seampb.Claim
+	witnesses [8]uint64
+}
+
+var rooms = sync.Pool{New: func() any { return new(Room) }}
+
+// Reply returns an empty reply in the place of any earlier one. Without a room, it is new.
+func (r *Room) Reply() *Reply {
+	var reply *Reply
+	if r == nil {
+		reply = new(Reply)
+	} else {
+		reply = &r.reply
+		*reply = Reply{}
+		reply.Item.Value = r.bytes[r.used:r.used]
+	}
+	reply.Claim.Witnesses = reply.witnesses[:0]
+	return reply
+}
+
+// Release wipes the room, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
+func (r *Room) Release() {
+	if r.request.Read != nil {
+		r.read, r.reply = seampb.Read{}, Reply{}
+	}
+	if r.request.Write != nil {
+		r.write, r.mutation, r.condition = seampb.Write{}, seampb.Mutation{}, seampb.Condition{}
+	}
+	r.request, r.used = seampb.Request{}, 0
+	clear(r.bytes[:])
+	rooms.Put(r)
+}
