@@ -136,15 +136,11 @@ func (r *Replica) Publish() {
 	if !r.raft.Running() {
 		return
 	}
-	if v.Applied != r.raft.Applied().Index || r.changed {
+	if v.Applied() != r.raft.Applied().Index || r.changed {
 		if r.gate.State() != r.settledState() {
 			r.become(r.settledState())
 		}
-		if r.machine.Data.GCThreshold != v.GCThreshold {
-			r.restrictHistory()
-		} else {
-			r.publish()
-		}
+		r.publishApplied(v)
 		r.requests.Answer()
 		r.afterApply(v)
 	}

@@ -93,7 +93,7 @@ var restrictions = map[string]func(*Replica){
 }
 
 func readAtLast(r *Replica, key string) admission.Call {
-	read := &seampb.Read{Key: []byte(key), Mode: seampb.Read_AT, Timestamp: r.View().Closed}
+	read := &seampb.Read{Key: []byte(key), Mode: seampb.Read_AT, Timestamp: r.View().Closed()}
 	return admission.Call{Request: &seampb.Request{Read: read}}
 }
 
@@ -115,7 +115,7 @@ func TestRestrictionWaitsForAReaderInTheGate(t *testing.T) {
 				case <-time.After(100 * time.Millisecond):
 				}
 			}
-			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed+int64(time.Second)); wait || err != nil || !posted {
+			if _, wait, err := r.Read(readAtLast(r, "h"), r.View().Closed()+int64(time.Second)); wait || err != nil || !posted {
 				t.Fatalf("the read did not pass: %v", err)
 			}
 			<-done
@@ -129,7 +129,7 @@ func TestGateStopsAReadOfWhatTheReplicaHasLost(t *testing.T) {
 		r, _ := liveReplica(t)
 		call := readAtLast(r, "h")
 		restrictions[name](r)
-		if _, wait, _ := r.Read(call, r.View().Closed); !wait {
+		if _, wait, _ := r.Read(call, r.View().Closed()); !wait {
 			t.Errorf("%s: the read passed", name)
 		}
 	}

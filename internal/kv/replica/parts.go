@@ -33,14 +33,14 @@ func (c forController) FrozenRight(a *wire.Attempt) *wire.Commit {
 		if v.RangeState.Legacy != nil {
 			return nil // the merge aborts, and the Thaw converts that range
 		}
-		return &wire.Commit{Freeze: v.RangeState.Frozen, Right: v.RangeState.Range, Closed: v.Closed}
+		return &wire.Commit{Freeze: v.RangeState.Frozen, Right: v.RangeState.Range, Closed: v.Closed()}
 	}
 	return nil
 }
 
 func (c forController) HasCommitted(rangeID uint64) bool {
 	other := c.r.host.Local(rangeID)
-	return other != nil && other.View().Applied > rangestate.Origin.Index
+	return other != nil && other.View().Applied() > rangestate.Origin.Index
 }
 
 func (c forController) FindSplit(halveLive func() bool, report func(*wire.Split, uint64)) {

@@ -37,23 +37,48 @@ func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
 	r.counted.update(r.env, v)
 }
 
+// publishApplied is publish after applying entries. Plain writes only advance the view that there is.
+func (r *Replica) publishApplied(v *lifecycle.View) {
+	d := &r.machine.Data
+	switch {
+	case d.GCThreshold != v.GCThreshold:
+		r.restrictHistory()
+	case r.changed, v.LoggedMemberChanges > 0, v.State != r.gate.State(), v.RangeState != r.machine.State, v.Serving != r.raft.Serving(),
+		v.Holds != d.Holds.View(), v.Decisions != d.Holds.Decisions(), v.InDoubt != d.InDoubt(), !v.Tombstones.Same(d.Tombstones):
+		r.publish()
+	default:
+		v.Advance(r.progress())
+		r.requests.CountHolds()
+	}
+}
+
+func (r *Replica) progress() lifecycle.Progress {
+	d := &r.machine.Data
+	p := lifecycle.Progress{
+		Applied: r.raft.Applied().Index, Closed: d.Closed,
+		Sizes: lifecycle.Sizes{Live: d.LiveBytes, Stored: d.SnapshotBytes(), Data: d.DataBytes(), History: d.GarbageBytes},
+	}
+	r.env.Peers.MayClose(p.Closed)
+	if old := r.View(); old != nil && old.Closed() == p.Closed {
+		p.Fresh = old.Fresh()
+	} else if now := r.env.Peers.Committed(p.Closed); old != nil || p.Closed <= now {
+		p.Fresh = min(p.Closed, now)
+	}
+	return p
+}
+
+// newView has publishApplied's list of whatever an entry of writes can change.
 func (r *Replica) newView() *lifecycle.View {
 	v := &lifecycle.View{
-		State: r.gate.State(), RangeState: r.machine.State, Start: r.raft.StartKey(), Applied: r.raft.Applied().Index, Term: r.raft.Term(),
-		Closed: r.machine.Data.Closed, LiveBytes: r.machine.Data.LiveBytes, GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
+		State: r.gate.State(), RangeState: r.machine.State, Start: r.raft.StartKey(), Term: r.raft.Term(),
+		GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
 		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
-		StoredBytes: r.machine.Data.SnapshotBytes(), DataBytes: r.machine.Data.DataBytes(), HistoryBytes: r.machine.Data.GarbageBytes,
 		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(), InDoubt: r.machine.Data.InDoubt(),
 	}
-	r.env.Peers.MayClose(v.Closed)
-	if old := r.View(); old != nil && old.Closed == v.Closed {
-		v.Fresh = old.Fresh
-	} else if now := r.env.Peers.Committed(v.Closed); old != nil || v.Closed <= now {
-		v.Fresh = min(v.Closed, now)
-	}
+	v.Advance(r.progress())
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
-	v.Followed, v.SplitOff = r.raft.Followed()
+	v.PassedOver, v.SplitOff = r.raft.Followed()
 	v.Unrecorded = r.raft.Unrecorded()
 	v.LoggedMemberChanges = r.raft.LoggedMemberChanges()
 	if r.raft.Running() {

@@ -224,7 +224,7 @@ func (c *control) Send(store uint64, t *wire.Transfer) {
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 	c, member := w.store.control, r.View().RangeState.Range.OnStore(store)
 	offer := transfer.Offer{
-		To: store, Priority: transfer.PriorityOf(member, r.Raft().Needs(store)), Bytes: r.View().StoredBytes,
+		To: store, Priority: transfer.PriorityOf(member, r.Raft().Needs(store)), Bytes: r.View().Sizes().Stored,
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},

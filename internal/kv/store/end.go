@@ -114,8 +114,8 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 		return nil
 	}
 	described := &salvage.Replica{
-		Id: r.ID(), Committed: raft.Committed(), Last: &wire.Position{}, LiveBytes: view.LiveBytes,
-		Complete: cmp.Or(view.Holds.Unstored(), view.Closed), // R28
+		Id: r.ID(), Committed: raft.Committed(), Last: &wire.Position{}, LiveBytes: view.Sizes().Live,
+		Complete: cmp.Or(view.Holds.Unstored(), view.Closed()), // R28
 	}
 	described.Last.Term, described.Last.Index = raft.LogEnd()
 	tail, err := raft.Unapplied()

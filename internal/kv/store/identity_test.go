@@ -135,7 +135,7 @@ func TestSurveyIsAnsweredOnlyFromWhatIsFullyApplied(t *testing.T) {
 	}
 	v := r.View()
 	r.Step(raftgroup.Sender{Store: asker}, &wire.Message{
-		Kind: wire.Message_APPEND, From: 1, To: r.ID(), Term: v.Term, LogTerm: v.Term, Index: v.Applied, Commit: v.Applied + 1, EntriesTerm: v.Term, Entries: [][]byte{nil},
+		Kind: wire.Message_APPEND, From: 1, To: r.ID(), Term: v.Term, LogTerm: v.Term, Index: v.Applied(), Commit: v.Applied() + 1, EntriesTerm: v.Term, Entries: [][]byte{nil},
 	})
 	if answered() {
 		t.Error("it answered with a committed entry unapplied")

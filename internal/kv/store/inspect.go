@@ -155,8 +155,8 @@ func (s *Store) Stats() Stats {
 			continue
 		}
 		stats.Replicas++
-		stats.DataBytes += v.DataBytes
-		stats.HistoryBytes += v.HistoryBytes
+		stats.DataBytes += v.Sizes().Data
+		stats.HistoryBytes += v.Sizes().History
 		stats.Holds, stats.Decisions = stats.Holds+v.Holds.Len(), stats.Decisions+v.Decisions
 		for h := range v.Holds.All() {
 			stats.OldestHold = max(stats.OldestHold, s.runtime.Mono()-h.At)

@@ -184,7 +184,7 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 	local := []*seampb.Descriptor{tombstone.Proof}
 	if r := s.index.holder(q.Start); r != nil {
 		committed, v := r.Raft().Committed(), r.View()
-		if committed > v.Followed {
+		if committed > v.Followed() {
 			return // it may know of a newer descriptor than it shows, and will be asked again
 		}
 		// A paused replica never applies, and its store may be waiting for this very range to do without it.

@@ -31,6 +31,9 @@ type Tombstones struct {
 	tombstoneSummary
 }
 
+// Same reports whether two sets are copies of one.
+func (t Tombstones) Same(o Tombstones) bool { return slices.Equal(t.trees, o.trees) }
+
 type tombstone struct {
 	span      keys.Span
 	timestamp int64

@@ -58,7 +58,7 @@ func (q *Queue) passHolds(c Call, now int64) {
 	}
 	q.noteConflict(&c)
 	if w := c.waiting; w.generation != v.RangeState.Range.Generation {
-		w.generation, w.found = v.RangeState.Range.Generation, v.Closed
+		w.generation, w.found = v.RangeState.Range.Generation, v.Closed()
 	}
 	if read.Mode != seampb.Read_CURRENT || read.Snapshot {
 		q.seekResolve()

@@ -118,9 +118,9 @@ func (r *Reader) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.
 		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
-	case at < v.GCThreshold, !read.Confirmed && at < min(v.Closed, now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
+	case at < v.GCThreshold, !read.Confirmed && at < min(v.Closed(), now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
-	case at > max(v.Closed, now) && r.env.Peers.Future(at-wait):
+	case at > max(v.Closed(), now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
 	}
 	return 0, ""
@@ -143,12 +143,15 @@ func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint6
 	}
 	switch read.Mode {
 	case seampb.Read_AT:
-		return read.Timestamp, read.Timestamp <= v.Closed
+		return read.Timestamp, read.Timestamp <= v.Closed()
 	case seampb.Read_RECENT:
 		now, sure := r.env.Peers.Time()
-		return v.Closed, sure && max(now-v.Fresh, v.Fresh-now) <= recentAge
+		fresh := v.Fresh()
+		return v.Closed(), sure && max(now-fresh, fresh-now) <= recentAge
 	}
-	return v.Closed, v.State == lifecycle.Live && v.Serving && v.Applied >= committed && v.Closed >= r.earliestFor(read, now)
+	applied := v.Applied() // first, so that the closed timestamp covers it
+	closed := v.Closed()
+	return closed, v.State == lifecycle.Live && v.Serving && applied >= committed && closed >= r.earliestFor(read, now)
 }
 
 // oldestCurrent keeps the timestamp of a current read well inside the history,
@@ -177,15 +180,16 @@ func (r *Reader) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
 	if !v.Serving {
 		r.env.Counters.FollowerReads.Add(1)
 	}
-	closed := v.Closed
+	closed := v.Closed()
+	next := closed + 1
 	if read.Mode == seampb.Read_RECENT {
-		at, closed = now-recentAge, v.Fresh
+		at, closed = now-recentAge, v.Fresh()
 	}
 	nearClosed := closed-at < headroom && now-closed > headroom
 	if nearClosed && !read.Confirmed && r.advancing.CompareAndSwap(false, true) {
 		r.host.Post(func() {
 			r.advancing.Store(false)
-			r.queue.seekAdvance(v.Closed + 1)
+			r.queue.seekAdvance(next)
 		})
 	}
 }

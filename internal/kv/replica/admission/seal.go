@@ -20,7 +20,7 @@ import (
 // plainly no write to find. It is then a current read like any other.
 func sealed(v *lifecycle.View, read *seampb.Read) bool {
 	fix := read.Fix
-	return fix.Step == seampb.Fix_SEAL && fix.Fence == 0 && fix.Since == v.Closed && read.Timestamp <= v.Closed
+	return fix.Step == seampb.Fix_SEAL && fix.Fence == 0 && fix.Since == v.Closed() && read.Timestamp <= fix.Since
 }
 
 func (q *Queue) handleFix(c Call) {

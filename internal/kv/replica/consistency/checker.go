@@ -142,7 +142,7 @@ func (c *Checker) TakeDigest() {
 func (c *Checker) answerDigest(store uint64, q *wire.Digest) {
 	answer := c.digest
 	switch taken := answer.GetIndex() == q.Index; {
-	case c.gate.View().Applied < q.Index, taken && c.digesting != storeenv.Idle:
+	case c.gate.View().Applied() < q.Index, taken && c.digesting != storeenv.Idle:
 		return
 	case !taken:
 		answer = &wire.Digest{Index: q.Index, Missed: true}

@@ -26,43 +26,11 @@ type Gate struct {
 	state State
 }
 
-// View is a replica as its worker last published it. It is immutable.
+// View is a replica as its worker last published it. It is immutable, but for its [Progress].
+// What every read needs comes first.
 type View struct {
+	progress
 	State State
-	// RangeState is zero until the replica is initialized; Start is always known.
-	RangeState rangestate.State
-	Start      []byte
-	Applied    uint64
-	Closed     int64
-	LiveBytes  int64
-	// StoredBytes is the most that a snapshot would carry, and DataBytes the part that is not history.
-	StoredBytes, DataBytes, HistoryBytes int64
-	// Leader is a store, or 0.
-	Leader, Term uint64
-	// Members is the configuration by which the replica counts words.
-	Members *quorum.Config
-	// Unrecorded is set on a voter whose range has yet to record its incarnation (R19).
-	Unrecorded bool
-	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
-	LoggedMemberChanges uint32
-	// Halted says why the replica has stopped, if it has.
-	Halted string
-	// Latest is the descriptor as of all that is committed, if the replica is paused. Otherwise it is RangeState's.
-	Latest *seampb.Descriptor
-	// Followed is the index as of which Latest is. SplitOff are the ranges that it has shed since Applied.
-	Followed uint64
-	SplitOff []*seampb.Descriptor
-	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
-	Holds     *holds.Set
-	Decisions int
-
-	// Span is the keys that the replica owns, if it is initialized.
-	Span keys.Span
-	// Fresh is Closed, but no later than the clock was when it got there. One that
-	// was pushed ahead says nothing of how long ago the replica had news.
-	Fresh       int64
-	GCThreshold int64
-	Tombstones  mvcc.Tombstones
 	// Trusted is false until the replica has all that it may have forgotten,
 	// and once it has diverged.
 	Trusted bool
@@ -72,11 +40,41 @@ type View struct {
 	InDoubt bool
 	// FrozenDurably is set once the freeze would survive a power cut.
 	FrozenDurably bool
+	// Unrecorded is set on a voter whose range has yet to record its incarnation (R19).
+	Unrecorded bool
+	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
+	LoggedMemberChanges uint32
+	// RangeState is zero until the replica is initialized.
+	RangeState rangestate.State
+	// Leader is a store, or 0.
+	Leader, Term uint64
+	// Members is the configuration by which the replica counts words.
+	Members *quorum.Config
+	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
+	Holds     *holds.Set
+	Decisions int
+	// Span is the keys that the replica owns, if it is initialized.
+	Span        keys.Span
+	GCThreshold int64
+	Tombstones  mvcc.Tombstones
+
+	// Start is known even before the replica is initialized.
+	Start []byte
+	// Halted says why the replica has stopped, if it has.
+	Halted string
+	// Latest is the descriptor as of all that is committed, if the replica is paused. Otherwise it is RangeState's.
+	Latest *seampb.Descriptor
+	// PassedOver is how far a paused replica has followed its log. SplitOff are the ranges that it has shed since Applied.
+	PassedOver uint64
+	SplitOff   []*seampb.Descriptor
 	// Epoch counts changes of state and bounds, so a background job can tell that
 	// its pinned data is no longer the replica's.
 	Epoch     uint64
 	Snapshots uint32
 }
+
+// Followed is the index as of which Latest is.
+func (v *View) Followed() uint64 { return max(v.PassedOver, v.Applied()) }
 
 // Route returns what the view says about the range's whereabouts, or nil.
 func (v *View) Route() *seampb.Route {
