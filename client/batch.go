@@ -6,12 +6,16 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// A Batch starts operations as [Client.Go] does, but keeps those for the [Local]
-// node until Flush, and submits them together. It is for one goroutine at a time.
+// A Batch starts operations as [Client.Go] does, but may keep them until Flush. That sends them
+// together, on the caller's goroutine, and never waits for a node. It is the cheapest way to start
+// many at once. The operations remain independent. A Batch is for one goroutine at a time.
 type Batch struct {
-	c     *Client
+	c *Client
+	// reqs and calls are for the local node.
 	reqs  []*seampb.Request
 	calls batchCalls
+	// conns have the rest, and leave it to the batch to write them.
+	conns []*conn
 }
 
 // NewBatch returns an empty batch, which may be used again after each Flush.
@@ -29,15 +33,19 @@ func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 }
 
 func (b *Batch) attempt(k *call) {
-	if local := k.attemptRemote(); local != nil {
+	if local := k.attemptRemote(b); local != nil {
 		local.Tag = uint64(len(b.calls))
 		b.reqs, b.calls = append(b.reqs, local), append(b.calls, k)
 	}
 }
 
-// Flush submits what has been kept.
+// Flush sends what has been kept.
 func (b *Batch) Flush() {
-	if len(b.reqs) == 0 {
+	for _, cn := range b.conns {
+		cn.flushNow()
+	}
+	clear(b.conns)
+	if b.conns = b.conns[:0]; len(b.reqs) == 0 {
 		return
 	}
 	b.c.config.Local.Submit(b.reqs, b.calls)

@@ -24,6 +24,17 @@ type call struct {
 	mu   sync.Mutex
 	wake chan struct{} // tells a blocked caller that resp and err are set
 	callState
+	writeRoom
+}
+
+// writeRoom is what only a write's request points into. A read leaves it alone, and so out of the cache.
+type writeRoom struct {
+	write      seampb.Write
+	mutation   seampb.Mutation
+	floor      int64
+	condition  seampb.Condition
+	conditions [1]*seampb.Condition
+	requestID  [40]byte
 }
 
 type callState struct {
@@ -39,13 +50,13 @@ type callState struct {
 	heard txn.Heard
 	resp  *seampb.Response
 	err   error
+	// isOp is set if the caller takes result in place of resp.
+	isOp   bool
+	result Result
 
 	// req points into the fields after it, which saves allocating them.
 	req         seampb.Request
 	read        seampb.Read
-	write       seampb.Write
-	mutation    seampb.Mutation
-	floor       int64
 	incarnation uint64
 	branches    int
 	target      target
@@ -54,9 +65,12 @@ type callState struct {
 	covering, uncovered bool
 	// batch is the one that started it, if any.
 	batch *Batch
+	// sender is the batch that is making this attempt, and will write it. It is set only under mu.
+	sender *Batch
 
 	finished bool
 	inFlight bool
+	remote   bool // the last attempt went by a connection
 	retry    retry.State
 
 	route    *seampb.Route // by which the last attempt was sent
@@ -88,6 +102,9 @@ func (c *Client) newCall(ctx context.Context) *call {
 }
 
 func (k *call) recycle() {
+	if k.req.Read == nil {
+		k.writeRoom = writeRoom{}
+	}
 	k.callState = callState{}
 	callPool.Put(k)
 }
@@ -106,7 +123,7 @@ func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
 	w := &k.write
 	w.Key, w.Mutation, w.WantPrevious, w.Nonce = key, chain, o.wantPrevious, max(rand.Uint64(), 1)
 	if o.requestID != "" || o.date != 0 {
-		w.RequestId, w.Date = []byte(o.requestID), o.date
+		w.RequestId, w.Date = append(k.requestID[:0], o.requestID...), o.date
 	}
 	for m := chain; m != nil; m = m.Otherwise {
 		k.branches++
@@ -146,17 +163,25 @@ func (k *call) wait() (*seampb.Response, error) {
 
 // await blocks until a call that was started has ended.
 func (k *call) await() (*seampb.Response, error) {
-	select {
-	case <-k.wake:
-	case <-k.ctx.Done():
-		if err := k.abandon(); err != nil {
-			return nil, err
-		}
-		<-k.wake
+	if err := k.block(); err != nil {
+		return nil, err
 	}
 	resp, err := k.resp, k.err
 	k.recycle()
 	return resp, err
+}
+
+// block returns nil once the call has finished, or else why it was abandoned.
+func (k *call) block() error {
+	select {
+	case <-k.wake:
+	case <-k.ctx.Done():
+		if err := k.abandon(); err != nil {
+			return err
+		}
+		<-k.wake
+	}
+	return nil
 }
 
 // abandon ends the call from outside, or returns nil if it has just finished.
@@ -206,13 +231,19 @@ func (k *call) finish(resp *seampb.Response, err error) {
 		step(resp, err)
 		return
 	}
+	var result Result
+	if k.isOp {
+		if result, err = resultOf(k.req.Key(), k.branches, resp, err); resp != nil && k.remote {
+			recycleResponse(resp)
+		}
+		resp = nil
+	}
 	done := k.done
 	if done == nil {
-		k.resp, k.err = resp, err
+		k.resp, k.result, k.err = resp, result, err
 		k.wake <- struct{}{}
 		return
 	}
-	result, err := resultOf(k.req.Key(), k.branches, resp, err)
 	k.recycle()
 	done(result, err)
 }
@@ -265,15 +296,18 @@ func (k *call) giveUp(reason error) error {
 // attempt sends the request once more, or parks the call if no replica can be
 // reached.
 func (k *call) attempt() {
-	if local := k.attemptRemote(); local != nil {
+	if local := k.attemptRemote(nil); local != nil {
 		k.c.config.Local.Submit([]*seampb.Request{local}, k)
 	}
 }
 
 // attemptRemote is attempt, except that it returns a request for the local node.
-func (k *call) attemptRemote() *seampb.Request {
+// A sender, if there is one, is left to write any other.
+func (k *call) attemptRemote(sender *Batch) *seampb.Request {
 	k.mu.Lock()
+	k.sender = sender
 	local, failure, err := k.send()
+	k.sender = nil
 	k.mu.Unlock()
 	switch {
 	case err != nil:
@@ -307,7 +341,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 		k.prepareTxn()
 	}
 	k.inFlight, k.read.Witnessed = true, false
-	if n.local {
+	if k.remote = !n.local; n.local {
 		return k.req.CloneVT(), nil, nil
 	}
 	if failure = k.sendTo(n); failure == errHeld {

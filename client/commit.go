@@ -146,7 +146,7 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 		if leg.Total, leg.Found = got.Total, got.Before != nil; leg.Found {
 			leg.Item = itemOf(step.Key, got.Before)
 		}
-		if leg.Items = appendItems(nil, got.Items); got.ValueOmitted {
+		if leg.Items = itemsOf(got.Items); got.ValueOmitted {
 			unread = append(unread, unreadLeg{legs[i], step})
 		}
 	}

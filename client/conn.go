@@ -34,7 +34,7 @@ const (
 //
 // Callers encode their requests straight into the next batch. The writer sends
 // whatever has gathered while it was busy, so batches grow with the load and no
-// request waits for a timer.
+// request waits for a timer. A [Batch] does the writer's work itself.
 type conn struct {
 	n      *node
 	ctx    context.Context
@@ -51,6 +51,8 @@ type conn struct {
 	full    [][]byte // closed batches
 	batch   []byte   // the open one
 	queued  int      // bytes in both
+	woken   bool     // the writer will take them
+	sender  *Batch   // the last that has promised to
 	windows shares
 	watch   watch
 
@@ -96,10 +98,10 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 		window.held = append(window.held, k)
 		cn.watch.expect()
 		return errHeld
-	case cn.queued+size > maxQueueBytes:
+	case cn.unsent()+size > maxQueueBytes:
 		return errQueueFull
 	}
-	cn.encode(requestsField, &k.req, size)
+	cn.encode(requestsField, &k.req, size, k.sender)
 	cn.pending[k.req.Tag] = k
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
@@ -110,13 +112,25 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	return nil
 }
 
-// encode runs under mu, and adds a message to the next batch.
-func (cn *conn) encode(field protowire.Number, m frame.Message, size int) {
-	switch {
-	case cn.queued == 0:
-		cn.wakeWriter()
-	case len(cn.batch)+size > maxBatchBytes:
+// unsent runs under mu, and returns how many bytes the kernel has yet to be given.
+func (cn *conn) unsent() int {
+	if !cn.open {
+		return cn.queued
+	}
+	return cn.queued + cn.link.socket.Unsent()
+}
+
+// encode runs under mu, and adds a message to the next batch. The sender, or else the writer, will write it.
+func (cn *conn) encode(field protowire.Number, m frame.Message, size int, sender *Batch) {
+	if len(cn.batch) > 0 && len(cn.batch)+size > maxBatchBytes {
 		cn.full, cn.batch = append(cn.full, cn.batch), nil
+	}
+	switch {
+	case cn.woken:
+	case sender == nil || !cn.open || len(cn.full) > 0:
+		cn.wakeWriter()
+	case cn.sender != sender:
+		cn.sender, sender.conns = sender, append(sender.conns, cn)
 	}
 	b := protowire.AppendTag(cn.batch, field, protowire.BytesType)
 	b = protowire.AppendVarint(b, uint64(size))
@@ -127,7 +141,9 @@ func (cn *conn) encode(field protowire.Number, m frame.Message, size int) {
 	cn.watch.expect()
 }
 
+// wakeWriter runs under mu.
 func (cn *conn) wakeWriter() {
+	cn.woken = true
 	select {
 	case cn.work <- struct{}{}:
 	default:
@@ -163,8 +179,7 @@ func (cn *conn) handshake() error {
 	}
 	accepted.Store(true)
 	sent := c.mono()
-	link.send(nil)
-	pong, err := link.receive()
+	pong, err := link.greet()
 	roundTrip := c.mono() - sent
 	if err == nil {
 		err = cn.n.checkSeconded(cn.ctx, pong)
@@ -194,7 +209,6 @@ func (cn *conn) handshake() error {
 }
 
 func (cn *conn) write() {
-	var batch []byte
 	for {
 		select {
 		case <-cn.work:
@@ -203,30 +217,49 @@ func (cn *conn) write() {
 		}
 		// Callers that are ready to run add to the batch first.
 		runtime.Gosched()
-		cn.mu.Lock()
-		full, ping := cn.full, cn.watch.takePing()
-		batch, cn.batch, cn.full, cn.queued = cn.batch, batch[:0], nil, 0
-		cn.mu.Unlock()
-		if ping {
-			cn.link.send(nil)
-		}
-		for _, b := range full {
-			cn.link.send(b)
-		}
-		if len(batch) > 0 {
-			cn.link.send(batch)
-		}
-		if cap(batch) > 2*maxBatchBytes {
-			batch = nil
-		}
+		cn.link.sending.Lock()
+		cn.flush()
+	}
+}
+
+// flushNow writes what has gathered, unless that would mean waiting for the link.
+func (cn *conn) flushNow() {
+	if cn.link.sending.TryLock() {
+		cn.flush()
+		return
+	}
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.wakeWriter()
+}
+
+// flush writes what has gathered, and releases link.sending, which keeps the batches in order.
+func (cn *conn) flush() {
+	l := cn.link
+	defer l.sending.Unlock()
+	cn.mu.Lock()
+	full, batch, ping := cn.full, cn.batch, cn.watch.takePing()
+	cn.batch, cn.full, cn.queued, cn.woken, cn.sender = l.spare, nil, 0, false, nil
+	cn.mu.Unlock()
+	if ping {
+		l.send(nil)
+	}
+	for _, b := range full {
+		l.send(b)
+	}
+	if len(batch) > 0 {
+		l.send(batch)
+	}
+	if l.spare = batch[:0]; cap(batch) > 2*maxBatchBytes {
+		l.spare = nil
 	}
 }
 
 func (cn *conn) read() error {
 	var calls []*call
 	var askers []*inquiry
-	for {
-		batch, err := cn.link.receive()
+	for batch := new(seampb.ResponseBatch); ; {
+		err := cn.link.receive(batch)
 		if err != nil {
 			return err
 		}
@@ -253,6 +286,7 @@ func (cn *conn) read() error {
 		}
 		clear(askers)
 		clear(calls)
+		clear(batch.Responses)
 		calls = calls[:0]
 	}
 }
@@ -269,7 +303,7 @@ func deliver(calls []*call, responses []*seampb.Response) {
 			steps++
 		}
 		if steps == stepGroup && i+1 < len(responses) {
-			go deliver(slices.Clone(calls[first:i+1]), responses[first:i+1])
+			go deliver(slices.Clone(calls[first:i+1]), slices.Clone(responses[first:i+1]))
 			first, steps = i+1, 0
 		}
 	}

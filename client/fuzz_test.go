@@ -8,20 +8,29 @@ import (
 	"net"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
-// FuzzLink checks that no frame from a node can crash or block the reader.
+// FuzzLink checks that no frame from a node can crash or block the reader, and that it decodes as protobuf does.
 func FuzzLink(f *testing.F) {
 	batch, _ := (&seampb.ResponseBatch{Responses: []*seampb.Response{{Tag: 1, Item: &seampb.Item{Value: []byte("v")}}}, Now: 1}).MarshalVT()
 	f.Add(byte(frame.Batch), batch)
 	f.Add(byte(frame.Routes), []byte{})
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
 		l := &link{in: bufio.NewReader(bytes.NewReader(frame.Kind(kind).Append(nil, frame.Bytes(data))))}
-		if batch, err := l.receive(); err == nil && (batch == nil || frame.Kind(kind) != frame.Batch) {
-			t.Errorf("a frame of kind %d gave %v", kind, batch)
+		got, want := new(seampb.ResponseBatch), new(seampb.ResponseBatch)
+		if l.receive(got) != nil {
+			return
+		}
+		if frame.Kind(kind) != frame.Batch || want.UnmarshalVT(data) != nil || !proto.Equal(got, want) {
+			t.Errorf("a frame of kind %d gave %v, not %v", kind, got, want)
+		}
+		for _, resp := range got.Responses {
+			recycleResponse(resp)
 		}
 	})
 }

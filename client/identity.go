@@ -74,8 +74,7 @@ func (c *Client) ping(ctx context.Context, addr string) *seampb.ResponseBatch {
 	if err != nil {
 		return nil
 	}
-	link.send(nil)
-	pong, err := link.receive()
+	pong, err := link.greet()
 	if err != nil {
 		return nil
 	}

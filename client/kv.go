@@ -51,7 +51,18 @@ type Op struct {
 	delta int64
 	chain *seampb.Mutation
 	write WriteOption
+	// needs is a condition beside write's, which is kept apart so that it takes no memory of its own.
+	needs need
+	old   []byte
 }
+
+type need uint8
+
+const (
+	needsNothing need = iota
+	needsOld
+	needsAbsence
+)
 
 // OpGet is [Client.Get] as an Op.
 func OpGet(key []byte, options ...ReadOption) Op {
@@ -76,16 +87,14 @@ func OpAdd(key []byte, delta int64, options ...WriteOption) Op {
 // OpCompareAndSwap is [Client.CompareAndSwap] as an Op.
 func OpCompareAndSwap(key, old, value []byte, options ...WriteOption) Op {
 	op := OpPut(key, value, options...)
-	op.write.conditions = append(op.write.conditions, ValueIs(old))
+	op.needs, op.old = needsOld, old
 	return op
 }
-
-var isAbsent = VersionIs(0)
 
 // OpPutIfAbsent is [Client.PutIfAbsent] as an Op.
 func OpPutIfAbsent(key, value []byte, options ...WriteOption) Op {
 	op := OpPut(key, value, options...)
-	op.write.conditions = append(op.write.conditions, isAbsent)
+	op.needs = needsAbsence
 	return op
 }
 
@@ -143,13 +152,17 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	}
 	k := c.newCall(ctx)
 	op.fill(k)
-	branches := k.branches
-	resp, err := k.wait()
-	return resultOf(op.key, branches, resp, err)
+	k.start()
+	if err := k.block(); err != nil {
+		return Result{}, err
+	}
+	result, err := k.result, k.err
+	k.recycle()
+	return result, err
 }
 
 // Go starts an operation and returns at once; done is called exactly once with
-// its result. It is the cheapest way to keep many operations in flight.
+// its result. It is the cheapest way to keep many operations in flight; see also [Batch].
 //
 // done may run on any goroutine, even before Go returns. It holds up other
 // results, so it must not block, but it may call Go. The operation's slices
@@ -205,7 +218,7 @@ func (op *Op) lacksCondition() bool {
 
 // fill makes the operation k's request.
 func (op *Op) fill(k *call) {
-	if op.isRead {
+	if k.isOp = true; op.isRead {
 		k.setRead(op.key, seampb.Read_GET, op.read)
 		return
 	}
@@ -215,6 +228,12 @@ func (op *Op) fill(k *call) {
 		chain.Kind, chain.Value, chain.Delta, chain.Conditions = op.kind, op.value, op.delta, op.write.conditions
 		if op.write.hasFloor {
 			k.floor, chain.Floor = op.write.floor, &k.floor
+		}
+		if op.needs != needsNothing {
+			if k.condition.Value = op.old; op.needs == needsAbsence {
+				k.condition.Target = seampb.Condition_VERSION
+			}
+			chain.Conditions = append(append(k.conditions[:0], op.write.conditions...), &k.condition)
 		}
 	}
 	k.setWrite(op.key, chain, op.write)

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/net/frame"
+	"github.com/seamkv/seam/internal/net/socket"
 )
 
 const (
@@ -33,13 +34,15 @@ var (
 const useTCP = "this client does not speak HTTP or gRPC, so any proxy on the way must pass plain TCP"
 
 // A link carries frames to one node and back; journal/client.md says why it is not
-// a gRPC stream. One goroutine receives.
+// a gRPC stream. One goroutine receives. A write never waits.
 type link struct {
-	nc net.Conn
-	in *bufio.Reader
+	nc     net.Conn
+	socket *socket.Conn // under nc
+	in     *bufio.Reader
 
 	sending sync.Mutex
 	out     []byte
+	spare   []byte // for the next batch but one
 	batch   numberedBatch
 	// asked has those who wait for routes, in the order in which they asked.
 	asked chan chan *seampb.RoutesResponse
@@ -52,13 +55,14 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { raw.Close() })
-	nc := raw
+	under := socket.Wrap(raw)
+	nc := net.Conn(under)
 	if config := c.config.TLS; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
 			config.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		secure := tls.Client(raw, config)
+		secure := tls.Client(under, config)
 		if err := secure.Handshake(); err != nil {
 			return nil, err
 		}
@@ -66,8 +70,9 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 			go hangUpIfDistrusted(ctx, secure, config.VerifyConnection)
 		}
 	}
+	under.MakeEager()
 	return &link{
-		nc: nc, in: bufio.NewReaderSize(nc, readBuffer), out: append([]byte(frame.ClientMagic), frame.ClientVersion),
+		nc: nc, socket: under, in: bufio.NewReaderSize(nc, readBuffer), out: append([]byte(frame.ClientMagic), frame.ClientVersion),
 		asked: make(chan chan *seampb.RoutesResponse, 64),
 	}, nil
 }
@@ -83,11 +88,16 @@ func hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify func(tls.Con
 	}
 }
 
-// send writes an encoded RequestBatch, and does not keep it. A failure is left to
+// greet pings a link that nobody else has yet, and returns the answer.
+func (l *link) greet() (*seampb.ResponseBatch, error) {
+	l.send(nil)
+	pong := new(seampb.ResponseBatch)
+	return pong, l.receive(pong)
+}
+
+// send runs under sending. It writes an encoded RequestBatch, and does not keep it. A failure is left to
 // receive, which learns the reason.
 func (l *link) send(batch []byte) {
-	l.sending.Lock()
-	defer l.sending.Unlock()
 	l.batch.requests = batch
 	l.batch.Sequence++
 	l.write(frame.Batch, &l.batch)
@@ -126,26 +136,26 @@ func (l *link) askRoutes(lifetime context.Context, req *seampb.RoutesRequest, an
 	}
 }
 
-func (l *link) receive() (*seampb.ResponseBatch, error) {
+// receive puts the next batch in the place of the last.
+func (l *link) receive(batch *seampb.ResponseBatch) error {
 	for {
 		body, err := frame.Read(l.in, maxResponseBytes)
 		if errors.Is(err, io.EOF) {
-			return nil, errHungUp
+			return errHungUp
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		switch kind, data := frame.Cut(body); kind {
 		case frame.Batch:
-			batch := new(seampb.ResponseBatch)
-			return batch, batch.UnmarshalVT(data)
+			return decodeBatch(batch, data)
 		case frame.Routes:
 			if err := l.takeRoutes(data); err != nil {
-				return nil, err
+				return err
 			}
 		case frame.Farewell:
-			return nil, errors.New(string(data))
+			return errors.New(string(data))
 		default:
-			return nil, fmt.Errorf("a frame of unknown kind %d", kind)
+			return fmt.Errorf("a frame of unknown kind %d", kind)
 		}
 	}
 }

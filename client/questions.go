@@ -37,10 +37,10 @@ type asking struct {
 }
 
 // ask sends a question, and reports whether it could.
-func (cn *conn) ask(q *inquiry) bool {
+func (cn *conn) ask(q *inquiry, sender *Batch) bool {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	if cn.closed != nil || !cn.open || cn.queued >= maxQueueBytes {
+	if cn.closed != nil || !cn.open || cn.unsent() >= maxQueueBytes {
 		return false
 	}
 	qs, now := &cn.questions, cn.n.c.mono()
@@ -48,7 +48,7 @@ func (cn *conn) ask(q *inquiry) bool {
 		qs.owedSince.Store(int64(now))
 	}
 	qs.last.Tag, qs.last.Range = qs.last.Tag+1, q.rangeID
-	cn.encode(questionsField, &qs.last, qs.last.SizeVT())
+	cn.encode(questionsField, &qs.last, qs.last.SizeVT(), sender)
 	return true
 }
 

@@ -33,9 +33,10 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOpt
 	if err != nil {
 		return page, err
 	}
-	s.Begin = func() { page.Items = page.Items[:0] }
+	var parts [][]*seampb.Item
+	s.Begin = func() { parts = nil }
 	s.Take = func(resp *seampb.Response) bool {
-		page.Items = appendItems(page.Items, resp.Items)
+		parts = append(parts, resp.Items)
 		return true
 	}
 	limit := o.limit
@@ -46,7 +47,7 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOpt
 	if err := s.Run(); err != nil {
 		return Page{}, err
 	}
-	page.Timestamp = s.Timestamp
+	page.Items, page.Timestamp = itemsOf(parts...), s.Timestamp
 	if limit > 0 && len(page.Items) > limit {
 		page.Items, page.More, page.Next = page.Items[:limit], true, page.Items[limit].Key
 	}
@@ -92,7 +93,7 @@ func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOp
 				items = items[:min(len(items), s.Want-yielded)]
 			}
 			yielded += len(items)
-			return len(items) == 0 || yield(Page{Items: appendItems(nil, items), Timestamp: s.Timestamp}, nil)
+			return len(items) == 0 || yield(Page{Items: itemsOf(items), Timestamp: s.Timestamp}, nil)
 		}
 		if err := s.Run(); err != nil {
 			yield(Page{}, err)
@@ -118,10 +119,16 @@ func (c *Client) Iterate(ctx context.Context, start, end []byte, options ...Read
 	}
 }
 
-func appendItems(items []Item, more []*seampb.Item) []Item {
-	items = slices.Grow(items, len(more))
-	for _, item := range more {
-		items = append(items, itemOf(item.Key, item))
+func itemsOf(parts ...[]*seampb.Item) (items []Item) {
+	count := 0
+	for _, part := range parts {
+		count += len(part)
+	}
+	items = slices.Grow(items, count)
+	for _, part := range parts {
+		for _, item := range part {
+			items = append(items, itemOf(item.Key, item))
+		}
 	}
 	return items
 }

@@ -25,7 +25,7 @@ func (k *call) spill() {
 		return
 	}
 	w := k.req.Write.CloneVT() // a caller that leaves takes its memory back
-	k.inFlight = true
+	k.inFlight, k.remote = true, false
 	k.mu.Unlock()
 
 	k.learnFromSuccess()

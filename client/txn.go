@@ -56,7 +56,7 @@ func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
 
 // PutIfAbsent creates a key, on the condition that it does not exist.
 func (t *Txn) PutIfAbsent(key, value []byte, options ...WriteOption) *Txn {
-	return t.Put(key, value, append(slices.Clip(options), If(isAbsent))...)
+	return t.Put(key, value, append(slices.Clip(options), If(VersionIs(0)))...)
 }
 
 // Delete removes a key.

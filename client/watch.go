@@ -138,7 +138,9 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		w.timer.Reset(idleTimeout)
 		return nil, nil, nil
 	}
-	w.timer.Reset(checkEvery)
+	if w.timer.Reset(checkEvery); cn.queued > 0 {
+		cn.wakeWriter() // a Batch may be slow to flush
+	}
 	now := cn.n.c.mono()
 	if !w.delivering.Load() {
 		w.quiet += checkEvery

@@ -70,7 +70,7 @@ func (k *call) sendTo(n *node) *seampb.Error {
 		return failure
 	}
 	for _, voter := range voters {
-		q.ask(voter)
+		q.ask(voter, k.sender)
 	}
 	return nil
 }
@@ -112,8 +112,8 @@ func (n *node) wordDelay(now time.Duration) (delay time.Duration, ok bool) {
 }
 
 // ask follows the tally's Asked. Its caller may hold the call's lock, so a failure comes by another goroutine.
-func (q *inquiry) ask(n *node) {
-	if !n.connection().ask(q) {
+func (q *inquiry) ask(n *node, sender *Batch) {
+	if !n.connection().ask(q, sender) {
 		go q.heard(nil)
 	}
 }
@@ -190,7 +190,7 @@ func (q *inquiry) moveOn() {
 		q.giveUpIn(secondPatience * q.patience)
 		q.mu.Unlock()
 		for _, spare := range spares {
-			q.ask(spare)
+			q.ask(spare, nil)
 		}
 	}
 }

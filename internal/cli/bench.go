@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"runtime"
+	"runtime/pprof"
 	"strings"
 	"time"
 
@@ -51,6 +54,7 @@ func newBench() *cobra.Command {
 func newLedger() *cobra.Command {
 	cfg, api, clients := ledger.Default(), "native", 0
 	var eachSecond bool
+	var profile string
 	cmd := clientCommand(&cobra.Command{
 		Use:     "ledger",
 		Short:   "Run a payments ledger's traffic, and check every answer",
@@ -73,6 +77,9 @@ func newLedger() *cobra.Command {
 		if cfg.Progress = showProgress(s.err); eachSecond {
 			cfg.Progress = showSeconds(s.err)
 		}
+		if profile != "" {
+			cfg.Progress = profileTraffic(profile, cfg.Progress, s.err)
+		}
 		report, err := ledger.Target{Endpoints: s.endpoints, TLS: s.tls, Etcd: api == "etcd", Clients: clients}.Run(ctx, cfg)
 		if isTerminal(s.err) {
 			fmt.Fprint(s.err, "\r\x1b[K")
@@ -91,7 +98,35 @@ func newLedger() *cobra.Command {
 	// --each-second shows when a stall fell, and whether the driver stalled too. It is off by default, as it replaces
 	// the progress. Give it to trace a tail. No gain was measured (journal/etcd-write-tail.md).
 	cmd.Flags().BoolVar(&eachSecond, "each-second", false, "in place of the progress, print each second's Unix time, requests, and p99 in ms of writes, current reads, follower reads and the driver's own lag")
+	// --profile shows where the client and the driver spend their time. It is off by default, as it writes files.
+	// Give it if the driver is short of CPU. It has no gain of its own (journal/client-cost.md).
+	cmd.Flags().StringVar(&profile, "profile", "", "write the driver's own profiles of the traffic to `NAME`.cpu and NAME.allocs")
 	return cmd
+}
+
+// profileTraffic follows a run's phases, to profile its traffic alone. A failure does not spoil the run.
+func profileTraffic(name string, show func(ledger.Progress), complaints io.Writer) func(ledger.Progress) {
+	var cpu bytes.Buffer
+	var last ledger.Phase
+	rate := runtime.MemProfileRate
+	runtime.MemProfileRate = 0
+	return func(p ledger.Progress) {
+		var err error
+		switch show(p); {
+		case p.Phase == last:
+		case p.Phase == ledger.Running:
+			runtime.MemProfileRate, err = rate, pprof.StartCPUProfile(&cpu)
+		case last == ledger.Running:
+			pprof.StopCPUProfile()
+			runtime.GC()
+			var allocs bytes.Buffer
+			err = errors.Join(pprof.Lookup("allocs").WriteTo(&allocs, 0),
+				os.WriteFile(name+".cpu", cpu.Bytes(), 0o644), os.WriteFile(name+".allocs", allocs.Bytes(), 0o644))
+		}
+		if last = p.Phase; err != nil {
+			fmt.Fprintln(complaints, "no profile:", err)
+		}
+	}
 }
 
 func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {

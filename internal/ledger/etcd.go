@@ -125,7 +125,13 @@ func (e *etcdStore) read(ctx context.Context, key []byte, at int64, opts ...clie
 	}
 }
 
-// Send implements Store. A write that may have been applied is not sent again.
+// Sender implements Store.
+func (e *etcdStore) Sender(int) Sender { return e }
+
+// Flush implements Sender.
+func (e *etcdStore) Flush() {}
+
+// Send implements Sender. A write that may have been applied is not sent again.
 func (e *etcdStore) Send(req *Request, done func(Result)) {
 	if req.Kind == Add {
 		e.add(pendingAdd{req, done})
@@ -183,7 +189,7 @@ func onlyItem(kvs []*mvccpb.KeyValue) Item {
 }
 
 func (e *etcdStore) add(a pendingAdd) {
-	key := string(a.Key)
+	key, guess := string(a.Key), a.Guess
 	e.mu.Lock()
 	waiting, busy := e.adds[key]
 	e.adds[key] = append(waiting, a)
@@ -192,7 +198,6 @@ func (e *etcdStore) add(a pendingAdd) {
 		return
 	}
 	e.callers.run(func() {
-		guess := a.Guess
 		for batch := e.takeAdds(key); len(batch) > 0; batch = e.takeAdds(key) {
 			res := e.addAll(key, guess, batch)
 			guess = max(guess, res.Total)

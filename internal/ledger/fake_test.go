@@ -55,7 +55,13 @@ func (f *fake) commits(fault string, key []byte) bool {
 
 func delay() { time.Sleep(rand.N(4 * time.Millisecond)) }
 
-func (f *fake) Send(req *Request, done func(Result)) {
+func (f *fake) Sender(int) Sender { return f }
+
+func (f *fake) Flush() {}
+
+func (f *fake) Send(sent *Request, done func(Result)) {
+	req := new(*sent) // it may be applied after done
+	req.Key, req.Value, req.Expect = bytes.Clone(req.Key), bytes.Clone(req.Value), bytes.Clone(req.Expect)
 	go func() {
 		delay()
 		f.mu.Lock()

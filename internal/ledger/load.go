@@ -146,13 +146,14 @@ func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
 	text := make([]byte, 0, n*(keyRoom+valueRoom))
 	var all sync.WaitGroup
 	all.Add(int(n))
+	sender := r.store.Sender(int(mix(uint64(from)) >> 40))
 	for i := range reqs {
 		req, k := &reqs[i], oracle.NewKey(family, from+int64(i))
 		key := r.layout.appendKey(text, k)
 		value := r.layout.appendValue(key[len(key):], k, 0)
 		text = value[len(value):]
-		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline, Sender: int(mix(uint64(from)) >> 40)}
-		r.store.Send(req, func(res Result) {
+		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline}
+		sender.Send(req, func(res Result) {
 			if errs[i] = res.Err; res.Refused && !bytes.Equal(res.Item.Value, req.Value) {
 				r.judge(req.Key, errors.New("a new key could not be inserted"))
 			}
@@ -160,6 +161,7 @@ func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
 			all.Done()
 		})
 	}
+	sender.Flush()
 	all.Wait()
 	for _, err := range errs {
 		if err != nil {

@@ -70,6 +70,13 @@ func newTally() *tally {
 	return t
 }
 
+func (t *tally) reset() {
+	for _, h := range t.micros {
+		h.Reset()
+	}
+	*t = tally{micros: t.micros}
+}
+
 func (t *tally) record(c class, d time.Duration) {
 	_ = t.micros[c].RecordValue(min(d.Microseconds(), longest)) // fails only out of range
 }
@@ -103,14 +110,15 @@ type monitor struct {
 	stopShowing func()
 
 	// These belong to the goroutine that shows progress, while there is one.
-	phase       Phase
-	work, shown int64
-	began, last time.Duration
-	lanes       []*lane
-	total       *tally
-	minutes     []Latencies // the total as it stood at the end of each minute of traffic
-	period      *tally      // since the last of the periods ended
-	periods     []Latencies
+	phase         Phase
+	work, shown   int64
+	began, last   time.Duration
+	lanes         []*lane
+	total         *tally
+	minutes       []Latencies // the total as it stood at the end of each minute of traffic
+	period        *tally      // since the last of the periods ended
+	periods       []Latencies
+	recent, empty *tally // collect's
 }
 
 // begin starts a phase. The work of Running is its duration.
@@ -137,7 +145,8 @@ func (m *monitor) show() {
 	}
 	if m.phase == Running && r.Period > 0 {
 		if m.period.add(recent); (now - m.began).Round(time.Second) >= time.Duration(len(m.periods)+1)*r.Period {
-			m.periods, m.period = append(m.periods, m.period.latencies()), newTally()
+			m.periods = append(m.periods, m.period.latencies())
+			m.period.reset()
 		}
 	}
 	if r.Progress == nil {
@@ -160,18 +169,18 @@ func (m *monitor) show() {
 	r.Progress(p)
 }
 
-// collect moves the lanes' measurements into the total, and returns them.
+// collect moves the lanes' measurements into the total, and returns them until it is called again.
 func (m *monitor) collect() *tally {
-	recent := newTally()
+	m.recent.reset()
 	for _, l := range m.lanes {
-		t := newTally()
 		l.mu.Lock()
-		t, l.tally = l.tally, t
+		m.empty, l.tally = l.tally, m.empty
 		l.mu.Unlock()
-		recent.add(t)
+		m.recent.add(m.empty)
+		m.empty.reset()
 	}
-	m.total.add(recent)
-	return recent
+	m.total.add(m.recent)
+	return m.recent
 }
 
 // result ends the phase of traffic, and returns all its measurements.

@@ -14,10 +14,15 @@ type native struct {
 	clients []*client.Client
 }
 
-// Send implements Store.
-func (n native) Send(req *Request, done func(Result)) {
+// Sender implements Store.
+func (n native) Sender(number int) Sender { return batch{n.clients[number%len(n.clients)].NewBatch()} }
+
+type batch struct{ *client.Batch }
+
+// Send implements Sender.
+func (b batch) Send(req *Request, done func(Result)) {
 	var op client.Op
-	c, id := n.clients[req.Sender%len(n.clients)], client.RequestID(req.ID)
+	id := client.RequestID(req.ID)
 	switch {
 	case req.Kind == Get && req.At == 0:
 		op = client.OpGet(req.Key)
@@ -32,16 +37,21 @@ func (n native) Send(req *Request, done func(Result)) {
 	default:
 		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious(), id)
 	}
-	c.Go(context.Background(), op, func(r client.Result, err error) {
-		res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
-		if r.ByFollower {
-			res.Source = Follower
-		}
-		if res.Refused = errors.Is(err, client.ErrConditionFailed); !res.Refused {
-			res.Err, res.Unknown = err, errors.Is(err, client.ErrUnknownOutcome)
-		}
-		done(res)
-	})
+	if req.done = done; req.answered == nil {
+		req.answered = req.translate
+	}
+	b.Go(context.Background(), op, req.answered)
+}
+
+func (req *Request) translate(r client.Result, err error) {
+	res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
+	if r.ByFollower {
+		res.Source = Follower
+	}
+	if res.Refused = errors.Is(err, client.ErrConditionFailed); !res.Refused {
+		res.Err, res.Unknown = err, errors.Is(err, client.ErrUnknownOutcome)
+	}
+	req.done(res)
 }
 
 // Scan implements Store.

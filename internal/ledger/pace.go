@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,13 +16,17 @@ import (
 
 const (
 	// laneRate is the most requests a second that one lane is given, if there
-	// are cores for more lanes.
-	laneRate = 50_000
+	// are cores for more lanes. Each lane costs its own wake-ups and writes, whatever its rate.
+	laneRate = 200_000
+	// longestBurst is how many requests a lane sends at most before it flushes them.
+	longestBurst = 256
 	// nap is the shortest sleep. At high rates a lane wakes this often and sends
 	// what fell due meanwhile. The wait counts as latency.
 	nap = 400 * time.Microsecond
 	// maxOpen bounds a lane's requests in flight, and so the driver's memory.
 	maxOpen = 1 << 19
+	// mostSpare bounds the ops that a lane keeps after a stall.
+	mostSpare = 1 << 13
 )
 
 var errBacklog = errors.New("not sent, because too many earlier requests were unanswered")
@@ -29,20 +34,25 @@ var errBacklog = errors.New("not sent, because too many earlier requests were un
 // lane is one goroutine's part of the traffic.
 type lane struct {
 	*run
-	index    int
-	rand     *rand.Rand
-	rate     float64 // over all shards; 0 in a closed loop
-	hot      bool    // it only adds to the house account
-	accounts zipf.Zipf
-	named    int64 // how many request IDs it has made
-	end      time.Duration
-	slots    chan struct{} // in a closed loop, holds a token for each request in flight
-	pending  sync.WaitGroup
+	index     int
+	rand      *rand.Rand
+	rate      float64 // over all shards; 0 in a closed loop
+	hot       bool    // it only adds to the house account
+	accounts  zipf.Zipf
+	named     int64 // how many request IDs it has made
+	end       time.Duration
+	slots     chan struct{} // in a closed loop, holds a token for each request in flight
+	sender    Sender
+	unflushed int
+	spare     []*op
 
-	mu    sync.Mutex
-	open  map[int64]int // requests in flight, by the second in which they began
-	count int           // their sum
-	tally *tally        // since the monitor last collected it
+	_       [64]byte // the goroutines that take answers use the rest
+	pending sync.WaitGroup
+	mu      sync.Mutex
+	open    []int  // requests in flight, by the second of the run in which they began
+	count   int    // their sum
+	tally   *tally // since the monitor last collected it
+	ended   []*op  // to become spare
 }
 
 // drive runs the traffic and the archival, and reports on them.
@@ -74,6 +84,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 			} else {
 				l.openLoop(sending, start)
 			}
+			l.flush()
 			l.pending.Wait()
 		})
 	}
@@ -94,17 +105,21 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	report.Minutes, report.Periods = r.monitor.minutes, r.monitor.periods
 }
 
-func (r *run) newLanes(end time.Duration) []*lane {
-	n := min(runtime.GOMAXPROCS(0)*3/4, r.Concurrency/64)
-	if r.Rate > 0 {
-		n = min(runtime.GOMAXPROCS(0)*3/4, int(r.Rate/float64(r.Shards)/laneRate)+1)
+// lanes returns how many share the traffic. Most of the cores are left to take the answers.
+func (c Config) lanes() int {
+	if c.Rate == 0 {
+		return max(1, min(runtime.GOMAXPROCS(0)/4, c.Concurrency/64))
 	}
-	n = max(1, n)
+	return max(1, min(runtime.GOMAXPROCS(0)/2, int(c.Rate/float64(c.Shards)/laneRate)+1))
+}
+
+func (r *run) newLanes(end time.Duration) []*lane {
+	n := r.lanes()
 	var lanes []*lane
 	add := func(rate float64) *lane {
 		i := len(lanes)
 		lanes = append(lanes, &lane{
-			run: r, index: i, rate: rate, end: end, open: map[int64]int{}, tally: newTally(),
+			run: r, index: i, rate: rate, end: end, sender: r.store.Sender(i), tally: newTally(),
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(int(r.layout.driver())<<16+i)))),
 			accounts: zipf.New(r.Accounts, r.Skew, r.layout.seed),
 		})
@@ -125,9 +140,10 @@ func (r *run) newLanes(end time.Duration) []*lane {
 func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 	alarm := sleep.NewAlarm()
 	defer alarm.Close()
-	o, now := new(op), start
+	o, now := l.newOp(), start
 	for next := float64(start); ; {
 		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
+			l.flush()
 			sleep.For(ctx, l.end-l.now())
 			return
 		}
@@ -136,27 +152,31 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 		}
 		due := time.Duration(next)
 		for ; due > now && ctx.Err() == nil; now = l.now() {
-			if wait := due - l.now(); wait > 0 {
-				alarm.Sleep(min(max(wait, nap), 100*time.Millisecond))
+			if now = l.now(); due > now {
+				l.flush()
+				alarm.Sleep(min(max(due-l.now(), nap), 100*time.Millisecond))
 			}
 		}
 		if ctx.Err() != nil {
 			return
 		}
 		l.send(o, due)
-		o = new(op)
+		o = l.newOp()
 	}
 }
 
 // closedLoop sends a request whenever one has ended.
 func (l *lane) closedLoop(ctx context.Context) {
 	for ctx.Err() == nil {
+		if len(l.slots) == cap(l.slots) {
+			l.flush()
+		}
 		l.slots <- struct{}{}
 		now := l.now()
 		if now >= l.end {
 			return
 		}
-		o := new(op)
+		o := l.newOp()
 		for !l.choose(o) {
 		}
 		l.send(o, now)
@@ -170,6 +190,12 @@ func (l *lane) admit(o *op) (now time.Duration, err error) {
 	defer l.mu.Unlock()
 	now = l.now() // under the lock, so that settle cannot overlook the request
 	o.second = int64(now / time.Second)
+	for int(o.second) >= len(l.open) {
+		l.open = append(l.open, 0)
+	}
+	if len(l.spare) == 0 {
+		l.spare, l.ended = l.ended, l.spare
+	}
 	l.open[o.second]++
 	l.count++
 	l.tally.record(sendLag, now-o.due)
@@ -188,9 +214,7 @@ func (l *lane) finish(o *op, err error) {
 		took = max(took, l.Timeout)
 	}
 	l.mu.Lock()
-	if l.open[o.second]--; l.open[o.second] == 0 {
-		delete(l.open, o.second)
-	}
+	l.open[o.second]--
 	l.count--
 	l.tally.record(o.class, took)
 	if o.popular && o.class != followerRead {
@@ -204,6 +228,9 @@ func (l *lane) finish(o *op, err error) {
 	if err == nil && o.class == followerRead {
 		l.tally.answers[o.source]++
 	}
+	if len(l.ended) < mostSpare {
+		l.ended = append(l.ended, o)
+	}
 	l.mu.Unlock()
 	if l.slots != nil {
 		<-l.slots
@@ -216,7 +243,7 @@ func (r *run) settle(lanes []*lane) {
 	oldest := r.now()
 	for _, l := range lanes {
 		l.mu.Lock()
-		for second := range l.open {
+		if second := slices.IndexFunc(l.open, func(n int) bool { return n > 0 }); second >= 0 {
 			oldest = min(oldest, time.Duration(second)*time.Second)
 		}
 		l.mu.Unlock()

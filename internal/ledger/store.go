@@ -3,20 +3,29 @@ package ledger
 import (
 	"context"
 	"time"
+
+	"github.com/seamkv/seam/client"
 )
 
 // Store is what the ledger needs of the system under test. Its timestamps need
 // only order each key's versions, and name states that can be read later: etcd's
 // revisions will do.
 type Store interface {
-	// Send starts a request, and calls done once, from any goroutine, soon after
-	// its deadline at the latest.
-	Send(req *Request, done func(Result))
+	// Sender returns a way for one goroutine to send. Those of different numbers may have connections of their own.
+	Sender(number int) Sender
 	// Scan returns all of a span as it was at a timestamp. If at is 0, any will do
 	// that holds every write acknowledged before the call: the ledger needs no more.
 	Scan(ctx context.Context, start, end []byte, at int64) (items []Item, ts int64, err error)
 	// DeleteSpan deletes every key of a span, each at ts or before.
 	DeleteSpan(ctx context.Context, start, end []byte) (ts int64, err error)
+}
+
+// A Sender starts requests.
+type Sender interface {
+	// Send may keep a request until Flush. It calls done once, from any goroutine, soon
+	// after the deadline at the latest. From then on it does not use the request.
+	Send(req *Request, done func(Result))
+	Flush()
 }
 
 // Ranges is the part of Seam that etcd lacks.
@@ -53,9 +62,10 @@ type Request struct {
 	Deadline time.Time
 	// ID is a write's request ID, if it has one.
 	ID string
-	// Sender tells apart the goroutines that send, so that a Store can give each
-	// a connection of its own.
-	Sender int
+
+	// These are the Go client's Sender's, and spare it a closure each time that a Request is used again.
+	done     func(Result)
+	answered func(client.Result, error)
 }
 
 // Result is the answer to a Request.
@@ -96,7 +106,9 @@ type Item struct {
 func (r *run) call(ctx context.Context, req Request) (Result, error) {
 	req.Deadline, _ = ctx.Deadline()
 	done := make(chan Result, 1)
-	r.store.Send(&req, func(res Result) { done <- res })
+	sender := r.store.Sender(0)
+	sender.Send(&req, func(res Result) { done <- res })
+	sender.Flush()
 	select {
 	case res := <-done:
 		return res, res.Err

@@ -2,12 +2,12 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -27,7 +27,7 @@ type Target struct {
 	TLS       *tls.Config // nil to connect in the clear
 	// Etcd sends the traffic through the etcd API.
 	Etcd bool
-	// Clients is how many of Seam's clients share the traffic; 0 picks a number.
+	// Clients is how many of Seam's clients share the traffic; at 0, each lane has its own.
 	// Fewer batch better, but each handles a node's answers on one goroutine.
 	Clients int
 }
@@ -58,7 +58,7 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 	)
 	if isSeam {
 		var n native
-		for range t.clients(cfg) {
+		for range cmp.Or(max(t.Clients, 0), cfg.lanes()) {
 			c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Timeout: cfg.Timeout})
 			if err != nil {
 				return nil, err
@@ -77,19 +77,6 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 		store = e
 	}
 	return Run(ctx, cfg, store, ranges)
-}
-
-// clientRate is the requests a second that one client is trusted with.
-const clientRate = 150_000
-
-func (t Target) clients(cfg Config) int {
-	switch {
-	case t.Clients > 0:
-		return t.Clients
-	case cfg.Rate == 0:
-		return max(1, runtime.GOMAXPROCS(0)/4)
-	}
-	return min(runtime.GOMAXPROCS(0), int(cfg.Rate/float64(cfg.Shards)/clientRate)+1)
 }
 
 type seamRanges struct {

@@ -30,10 +30,18 @@ const (
 	popularAccounts = 1000
 )
 
-// op is one request of the traffic, from its choice to its verdict.
+// op is one request of the traffic, from its choice to its verdict. Its lane then uses it again.
 type op struct {
 	Request
-	lane   *lane
+	progress
+	lane  *lane
+	ended func(Result) // judge, bound once
+
+	keyText               [keyRoom]byte
+	valueText, expectText [valueRoom]byte
+}
+
+type progress struct {
 	class  class
 	due    time.Duration
 	second int64 // when it began, for lane.open
@@ -47,6 +55,19 @@ type op struct {
 	read  oracle.Read
 	write oracle.Write
 	span  oracle.SpanRead
+}
+
+// newOp returns the op that ended last, which may still be in a cache.
+func (l *lane) newOp() *op {
+	if len(l.spare) == 0 {
+		o := &op{lane: l}
+		o.ended = o.judge
+		return o
+	}
+	o := l.spare[len(l.spare)-1]
+	l.spare = l.spare[:len(l.spare)-1]
+	o.Request, o.progress = Request{answered: o.answered}, progress{}
+	return o
 }
 
 // choose draws the next request of the whole run, and reports whether it falls
@@ -106,7 +127,7 @@ func (l *lane) chooseKind(o *op) (family int) {
 
 // send starts a chosen request that was due at a time.
 func (l *lane) send(o *op, due time.Duration) {
-	o.lane, o.due, o.Deadline, o.Sender = l, due, l.began.Add(due+l.Timeout), l.index
+	o.due, o.Deadline = due, l.began.Add(due+l.Timeout)
 	now, err := l.admit(o)
 	if err != nil {
 		l.finish(o, err)
@@ -129,7 +150,7 @@ func (l *lane) send(o *op, due time.Duration) {
 	default:
 		l.beginPut(o)
 	}
-	o.Key = l.layout.key(o.key)
+	o.Key = l.layout.appendKey(o.keyText[:0], o.key)
 	if l.RequestIDs && o.Kind != Get {
 		o.ID = l.requestID()
 	}
@@ -137,7 +158,15 @@ func (l *lane) send(o *op, due time.Duration) {
 		go o.scan()
 		return
 	}
-	l.store.Send(&o.Request, o.done)
+	l.sender.Send(&o.Request, o.ended)
+	if l.unflushed++; l.unflushed == longestBurst {
+		l.flush()
+	}
+}
+
+func (l *lane) flush() {
+	l.sender.Flush()
+	l.unflushed = 0
 }
 
 // requestID returns a new one, which is as long as a UUID.
@@ -177,7 +206,7 @@ func (l *lane) place(o *op, now time.Duration) {
 
 func (l *lane) beginPut(o *op) {
 	o.write = l.oracle.BeginPut(o.key)
-	o.Value = l.layout.appendValue(make([]byte, 0, valueRoom), o.key, o.write.Value)
+	o.Value = l.layout.appendValue(o.valueText[:0], o.key, o.write.Value)
 	switch {
 	case o.Kind == Put:
 		return
@@ -189,7 +218,7 @@ func (l *lane) beginPut(o *op) {
 	default:
 		o.write.Expect = o.write.Known
 	}
-	o.Expect = l.layout.appendValue(make([]byte, 0, valueRoom), o.key, o.write.Expect)
+	o.Expect = l.layout.appendValue(o.expectText[:0], o.key, o.write.Expect)
 }
 
 func (o *op) scan() {
@@ -204,8 +233,8 @@ func (o *op) scan() {
 	l.finish(o, err)
 }
 
-// done judges a result. That comes before finish, which lets history be forgotten.
-func (o *op) done(res Result) {
+// judge takes a result. That comes before finish, which lets history be forgotten.
+func (o *op) judge(res Result) {
 	l := o.lane
 	if o.Kind != Get {
 		l.judge(o.Key, o.wrote(res))

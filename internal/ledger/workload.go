@@ -189,7 +189,7 @@ func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, 
 	if ranges != nil && cfg.Shard == 0 {
 		r.mergeCounter = &mergeCounter{ranges: ranges}
 	}
-	r.monitor.r, r.monitor.total, r.monitor.period = r, newTally(), newTally()
+	r.monitor = monitor{r: r, total: newTally(), period: newTally(), recent: newTally(), empty: newTally()}
 	defer r.monitor.stop()
 
 	report := newReport(cfg, string(r.layout.prefix))

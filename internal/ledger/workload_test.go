@@ -250,6 +250,8 @@ type stalling struct {
 	stall time.Duration
 }
 
+func (s *stalling) Sender(int) Sender { return s }
+
 func (s *stalling) Send(req *Request, done func(Result)) {
 	if req.At != 0 {
 		s.once.Do(func() { time.Sleep(s.stall) })
