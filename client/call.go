@@ -65,8 +65,6 @@ type callState struct {
 	covering, uncovered bool
 	// batch is the one that started it, if any.
 	batch *Batch
-	// sender is the batch that is making this attempt, and will write it. It is set only under mu.
-	sender *Batch
 
 	finished bool
 	inFlight bool
@@ -305,9 +303,7 @@ func (k *call) attempt() {
 // A sender, if there is one, is left to write any other.
 func (k *call) attemptRemote(sender *Batch) *seampb.Request {
 	k.mu.Lock()
-	k.sender = sender
-	local, failure, err := k.send()
-	k.sender = nil
+	local, failure, err := k.send(sender)
 	k.mu.Unlock()
 	switch {
 	case err != nil:
@@ -321,7 +317,7 @@ func (k *call) attemptRemote(sender *Batch) *seampb.Request {
 // send runs under mu. It returns a request for the local node, the failure of
 // this attempt, the error that ends the call, or nothing if the call has a new
 // owner or is abandoned.
-func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) {
+func (k *call) send(sender *Batch) (local *seampb.Request, failure *seampb.Error, err error) {
 	if k.finished {
 		return nil, nil, nil
 	}
@@ -344,7 +340,7 @@ func (k *call) send() (local *seampb.Request, failure *seampb.Error, err error) 
 	if k.remote = !n.local; n.local {
 		return k.req.CloneVT(), nil, nil
 	}
-	if failure = k.sendTo(n); failure == errHeld {
+	if failure = k.sendTo(n, sender); failure == errHeld {
 		k.inFlight, k.last, failure = false, errHeld, nil
 	}
 	return nil, failure, nil

@@ -19,8 +19,10 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	// A batch is closed at this size, so only a single request makes a larger one.
-	maxBatchBytes = 256 << 10
+	// A batch is closed at this size, which a node reads in place. Only a single request makes a larger one.
+	maxBatchBytes = 31 << 10
+	// A larger buffer than this is not kept for the next write.
+	keptBytes = 512 << 10
 	// Well within what a node takes in a frame.
 	maxRequestBytes = 4<<20 - 16
 	// Requests that wait to be written to one node.
@@ -48,11 +50,9 @@ type conn struct {
 	open    bool
 	tag     uint64
 	pending map[uint64]*call
-	full    [][]byte // closed batches
-	batch   []byte   // the open one
-	queued  int      // bytes in both
-	woken   bool     // the writer will take them
-	sender  *Batch   // the last that has promised to
+	queue   outbox
+	woken   bool   // the writer will take them
+	sender  *Batch // the last that has promised to
 	windows shares
 	watch   watch
 
@@ -60,6 +60,13 @@ type conn struct {
 	crowding  crowding
 	stopwatch stopwatch
 	hedges    hedges
+}
+
+// An outbox is encoded batches, end to end.
+type outbox struct {
+	bytes []byte
+	ends  []int // of those that are closed
+	open  int   // where the last begins
 }
 
 func newConn(n *node) *conn {
@@ -74,7 +81,7 @@ func newConn(n *node) *conn {
 var errQueueFull = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "too much is waiting to be sent"}
 
 // enqueue takes over a call, or says why it cannot.
-func (cn *conn) enqueue(k *call) *seampb.Error {
+func (cn *conn) enqueue(k *call, sender *Batch) *seampb.Error {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	cn.tag++
@@ -101,7 +108,7 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 	case cn.unsent()+size > maxQueueBytes:
 		return errQueueFull
 	}
-	cn.encode(requestsField, &k.req, size, k.sender)
+	cn.encode(requestsField, &k.req, size, sender)
 	cn.pending[k.req.Tag] = k
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
@@ -115,29 +122,29 @@ func (cn *conn) enqueue(k *call) *seampb.Error {
 // unsent runs under mu, and returns how many bytes the kernel has yet to be given.
 func (cn *conn) unsent() int {
 	if !cn.open {
-		return cn.queued
+		return len(cn.queue.bytes)
 	}
-	return cn.queued + cn.link.socket.Unsent()
+	return len(cn.queue.bytes) + cn.link.socket.Unsent()
 }
 
 // encode runs under mu, and adds a message to the next batch. The sender, or else the writer, will write it.
 func (cn *conn) encode(field protowire.Number, m frame.Message, size int, sender *Batch) {
-	if len(cn.batch) > 0 && len(cn.batch)+size > maxBatchBytes {
-		cn.full, cn.batch = append(cn.full, cn.batch), nil
+	q := &cn.queue
+	if end := len(q.bytes); end > q.open && end-q.open+size > maxBatchBytes {
+		q.ends, q.open = append(q.ends, end), end
 	}
 	switch {
 	case cn.woken:
-	case sender == nil || !cn.open || len(cn.full) > 0:
+	case sender == nil || !cn.open || len(q.bytes) > keptBytes/2:
 		cn.wakeWriter()
 	case cn.sender != sender:
 		cn.sender, sender.conns = sender, append(sender.conns, cn)
 	}
-	b := protowire.AppendTag(cn.batch, field, protowire.BytesType)
+	b := protowire.AppendTag(q.bytes, field, protowire.BytesType)
 	b = protowire.AppendVarint(b, uint64(size))
 	b = slices.Grow(b, size)[:len(b)+size]
 	_, _ = m.MarshalToSizedBufferVT(b) // cannot fail: the size is right
-	cn.batch = b
-	cn.queued += size
+	q.bytes = b
 	cn.watch.expect()
 }
 
@@ -238,20 +245,22 @@ func (cn *conn) flush() {
 	l := cn.link
 	defer l.sending.Unlock()
 	cn.mu.Lock()
-	full, batch, ping := cn.full, cn.batch, cn.watch.takePing()
-	cn.batch, cn.full, cn.queued, cn.woken, cn.sender = l.spare, nil, 0, false, nil
+	q, ping := cn.queue, cn.watch.takePing()
+	cn.queue, cn.woken, cn.sender = l.spare, false, nil
 	cn.mu.Unlock()
 	if ping {
 		l.send(nil)
 	}
-	for _, b := range full {
-		l.send(b)
+	start := 0
+	for _, end := range q.ends {
+		l.send(q.bytes[start:end])
+		start = end
 	}
-	if len(batch) > 0 {
-		l.send(batch)
+	if start < len(q.bytes) {
+		l.send(q.bytes[start:])
 	}
-	if l.spare = batch[:0]; cap(batch) > 2*maxBatchBytes {
-		l.spare = nil
+	if l.spare = (outbox{bytes: q.bytes[:0], ends: q.ends[:0]}); cap(q.bytes) > keptBytes {
+		l.spare = outbox{}
 	}
 }
 
@@ -351,7 +360,7 @@ func (cn *conn) takeAll() (calls []*call) {
 		calls = append(calls, k)
 	}
 	clear(cn.pending)
-	cn.full, cn.batch, cn.queued = nil, nil, 0
+	cn.queue = outbox{}
 	cn.windows.reset()
 	return calls
 }

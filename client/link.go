@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 
 const (
 	maxResponseBytes = 256 << 20
+	keptBodyBytes    = 4 << 20
 	readBuffer       = 32 << 10
 	verifyEvery      = 2 * time.Second
 )
@@ -31,6 +33,9 @@ var (
 	errNeverAnswered = fmt.Errorf("%w, though the connection was accepted; %s", errSilent, useTCP)
 )
 
+// bodyPool has room for the frames that a link's own buffer cannot hold. Nothing that is decoded refers to it.
+var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
+
 const useTCP = "this client does not speak HTTP or gRPC, so any proxy on the way must pass plain TCP"
 
 // A link carries frames to one node and back; journal/client.md says why it is not
@@ -42,7 +47,7 @@ type link struct {
 
 	sending sync.Mutex
 	out     []byte
-	spare   []byte // for the next batch but one
+	spare   outbox // for the next write but one
 	batch   numberedBatch
 	// asked has those who wait for routes, in the order in which they asked.
 	asked chan chan *seampb.RoutesResponse
@@ -120,7 +125,7 @@ func (b *numberedBatch) MarshalToSizedBufferVT(buf []byte) (int, error) {
 func (l *link) write(kind frame.Kind, m frame.Message) {
 	l.out = kind.Append(l.out, m)
 	_, _ = l.nc.Write(l.out)
-	if l.out = l.out[:0]; cap(l.out) > 2*maxBatchBytes {
+	if l.out = l.out[:0]; cap(l.out) > keptBytes {
 		l.out = nil
 	}
 }
@@ -138,8 +143,20 @@ func (l *link) askRoutes(lifetime context.Context, req *seampb.RoutesRequest, an
 
 // receive puts the next batch in the place of the last.
 func (l *link) receive(batch *seampb.ResponseBatch) error {
+	var room *[]byte
+	defer func() {
+		if room != nil && cap(*room) <= keptBodyBytes {
+			bodyPool.Put(room)
+		}
+	}()
 	for {
-		body, err := frame.Read(l.in, maxResponseBytes)
+		body, err := frame.ReadInto(l.in, maxResponseBytes, func(size int) []byte {
+			if room == nil {
+				room = bodyPool.Get().(*[]byte)
+			}
+			*room = slices.Grow((*room)[:0], size)
+			return (*room)[:size]
+		})
 		if errors.Is(err, io.EOF) {
 			return errHungUp
 		} else if err != nil {

@@ -91,8 +91,8 @@ func (n *node) connection() *conn {
 }
 
 // send passes a call to the node's connection, or says why it cannot.
-func (n *node) send(k *call) *seampb.Error {
-	return n.connection().enqueue(k)
+func (n *node) send(k *call, sender *Batch) *seampb.Error {
+	return n.connection().enqueue(k, sender)
 }
 
 func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {

@@ -35,14 +35,13 @@ func (k *call) pick() (*node, *seampb.Error) {
 		turn /= 2
 	}
 
-	choices := k.choices(make([]choice, 0, 8))
-	if len(choices) == 0 {
+	chosen, next := k.choose(turn)
+	if chosen.node == nil {
 		c.searchSoon(key)
 		return nil, errNoAddress
 	}
-	chosen := choices[turn%len(choices)]
-	if k.store = chosen.id; len(choices) > 1 && k.isFollowerGet() {
-		k.fallback = fallbackOf(chosen.node, choices[(turn+1)%len(choices)].node)
+	if k.store = chosen.id; next.id != chosen.id && k.isFollowerGet() {
+		k.fallback = fallbackOf(chosen.node, next.node)
 	}
 	return chosen.node, nil
 }
@@ -54,9 +53,9 @@ type choice struct {
 	rank int
 }
 
-// choices appends those of the call's route, best first.
-func (k *call) choices(choices []choice) []choice {
-	stores, members := k.c.nodes.stores(), k.route.Range.Members
+// choose ranks those of the call's route, and returns the one whose turn it is, if any, and the next.
+func (k *call) choose(turn int) (chosen, next choice) {
+	stores, members, choices := k.c.nodes.stores(), k.route.Range.Members, make([]choice, 0, 8)
 	var best time.Duration
 	for i := range members {
 		m := members[(i+int(k.spin>>8))%len(members)]
@@ -74,11 +73,14 @@ func (k *call) choices(choices []choice) []choice {
 			}
 		}
 	}
+	if len(choices) == 0 {
+		return chosen, next
+	}
 	for i, c := range choices {
 		choices[i].rank = k.rank(c, best)
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.rank - b.rank })
-	return choices
+	return choices[turn%len(choices)], choices[(turn+1)%len(choices)]
 }
 
 // isFollowerGet reports whether the call is a small read that any replica can answer.

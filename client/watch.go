@@ -138,7 +138,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		w.timer.Reset(idleTimeout)
 		return nil, nil, nil
 	}
-	if w.timer.Reset(checkEvery); cn.queued > 0 {
+	if w.timer.Reset(checkEvery); len(cn.queue.bytes) > 0 {
 		cn.wakeWriter() // a Batch may be slow to flush
 	}
 	now := cn.n.c.mono()

@@ -41,16 +41,16 @@ type inquiry struct {
 
 // sendTo runs under mu, and passes the call to a node's connection. With the first attempt at a
 // current read of one key it also asks witnesses, unless too few are prompt or the leader is crowded.
-func (k *call) sendTo(n *node) *seampb.Error {
+func (k *call) sendTo(n *node, sender *Batch) *seampb.Error {
 	read := k.req.Read
 	if read == nil || read.Mode != seampb.Read_CURRENT || read.Shape != seampb.Read_GET ||
 		k.inquiry != nil || k.target.addr != "" || k.store != k.route.Leader || n.connection().crowding.at(k.sent) {
-		return n.send(k)
+		return n.send(k, sender)
 	}
 	var room [maxWitnesses]*node
 	voters, needed, usual := k.witnesses(room[:0])
 	if len(voters) < needed {
-		return n.send(k)
+		return n.send(k, sender)
 	}
 	q, asked := &inquiry{rangeID: k.route.Range.Id, usual: usual}, needed
 	if k.spin%askAllEvery == 0 && !voters[needed-1].local {
@@ -65,12 +65,12 @@ func (k *call) sendTo(n *node) *seampb.Error {
 		voters = voters[1:]
 	}
 	k.inquiry, read.Witnessed, read.MoreWitnesses = q, true, uint32(needed-1)
-	if failure := n.send(k); failure != nil {
+	if failure := n.send(k, sender); failure != nil {
 		k.inquiry = nil
 		return failure
 	}
 	for _, voter := range voters {
-		q.ask(voter, k.sender)
+		q.ask(voter, sender)
 	}
 	return nil
 }

@@ -78,9 +78,7 @@ func parseHeader(header []byte, limit int) (size int, sum uint32, err error) {
 	}
 }
 
-// readBody reads a body into memory of its own.
-func readBody(r io.Reader, size int, sum uint32) ([]byte, error) {
-	body := make([]byte, size)
+func readBody(r io.Reader, body []byte, sum uint32) ([]byte, error) {
 	if _, err := io.ReadFull(r, body); err != nil {
 		return nil, err
 	}
@@ -138,7 +136,7 @@ func ReadGrowing(r *bufio.Reader, limit int, grew func(more int)) ([]byte, error
 	if size > r.Size() && grew != nil {
 		return growBody(r, size, sum, grew)
 	} else if size > r.Size() {
-		return readBody(r, size, sum)
+		return readBody(r, make([]byte, size), sum)
 	}
 	body, err := r.Peek(size)
 	if err != nil {
@@ -146,6 +144,18 @@ func ReadGrowing(r *bufio.Reader, limit int, grew func(more int)) ([]byte, error
 	}
 	r.Discard(size)
 	return verified(body, sum)
+}
+
+// ReadInto is Read, except that a body which r cannot hold goes where room says.
+func ReadInto(r *bufio.Reader, limit int, room func(size int) []byte) ([]byte, error) {
+	size, sum, err := peekHeader(r, limit)
+	if err != nil {
+		return nil, err
+	} else if size <= r.Size() {
+		return Read(r, limit)
+	}
+	r.Discard(HeaderSize)
+	return readBody(r, room(size), sum)
 }
 
 // ReadExactly is Read for a connection of which not a byte more may be taken.
