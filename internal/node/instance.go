@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -234,7 +235,7 @@ func (in *instance) facts() *membership.Facts {
 // served is a store as the gRPC services see it.
 type served struct{ *store.Running }
 
-func (s served) Submit(reqs []*seampb.Request, to server.Responder) { s.Running.Submit(reqs, to) }
+func (s served) Submit(reqs []room.Request, to server.Responder) { s.SubmitIn(reqs, to) }
 
 func (s served) Leaders() int { return s.Stats().Leaders }
 

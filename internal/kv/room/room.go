@@ -65,13 +65,17 @@ func (r *Room) Reply() *Reply {
 
 // Release wipes the room, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
 func (r *Room) Release() {
+	r.wipe()
+	rooms.Put(r)
+}
+
+func (r *Room) wipe() {
 	if r.request.Read != nil {
 		r.read, r.reply = seampb.Read{}, Reply{}
 	}
 	if r.request.Write != nil {
-		r.write, r.mutation, r.condition = seampb.Write{}, seampb.Mutation{}, seampb.Condition{}
+		r.write, r.mutation, r.condition, r.first[0] = seampb.Write{}, seampb.Mutation{}, seampb.Condition{}, nil
 	}
 	r.request, r.used = seampb.Request{}, 0
 	clear(r.bytes[:])
-	rooms.Put(r)
 }

@@ -33,6 +33,15 @@ func (k Kind) Append(buf []byte, m Message) []byte {
 	return buf
 }
 
+// KindEnd is where, in a frame, the rest of the body begins.
+const KindEnd = HeaderSize + 1
+
+// Seal makes a frame of this kind out of bytes that are in place from KindEnd on.
+func (k Kind) Seal(frame []byte) {
+	frame[HeaderSize] = byte(k)
+	seal(frame, Bytes(nil))
+}
+
 // Buffered reports whether the next frame is of this kind, and can be read without waiting.
 func (k Kind) Buffered(r *bufio.Reader) bool {
 	have, _ := r.Peek(r.Buffered())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/systemapi"
 )
@@ -77,14 +78,14 @@ func (st *stream) permit(req *seampb.Request) error {
 }
 
 // submitAudited hands requests to the store, and has the span deletes among them audited once they are answered.
-func (s *Server) submitAudited(st Store, reqs []*seampb.Request, to Responder) {
+func (s *Server) submitAudited(st Store, reqs []room.Request, to Responder) {
 	for t, ok := to.(*ticket); ok && t.writes && s.cfg.Audit != nil; {
-		i := slices.IndexFunc(reqs, func(req *seampb.Request) bool { return req.Actor != nil })
+		i := slices.IndexFunc(reqs, func(req room.Request) bool { return req.Actor != nil })
 		if i < 0 {
 			break
 		}
 		st.Submit(reqs[:i], to)
-		st.Submit(reqs[i:i+1], &audited{t, s.auditSpans(reqs[i])})
+		st.Submit(reqs[i:i+1], &audited{t, s.auditSpans(reqs[i].Request)})
 		reqs = reqs[i+1:]
 	}
 	st.Submit(reqs, to)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -31,7 +32,7 @@ func TestConnectingAnewBuysNoShareAndTakesNoneAway(t *testing.T) {
 		ctx, leave := f.seat(serial)
 		defer f.callers.forget(time.Now().Add(time.Hour))
 		defer leave()
-		return f.admit(f.callerIn(ctx), f.budget.price(write), true, true, make(responses, 1)) != nil
+		return f.admit(f.callerIn(ctx), f.budget.price(room.Outside(write...)), true, true, make(responses, 1)) != nil
 	}
 	for admitted(1) {
 		if used := f.budget.used.Load(); used > (memory.Overdraft+1)*testBudget {
@@ -92,6 +93,7 @@ func TestSmallNestedRequestIsWeighedByItsParts(t *testing.T) {
 
 // handed is a stream that has one batch, and then stays open.
 type handed struct {
+	seampb.KV_StreamServer
 	ctx   context.Context
 	batch chan *seampb.RequestBatch
 }
@@ -112,9 +114,9 @@ func (h handed) Recv() (*seampb.RequestBatch, error) {
 func (f *fixture) hand(who *caller, grant certs.Grant, batch *seampb.RequestBatch) *memory.Account {
 	account := f.pool.Open("", false, func() {}, time.Now())
 	ctx := memory.WithAccount(certs.WithGrant(context.WithValue(f.Context(), callerKey{}, who), &grant), account)
-	conn := handed{rpc.WithTurns(ctx, who.processors), make(chan *seampb.RequestBatch, 1)}
+	conn := handed{nil, rpc.WithTurns(ctx, who.processors), make(chan *seampb.RequestBatch, 1)}
 	conn.batch <- batch
-	go f.serveStream(conn)
+	go f.Stream(conn)
 	return account
 }
 
@@ -143,7 +145,7 @@ type ticketStore struct {
 	tickets chan *ticket
 }
 
-func (s ticketStore) Submit(reqs []*seampb.Request, to Responder) {
+func (s ticketStore) Submit(reqs []room.Request, to Responder) {
 	for range reqs {
 		s.tickets <- to.(*ticket)
 	}

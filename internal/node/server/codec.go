@@ -36,7 +36,7 @@ func (codec) Decode(data []byte, v any) error {
 	if !ok {
 		return proto.Unmarshal(data, v.(proto.Message))
 	}
-	if err := m.UnmarshalVT(data); err != nil || len(data) <= m.SizeVT()+maxSurplus {
+	if err := m.UnmarshalVT(data); err != nil || len(data) <= maxSurplus || len(data) <= m.SizeVT()+maxSurplus {
 		return err
 	}
 	plain, err := codec{}.Append(nil, m)

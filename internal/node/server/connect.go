@@ -1,20 +1,13 @@
 package server
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 
-	"google.golang.org/grpc/status"
-
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
@@ -121,165 +114,4 @@ func refuseHTTP1(c *transport.Client) {
 	c.SetDeadline(time.Now().Add(lingerTime))
 	fmt.Fprintf(c, "HTTP/1.1 421 Misdirected Request\r\nContent-Type: text/plain\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", len(text), text)
 	io.Copy(io.Discard, c)
-}
-
-// framed is the KV service on a connection of its own.
-type framed struct {
-	s      *Server
-	client *transport.Client
-	in     *bufio.Reader
-	ctx    context.Context
-	cancel context.CancelFunc
-	// held is what the frames in hand take of the account, until release. uncharged is the rest of their weight.
-	account         *memory.Account
-	held, uncharged int64
-	// decoded is their part of Server.decoded.
-	decoded int64
-	// turn is the reader's, and is held from the decoding of a frame until its requests are in the store.
-	turn rpc.Turn
-
-	sending sync.Mutex
-}
-
-// outputs holds buffers for frames, which idle connections need not keep.
-var outputs = sync.Pool{New: func() any { return new([]byte) }}
-
-func (s *Server) serveFrames(ctx context.Context, c *transport.Client) {
-	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer), account: memory.AccountOf(ctx)}
-	f.ctx, f.cancel = context.WithCancel(ctx)
-	defer f.cancel()
-	f.turn = rpc.TurnIn(f.ctx)
-	context.AfterFunc(f.ctx, func() {
-		c.SetDeadline(time.Now()) // TLS's farewell must not wait for a write
-		c.Close()
-	})
-	err := f.open()
-	if err == nil {
-		err = s.serveStream(f)
-	}
-	defer time.AfterFunc(lingerTime, f.cancel).Stop()
-	f.write(frame.Farewell, frame.Bytes(status.Convert(err).Message()))
-	<-f.ctx.Done()
-}
-
-func (f *framed) open() error {
-	defer time.AfterFunc(openingTime, f.cancel).Stop()
-	version, err := f.in.ReadByte()
-	if err == nil && version != frame.ClientVersion {
-		return fmt.Errorf("the client speaks protocol version %d, and the node version %d: rebuild the program with the Go client of the node's release", version, frame.ClientVersion)
-	}
-	return err
-}
-
-func (f *framed) Context() context.Context { return f.ctx }
-
-func (f *framed) Recv() (*seampb.RequestBatch, error) {
-	for {
-		body, err := f.read()
-		if err != nil {
-			if !errors.Is(err, frame.ErrOversized) && !errors.Is(err, frame.ErrDamaged) {
-				f.cancel()
-			}
-			return nil, err
-		}
-		switch kind, data := frame.Cut(body); kind {
-		case frame.Batch:
-			return f.decode(data)
-		case frame.Routes:
-			if err := f.answerRoutes(data); err != nil {
-				return nil, err
-			}
-			f.release() // it is never gathered with a batch
-		default:
-			return nil, fmt.Errorf("a frame of unknown kind %d", kind)
-		}
-	}
-}
-
-// release says that the frames which were read so far have been dealt with.
-func (f *framed) release() {
-	if f.held > 0 {
-		f.account.Release(f.held)
-	}
-	if f.decoded > 0 {
-		f.s.decoded.Release(f.decoded)
-	}
-	f.held, f.uncharged, f.decoded = 0, 0, 0
-}
-
-// read charges a large frame as its bytes come.
-func (f *framed) read() ([]byte, error) {
-	return frame.ReadGrowing(f.in, rpc.MaxMessage, func(more int) {
-		f.held += int64(more)
-		f.account.Charge(int64(more))
-	})
-}
-
-func (f *framed) decode(data []byte) (*seampb.RequestBatch, error) {
-	batch := new(seampb.RequestBatch)
-	if err := f.turn.Take(); err != nil {
-		return nil, err
-	}
-	weight, err := codec{}.Weigh(data, batch)
-	if err != nil {
-		return nil, err
-	}
-	if f.uncharged += weight; f.uncharged > memory.ConnectionBytes/2 { // or it is counted with the connection itself
-		weight, f.held, f.uncharged = f.uncharged, f.held+f.uncharged, 0
-		f.account.Charge(weight)
-		if err := f.awaitDecoded(weight); err != nil {
-			return nil, err
-		}
-	}
-	return batch, codec{}.Decode(data, batch)
-}
-
-func (f *framed) awaitDecoded(weight int64) error {
-	if !f.s.decoded.TryAcquire(weight) {
-		f.turn.End()
-		if err := f.s.decoded.Acquire(f.ctx, weight); err != nil {
-			return err
-		}
-	}
-	f.decoded += weight
-	return cmp.Or(f.ctx.Err(), f.turn.Take())
-}
-
-func (f *framed) answerRoutes(data []byte) error {
-	var req seampb.RoutesRequest
-	if err := f.turn.Take(); err != nil {
-		return err
-	}
-	err := req.UnmarshalVT(data)
-	if f.turn.End(); err != nil {
-		return err
-	}
-	resp, err := f.s.Routes(f.ctx, &req)
-	if err != nil {
-		return err
-	}
-	size := int64(resp.SizeVT())
-	f.held += size
-	f.account.Charge(size)
-	return f.write(frame.Routes, resp)
-}
-
-func (f *framed) Send(batch *seampb.ResponseBatch) error { return f.write(frame.Batch, batch) }
-
-func (f *framed) write(kind frame.Kind, m frame.Message) error {
-	f.sending.Lock()
-	defer f.sending.Unlock()
-	out := outputs.Get().(*[]byte)
-	defer func() {
-		if cap(*out) <= 2*responseBatchBytes {
-			outputs.Put(out)
-		}
-	}()
-	*out = kind.Append((*out)[:0], m)
-	f.client.SetWriteDeadline(time.Now().Add(frameTime))
-	_, err := f.client.Write(*out)
-	if err != nil {
-		f.cancel()
-	}
-	return err
 }

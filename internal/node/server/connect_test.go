@@ -15,6 +15,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -153,8 +155,8 @@ func TestManySlowClientsShareOneBound(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	batch := batchOf(1, false)
 	for range 10 * testBudget >> 20 {
-		st := &stream{s: f.Server, caller: f.self, account: f.pool.Open("slow", true, func() {}, time.Now())}
-		st.submit(batch.Requests, false)
+		st := &stream{s: f.Server, caller: f.self, grant: new(certs.Grant), account: f.pool.Open("slow", true, func() {}, time.Now())}
+		st.submit(room.Outside(batch.Requests...), false)
 	}
 	if backlog := f.pool.Used(); backlog > memory.Overdraft*testBudget {
 		t.Errorf("%d bytes are waiting to be sent", backlog)

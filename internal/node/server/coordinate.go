@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/kv/salvage"
 )
 
@@ -12,7 +13,7 @@ const txnBytes, txnWeight = 2 << 10, 2
 // coordinate starts a client's transaction. It is charged to the connection, and not to the budget
 // for requests: transactions that filled that would leave no room for their own steps.
 func (st *stream) coordinate(req *seampb.Request) {
-	reqs, out, cost := []*seampb.Request{req}, &outlet{st: st, share: 1, writes: true}, int64(txnBytes+txnWeight*req.Footprint())
+	reqs, out, cost := room.Outside(req), &outlet{st: st, share: 1, writes: true}, int64(txnBytes+txnWeight*req.Footprint())
 	st.mu.Lock()
 	ending := st.ending != nil
 	st.inFlight += out.share

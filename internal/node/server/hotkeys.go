@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/room"
 )
 
 const (
@@ -30,7 +31,7 @@ type hotKeys struct {
 }
 
 // note costs most groups of requests one random number.
-func (h *hotKeys) note(reqs []*seampb.Request, now time.Duration) {
+func (h *hotKeys) note(reqs []room.Request, now time.Duration) {
 	for i := rand.IntN(hotSample); i < len(reqs); i += hotSample {
 		key := reqs[i].Key()
 		h.count(string(key[:min(len(key), hotKeyBytes)]), now)

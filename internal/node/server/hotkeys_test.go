@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/room"
 )
 
 func TestHotKeyStandsOutAmongManyColdOnes(t *testing.T) {
@@ -15,7 +16,7 @@ func TestHotKeyStandsOutAmongManyColdOnes(t *testing.T) {
 		if i%10 == 0 {
 			key = "house"
 		}
-		h.note([]*seampb.Request{{Read: &seampb.Read{Key: []byte(key)}}}, 0)
+		h.note(room.Outside(&seampb.Request{Read: &seampb.Read{Key: []byte(key)}}), 0)
 	}
 	want := requests / 10 / hotWindow.Seconds()
 	if hot := h.get(hotWindow); len(hot) != 1 || string(hot[0].Key) != "house" || hot[0].Rate < want/2 || hot[0].Rate > want*3/2 {

@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/room"
 )
 
 // slowStore takes a while over each read, and counts those that it is at work on.
@@ -19,7 +20,7 @@ type slowStore struct {
 	inside atomic.Int64
 }
 
-func (s *slowStore) Submit(reqs []*seampb.Request, to Responder) {
+func (s *slowStore) Submit(reqs []room.Request, to Responder) {
 	s.inside.Add(1)
 	defer s.inside.Add(-1)
 	time.Sleep(s.takes)

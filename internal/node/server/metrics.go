@@ -37,19 +37,19 @@ var latencyBounds = [...]time.Duration{
 	25 * ms, 50 * ms, 100 * ms, 250 * ms, 500 * ms, 1000 * ms, 2500 * ms, 5000 * ms,
 }
 
-// Latencies is a histogram that costs two atomic adds for a sample.
+// Latencies is a histogram that costs two atomic adds for any number of equal samples.
 type Latencies struct {
 	counts [len(latencyBounds) + 1]atomic.Uint64
 	sum    atomic.Int64
 }
 
-func (l *Latencies) observe(d time.Duration) {
+func (l *Latencies) observe(d time.Duration, samples int64) {
 	i := 0
 	for i < len(latencyBounds) && d > latencyBounds[i] {
 		i++
 	}
-	l.counts[i].Add(1)
-	l.sum.Add(int64(d))
+	l.counts[i].Add(uint64(samples))
+	l.sum.Add(samples * int64(d))
 }
 
 // Sum returns the total of the samples.

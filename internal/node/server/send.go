@@ -1,12 +1,16 @@
 package server
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/seamkv/seam/api/seampb"
+)
 
 // answer follows each batch, so that its words and quick responses share a packet. For a small
 // batch, waking the sender's thread would cost more than all the rest.
 func (st *stream) answer(conn batches) error {
 	st.mu.Lock()
-	held, waiting := st.holding && st.ending == nil, st.pinged || len(st.queue)+len(st.words) > 0
+	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued()
 	st.holding = false
 	st.mu.Unlock()
 	switch {
@@ -43,36 +47,43 @@ func (st *stream) send(conn batches) error {
 
 // flush runs under sending, and sends all that has gathered. If that is the last, it says why.
 func (st *stream) flush(conn batches) (ending, err error) {
-	batch := &st.batch
 	st.mu.Lock()
-	st.taken, st.queue = st.queue, st.taken[:0]
-	batch.Words, st.words = st.words, batch.Words[:0]
+	st.taken, st.full = st.full, st.taken[:0]
+	if st.open != nil {
+		st.taken, st.open = append(st.taken, st.open), nil
+	}
 	pinged := st.pinged
 	if st.pinged = false; st.inFlight == 0 {
 		ending = st.ending
 	}
 	st.mu.Unlock()
 
+	if pinged && len(st.taken) == 0 {
+		st.taken = append(st.taken, newChunk(0))
+	}
 	defer clear(st.taken)
-	for rest := st.taken; len(rest)+len(batch.Words) > 0 || pinged; pinged = false {
-		size := int64(len(batch.Words)) * wordSize
-		for batch.Responses = batch.Responses[:0]; len(rest) > 0 && size < responseBatchBytes; rest = rest[1:] {
-			batch.Responses, size = append(batch.Responses, rest[0].Response), size+rest[0].size
-		}
-		lagging, slow := st.s.behind()
-		batch.Now, batch.Avoid, batch.Slow = st.s.sureTime(), st.s.Draining() || lagging, slow
-		if batch.Cluster, batch.Process = "", nil; pinged {
-			batch.Cluster, batch.Process = st.s.introduce()
-		}
-		if err := conn.Send(batch); err != nil {
+	for i, c := range st.taken {
+		st.s.describe(&st.trailer, pinged && i == 0)
+		c.data, _ = codec{}.Append(c.data, &st.trailer)
+		if err := conn.send(c.data); err != nil {
 			return nil, err
 		}
-		clear(batch.Responses)
-		clear(batch.Words)
-		batch.Words = batch.Words[:0]
-		st.sent(size)
+		st.sent(c.charged)
+		c.release()
+		st.taken[i] = nil
 	}
 	return ending, nil
+}
+
+// describe fills in what a batch says of the node.
+func (s *Server) describe(batch *seampb.ResponseBatch, pinged bool) {
+	*batch = seampb.ResponseBatch{Avoid: s.Draining()}
+	s.withStore(func(st Store) {
+		batch.Now, batch.Avoid, batch.Slow = sureTimeOf(st), batch.Avoid || st.Lagging(), st.Slow()
+	})
+	if pinged {
+		batch.Cluster, batch.Process = s.introduce()
+	}
 }
 
 func (st *stream) sent(size int64) {
@@ -82,5 +93,5 @@ func (st *stream) sent(size int64) {
 		st.backlog -= size
 		st.account.Release(size)
 	}
-	signal(st.room)
+	signal(st.drained)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/node/history"
@@ -31,7 +32,7 @@ import (
 type Store interface {
 	ID() uint64
 	Time() (now int64, sure bool)
-	Submit(reqs []*seampb.Request, to Responder)
+	Submit(reqs []room.Request, to Responder)
 	// Witness fills in a word, if the store has one to give.
 	Witness(*seampb.Question, *seampb.Word)
 	HighWater() (mark int64, sure bool)
@@ -94,14 +95,14 @@ type Server struct {
 	// self is the caller of what the node asks for itself.
 	callers callers
 	self    *caller
-	// decoded bounds the heavy batches in hand. The pool alone does not: it counts a dropped connection's
+	// decoded bounds the heavy requests in hand. The pool alone does not: it counts a dropped connection's
 	// bytes as free at once, and a client can reconnect faster than they are let go of.
 	decoded *semaphore.Weighted
 	metrics Metrics
 	// overloadedUntil is a time since epoch.
 	overloadedUntil atomic.Int64
 	hot             hotKeys
-	readers         chan func()
+	readers         chan lentReads
 	large           largeReads
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
@@ -130,7 +131,7 @@ type Server struct {
 
 // New returns a server with no store.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan func())}
+	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan lentReads)}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
 	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(cfg.Memory, true)
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
@@ -209,12 +210,15 @@ func (s *Server) Now() (now int64) {
 
 // sureTime is the cluster's clock as clients are told it: 0 if the node is unsure.
 func (s *Server) sureTime() (told int64) {
-	s.withStore(func(st Store) {
-		if now, sure := st.Time(); sure {
-			told = now
-		}
-	})
+	s.withStore(func(st Store) { told = sureTimeOf(st) })
 	return told
+}
+
+func sureTimeOf(st Store) int64 {
+	if now, sure := st.Time(); sure {
+		return now
+	}
+	return 0
 }
 
 // ClockOffset is how far the machine's clock is ahead of the cluster's, or 0 if the node is unsure.
@@ -223,11 +227,6 @@ func (s *Server) ClockOffset() time.Duration {
 		return time.Since(time.Unix(0, now))
 	}
 	return 0
-}
-
-func (s *Server) behind() (lagging, slow bool) {
-	s.withStore(func(st Store) { lagging, slow = st.Lagging(), st.Slow() })
-	return lagging, slow
 }
 
 func (s *Server) hung() (hung bool) {

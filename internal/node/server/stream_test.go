@@ -21,6 +21,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -46,7 +47,7 @@ func (f *fakeStore) Unrecorded() int     { return 0 }
 
 func (f *fakeStore) UnrecordedAsFarAsKnown() int { return 0 }
 
-func (f *fakeStore) Submit(reqs []*seampb.Request, to Responder) {
+func (f *fakeStore) Submit(reqs []room.Request, to Responder) {
 	for _, req := range reqs {
 		answer := func() { to.Respond(&seampb.Response{Tag: req.Tag, Item: &seampb.Item{Value: f.value}}) }
 		if req.Write != nil {
@@ -378,7 +379,7 @@ func TestARequestInFlightIsChargedForItsParts(t *testing.T) {
 		"writes":     {Txn: &seampb.TxnCommand{Legs: []*seampb.Leg{{Writes: slices.Repeat([]*seampb.LegWrite{{}}, 1000)}}}},
 		"closes":     {Txn: &seampb.TxnCommand{Closed: slices.Repeat([]*seampb.Attempt{{}}, 1000)}},
 	} {
-		if cost := new(budget).price([]*seampb.Request{{Write: w}}).all; cost < 100_000 {
+		if cost := new(budget).price(room.Outside(&seampb.Request{Write: w})).all; cost < 100_000 {
 			t.Errorf("1,000 %s cost %d bytes", name, cost)
 		}
 	}

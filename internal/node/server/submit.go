@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/room"
 )
 
 // maxInFlight is how many requests the budget holds, however small they are.
@@ -29,10 +29,14 @@ type budget struct {
 // A price is what n requests cost in all, and what the cheapest does.
 type price struct{ n, all, least int64 }
 
-func (b *budget) price(reqs []*seampb.Request) price {
+func (b *budget) price(reqs []room.Request) price {
 	p := price{n: int64(len(reqs)), least: math.MaxInt64}
 	for _, req := range reqs {
-		cost := int64(req.Footprint()) + b.limit/maxInFlight
+		cost := b.limit / maxInFlight
+		if req.Room != nil {
+			cost = max(cost, room.Size)
+		}
+		cost += int64(req.Footprint())
 		p.all, p.least = p.all+cost, min(p.least, cost)
 	}
 	return p
@@ -62,6 +66,8 @@ func (b *budget) give(c *caller, cost int64) {
 type ticket struct {
 	s      *Server
 	caller *caller
+	// Responses go to a stream's out, or else to.
+	out    outlet
 	to     Responder
 	writes bool
 	// A node's poll of the system keyspace is left out of the figures about clients.
@@ -81,27 +87,44 @@ func (s *Server) admit(c *caller, p price, writes, modest bool, to Responder) *t
 }
 
 func (t *ticket) Respond(resp *seampb.Response) {
-	refund := t.price.least
-	if t.answered.Add(1) == t.price.n {
+	if t.settle(resp); t.to != nil {
+		t.to.Respond(resp)
+	} else {
+		t.out.Respond(resp)
+	}
+}
+
+// RespondAll is only for requests that have rooms, which come by a stream.
+func (t *ticket) RespondAll(responses []*seampb.Response) {
+	t.settle(responses...)
+	t.out.RespondAll(responses)
+}
+
+// settle gives back the budget of some requests, and counts their responses.
+func (t *ticket) settle(responses ...*seampb.Response) {
+	n := int64(len(responses))
+	refund := n * t.price.least
+	if t.answered.Add(n) == t.price.n {
 		refund += t.price.all - t.price.n*t.price.least
 	}
-	t.s.budget.give(t.caller, refund)
-	if t.poll {
-		t.to.Respond(resp)
+	if t.s.budget.give(t.caller, refund); t.poll {
 		return
 	}
-	if now := time.Since(t.s.epoch); t.writes {
-		t.s.metrics.Writes.observe(now - t.arrived)
-	} else {
-		t.s.metrics.Reads.observe(now - t.arrived)
-		t.s.large.note(resp, now)
+	now, latencies := time.Since(t.s.epoch), &t.s.metrics.Reads
+	if t.writes {
+		latencies = &t.s.metrics.Writes
 	}
-	if e := resp.Error; e != nil && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME || e.Code == seampb.Error_OVERLOADED) {
-		if t.s.metrics.Failed.Add(1); e.Code == seampb.Error_OVERLOADED {
-			t.s.noteOverload()
+	latencies.observe(now-t.arrived, n)
+	for _, resp := range responses {
+		if !t.writes {
+			t.s.large.note(resp, now)
+		}
+		if e := resp.Error; e != nil && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME || e.Code == seampb.Error_OVERLOADED) {
+			if t.s.metrics.Failed.Add(1); e.Code == seampb.Error_OVERLOADED {
+				t.s.noteOverload()
+			}
 		}
 	}
-	t.to.Respond(resp)
 }
 
 // Certificate lets the store take turns among callers.
@@ -115,29 +138,28 @@ func (t *ticket) Ration(bytes int) bool { return t.caller.holds.AllowN(time.Now(
 
 // Caller lets it take turns among one certificate's streams. The node's own client counts as one.
 func (t *ticket) Caller() any {
-	if o, ok := t.to.(*outlet); ok {
-		return o.st
+	if t.out.st != nil {
+		return t.out.st
 	}
 	return nil
 }
 
 // submit keeps for this goroutine the last group of reads, and any that no other is free for.
-func (t *ticket) submit(reqs []*seampb.Request) {
+func (t *ticket) submit(reqs []room.Request) {
 	if t.poll = len(reqs) == 1 && reqs[0].IsSystemOp(); !t.poll {
 		t.s.hot.note(reqs, t.arrived)
 	}
 	for ; !t.writes && len(reqs) > readGroup; reqs = reqs[readGroup:] {
-		group := slices.Clone(reqs[:readGroup])
 		select {
-		case t.s.readers <- func() { t.submitGroup(group) }:
+		case t.s.readers <- lentReads{t, [readGroup]room.Request(reqs)}:
 		default:
-			t.submitGroup(group)
+			t.submitGroup(reqs[:readGroup])
 		}
 	}
 	t.submitGroup(reqs)
 }
 
-func (t *ticket) submitGroup(reqs []*seampb.Request) {
+func (t *ticket) submitGroup(reqs []room.Request) {
 	if !t.writes && t.s.large.recent(t.arrived) {
 		if !t.s.large.enter() {
 			t.s.refuseExcess(reqs, t)
@@ -151,7 +173,7 @@ func (t *ticket) submitGroup(reqs []*seampb.Request) {
 }
 
 // submit hands requests to the store, or says why it will not.
-func (s *Server) submit(reqs []*seampb.Request, to Responder) (why string) {
+func (s *Server) submit(reqs []room.Request, to Responder) (why string) {
 	if members := s.members.Load(); members != nil && !s.ended.Load() { // an ended store says so itself
 		why = members.View().Refusal()
 	}
@@ -163,7 +185,7 @@ func (s *Server) submit(reqs []*seampb.Request, to Responder) (why string) {
 
 // submitRelayed keeps the ticket until the other ranges have answered too.
 func (t *ticket) submitRelayed(req *seampb.Request) {
-	reqs := []*seampb.Request{req}
+	reqs := room.Outside(req)
 	to := relayed{t, req.Read.CloneVT()}
 	if t.s.submit(reqs, to) != "" {
 		t.submitGroup(reqs)
@@ -186,7 +208,7 @@ func (r relayed) Respond(resp *seampb.Response) {
 	}()
 }
 
-func (s *Server) refuse(reqs []*seampb.Request, to Responder, code seampb.Error_Code, why string) {
+func (s *Server) refuse(reqs []room.Request, to Responder, code seampb.Error_Code, why string) {
 	for _, req := range reqs {
 		refusal := &seampb.Error{Code: code, Message: why}
 		if code == seampb.Error_UNAVAILABLE {
@@ -196,7 +218,7 @@ func (s *Server) refuse(reqs []*seampb.Request, to Responder, code seampb.Error_
 	}
 }
 
-func (s *Server) refuseExcess(reqs []*seampb.Request, to Responder) {
+func (s *Server) refuseExcess(reqs []room.Request, to Responder) {
 	s.metrics.Overloaded.Add(uint64(len(reqs)))
 	s.noteOverload()
 	s.refuse(reqs, to, seampb.Error_OVERLOADED, "too many requests are in flight")
@@ -212,7 +234,7 @@ func (s *Server) Submit(ctx context.Context, reqs []*seampb.Request, to Responde
 			writes++
 		}
 	}
-	for i, part := range [...][]*seampb.Request{reqs[:writes], reqs[writes:]} {
+	for i, part := range [...][]room.Request{room.Outside(reqs[:writes]...), room.Outside(reqs[writes:]...)} {
 		if len(part) == 0 {
 			continue
 		}
@@ -224,13 +246,18 @@ func (s *Server) Submit(ctx context.Context, reqs []*seampb.Request, to Responde
 	}
 }
 
+type lentReads struct {
+	t    *ticket
+	reqs [readGroup]room.Request
+}
+
 // read lends a goroutine, with a stack that has already grown, to streams that
 // have more reads than one core should take.
 func (s *Server) read() {
-	for {
+	for work := new(lentReads); ; *work = (lentReads{}) {
 		select {
-		case work := <-s.readers:
-			work()
+		case *work = <-s.readers:
+			work.t.submitGroup(work.reqs[:])
 		case <-s.closing.Done():
 			return
 		}

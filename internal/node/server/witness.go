@@ -1,8 +1,6 @@
 package server
 
 import (
-	"cmp"
-	"context"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -25,20 +23,31 @@ func (s *Server) Witness(questions []*seampb.Question) []*seampb.Word {
 	return words
 }
 
-// witness queues the answers to questions. The caller must wake the sender.
-func (st *stream) witness(ctx context.Context, batch *seampb.RequestBatch) error {
-	for part := range slices.Chunk(batch.Questions, writeGroup) {
-		if err := cmp.Or(st.awaitRoom(ctx), st.awaitTurn(batch)); err != nil {
-			return err
-		}
-		words, size := st.s.Witness(part), int64(len(part))*wordSize
-		st.mu.Lock()
-		if !st.ended {
-			st.words = append(st.words, words...)
-			st.backlog += size
-			st.account.Charge(size)
-		}
-		st.mu.Unlock()
+// A question is a seampb.Question, without the memory that a message takes.
+type question struct{ tag, rangeID uint64 }
+
+// witness queues the answers to the group's questions.
+func (in *intake) witness() {
+	if len(in.questions) == 0 {
+		return
 	}
-	return nil
+	in.words = slices.Grow(in.words[:0], len(in.questions))[:len(in.questions)]
+	for i, q := range in.questions {
+		in.words[i] = seampb.Word{Tag: q.tag}
+	}
+	st := in.st
+	st.s.withStore(func(store Store) {
+		for i, q := range in.questions {
+			in.asked.Tag, in.asked.Range = q.tag, q.rangeID
+			store.Witness(&in.asked, &in.words[i])
+		}
+	})
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if !st.ended {
+		for i := range in.words {
+			st.encode(wordsField, &in.words[i], in.words[i].SizeVT(), wordSize)
+		}
+		st.account.Charge(int64(len(in.words)) * wordSize)
+	}
 }
