@@ -246,17 +246,24 @@ func (r *markRound) covered() bool {
 	return len(r.needed) > 0
 }
 
-// heardMajority counts two stores together only if neither knows of another process in the other's place (R19).
+// heardMajority counts stores together only if none knows of another process in another's place (R19).
 func (r *markRound) heardMajority(voters []uint64) bool {
-	return slices.ContainsFunc(voters, func(first uint64) bool {
-		agreeing := 0
-		for _, store := range voters {
-			if a, b := r.heard[first], r.heard[store]; a != nil && b != nil && !disowns(a, b) && !disowns(b, a) {
-				agreeing++
-			}
-		}
-		return 2*agreeing > len(voters)
-	})
+	return 2*r.mostAgreeing(voters) > len(voters)
+}
+
+func (r *markRound) mostAgreeing(stores []uint64) int {
+	if len(stores) == 0 {
+		return 0
+	}
+	a, rest := r.heard[stores[0]], stores[1:]
+	most := r.mostAgreeing(rest)
+	if a == nil {
+		return most
+	}
+	return max(most, 1+r.mostAgreeing(slices.DeleteFunc(slices.Clone(rest), func(store uint64) bool {
+		b := r.heard[store]
+		return !(b != nil && !disowns(a, b) && !disowns(b, a))
+	})))
 }
 
 func disowns(a, b *seampb.RoutesResponse) bool {

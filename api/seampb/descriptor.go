@@ -43,6 +43,15 @@ func (d *Descriptor) Voters() []uint64 {
 	return stores
 }
 
+// Wanted is how many voters the range should have.
+func (d *Descriptor) Wanted() int { return max(int(d.GetReplicas()), 3) }
+
+// Policy returns what the range has taken from the cluster's policies. It has no span.
+func (d *Descriptor) Policy() *Policy { return &Policy{Replicas: d.Replicas, LeaderZone: d.LeaderZone} }
+
+// Span returns the keys that the policy is for.
+func (p *Policy) Span() keys.Span { return keys.Span{Start: p.Start, End: p.End} }
+
 // VotedBefore reports whether the member is a voter, and not one that is only joining.
 func (m *Member) VotedBefore() bool { return !m.Learner && !m.Joining }
 

@@ -32,7 +32,7 @@ On a terminal, type these to break and mend the cluster:
   ` + localVerbs,
 		Args: usageArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := settings.Parse(cfg.Settings); err != nil {
+			if _, err := settings.ParseOwn(cfg.Settings); err != nil {
 				return invalid(err)
 			}
 			if cfg.Nodes < 1 {

@@ -87,6 +87,7 @@ nothing that is overwritten or deleted frees any disk space.`,
 // systemJSON is the part of status that is about settings and pins.
 type systemJSON struct {
 	Settings []settingJSON `json:"settings,omitempty"`
+	Policies []policyJSON  `json:"policies,omitempty"`
 	Pins     []pinJSON     `json:"pins,omitempty"`
 	// HistoryBytes is about how much of all the live nodes' replicas is old versions.
 	HistoryBytes int64 `json:"history_bytes"`
@@ -95,7 +96,7 @@ type systemJSON struct {
 }
 
 func describeSystem(r *seampb.StatusResponse) systemJSON {
-	s := systemJSON{Settings: notableSettings(r), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
+	s := systemJSON{Settings: notableSettings(r), Policies: describePolicies(r.System.GetPolicies()), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
 	for _, n := range r.Nodes {
 		s.HistoryBytes += n.HistoryBytes
 	}
@@ -105,6 +106,9 @@ func describeSystem(r *seampb.StatusResponse) systemJSON {
 func (s systemJSON) writeSystem(w io.Writer) {
 	for _, setting := range s.Settings {
 		setting.writeOverrides(w)
+	}
+	if len(s.Policies) > 0 {
+		fmt.Fprintf(w, "Policies apply to %s, which \"seam policy list\" shows.\n", plural(len(s.Policies), "span"))
 	}
 	if len(s.Pins) > 0 {
 		oldest := s.Pins[0]

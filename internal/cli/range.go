@@ -32,9 +32,12 @@ type rangeJSON struct {
 	Generation uint64 `json:"generation"`
 	Leader     string `json:"leader"`
 	// Replicas vote, and Learners are still being filled.
-	Replicas  []string `json:"replicas"`
-	Learners  []string `json:"learners,omitempty"`
-	LiveBytes int64    `json:"live_bytes"`
+	Replicas []string `json:"replicas"`
+	Learners []string `json:"learners,omitempty"`
+	// These are the policy that the range has taken.
+	WantedReplicas int    `json:"wanted_replicas"`
+	LeaderZone     string `json:"leader_zone,omitempty"`
+	LiveBytes      int64  `json:"live_bytes"`
 	// StoredBytes also counts history, span deletes and request records.
 	StoredBytes int64   `json:"stored_bytes"`
 	Load        float64 `json:"load"`
@@ -43,7 +46,7 @@ type rangeJSON struct {
 
 func describeRange(s *admin.Survey, r *admin.Range, mergeStatus string) rangeJSON {
 	d := rangeJSON{ID: r.Id, Start: keys.Escape(r.Start), End: keys.Escape(r.End), Generation: r.Generation, Leader: s.Addr(r.Leader),
-		Replicas: []string{}, LiveBytes: r.Info.GetLiveBytes(), StoredBytes: r.Info.GetStoredBytes(),
+		Replicas: []string{}, WantedReplicas: r.Wanted(), LeaderZone: r.LeaderZone, LiveBytes: r.Info.GetLiveBytes(), StoredBytes: r.Info.GetStoredBytes(),
 		Load: math.Round(r.Info.GetLoad()), MergeStatus: mergeStatus}
 	for _, m := range r.Members {
 		if m.Learner {

@@ -35,7 +35,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 		Example: "  seam start --data /var/lib/seam --listen :7400 --http :7401 --join a:7400,b:7400,c:7400 --certs /etc/seam/certs",
 		Args:    usageArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Settings, err = settings.Parse(set); err != nil {
+			if cfg.Settings, err = settings.ParseOwn(set); err != nil {
 				return invalid(err)
 			}
 			log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Logger.Warn("the log was not being read, and lost lines", "lines", lines) })
@@ -130,7 +130,9 @@ func settingsHelp() string {
 	var b strings.Builder
 	t := newTable(&b)
 	for _, d := range new(settings.Default()).Definitions() {
-		t.row("  "+d.Name, d.Value(), d.Meaning)
+		if !d.ClusterOnly() {
+			t.row("  "+d.Name, d.Value(), d.Meaning)
+		}
 	}
 	t.Flush()
 	return "Settings for --set, and their defaults:\n" + b.String()

@@ -207,6 +207,7 @@ func (in *instance) facts() *membership.Facts {
 	stats := in.census.get(in.store)
 	usage := &membership.Usage{
 		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
+		ReplicasOfFive: uint32(stats.ReplicasOfFive), LeadersOfFive: uint32(stats.LeadersOfFive), ZonedLeaders: uint32(stats.ZonedLeaders),
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 		Slowness: in.store.Slowness(), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
 		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(), Syncs: in.store.Syncs(),

@@ -68,7 +68,7 @@ func (n *Node) systemStatus() *seampb.SystemStatus {
 		return nil
 	}
 	c := in.store.System()
-	return &seampb.SystemStatus{Settings: c.Settings, Pins: c.Pins, Stale: n.system.PollFailed() && in.store.SystemStale()}
+	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Stale: n.system.PollFailed() && in.store.SystemStale()}
 }
 
 func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
@@ -76,6 +76,8 @@ func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 	if len(st.GetPins()) > 0 {
 		oldest = time.Duration(n.server.Now() - st.Pins[0].Timestamp)
 	}
+	s.gauge("policies", "Spans that have a policy.", float64(len(st.GetPolicies())))
+	s.gauge("replicas_of_five", "Replicas of ranges that should have five.", float64(stats.ReplicasOfFive))
 	s.gauge("pins", "Pins on history.", float64(len(st.GetPins())))
 	s.gauge("oldest_pin_age_seconds", "How far back the oldest pin keeps history.", oldest.Seconds())
 	s.gauge("history_bytes", "About how much of what the replicas store is old versions, which pins keep from being collected.", float64(stats.HistoryBytes))

@@ -19,6 +19,20 @@ var perNode = map[string]string{
 // PerNode reports whether only --set can change the setting.
 func (d Definition) PerNode() bool { return perNode[d.Name] != "" }
 
+// ClusterOnly reports whether --set cannot. Nodes that differed would add and drop replicas with each change of leader.
+func (d Definition) ClusterOnly() bool { return d.Name == "replicas" }
+
+// ParseOwn is Parse for a node's --set.
+func ParseOwn(assignments []string) (Settings, error) {
+	s, err := Parse(assignments)
+	for _, d := range s.Definitions() {
+		if value, given := Lookup(s.Given(), d.Name); given && d.ClusterOnly() {
+			return s, fmt.Errorf(`%s is the same on every node: once the cluster runs, use "seam config set %[1]s=%s"`, d.Name, value)
+		}
+	}
+	return s, err
+}
+
 // Given returns the assignments that Parse was given, once each and in their usual spelling.
 func (s *Settings) Given() []string { return strings.Fields(s.given) }
 

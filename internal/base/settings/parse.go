@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -40,6 +39,7 @@ func (s *Settings) Definitions() []Definition {
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
+		{"replicas", "the replicas of each range that has no policy of its own: 3 or 5", replicas{count{&s.Replicas, 3}}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
 		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},
 	}
@@ -131,9 +131,6 @@ func (p pair) reconcile(given []string) error {
 }
 
 func unknown(name string, definitions []Definition) error {
-	if name == "replicas" {
-		return errors.New("replicas cannot be set yet: every range has three")
-	}
 	var all, kin []string
 	family, _, _ := strings.Cut(name, ".")
 	for _, d := range definitions {
@@ -208,6 +205,15 @@ func (v count) set(text string) error {
 }
 
 func (v count) String() string { return strconv.FormatInt(*v.to, 10) }
+
+type replicas struct{ count }
+
+func (v replicas) set(text string) error {
+	if text != "3" && text != "5" {
+		return fmt.Errorf("a range has 3 replicas or 5, not %q", text)
+	}
+	return v.count.set(text)
+}
 
 // A factor is at least 1, or 0 for none.
 type factor struct{ to *float64 }

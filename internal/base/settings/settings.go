@@ -6,6 +6,7 @@ import "time"
 // Settings are those in force on one node. Nodes may differ: nothing that
 // replicas must agree on is read from here while applying the log.
 type Settings struct {
+	Replicas        int64         // replicas
 	RangeMaxBytes   int64         // range.max-bytes
 	RangeMinBytes   int64         // range.min-bytes
 	RangeMergeAfter time.Duration // range.merge-after
@@ -33,6 +34,7 @@ type Settings struct {
 // Default returns the settings of a node started without --set.
 func Default() Settings {
 	return Settings{
+		Replicas:        3,
 		RangeMaxBytes:   64 << 20,
 		RangeMinBytes:   256 << 10,
 		RangeMergeAfter: time.Minute,

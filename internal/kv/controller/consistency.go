@@ -65,7 +65,7 @@ func (ctl *Controller) openCheck() *consistencyCheck {
 	return ctl.check
 }
 
-// heardAll reports whether a full set of voters has answered.
+// heardAll reports whether every voter has answered, and they are enough to outvote one.
 func (ctl *Controller) heardAll(c *consistencyCheck) bool {
 	return len(c.answers) >= max(len(ctl.desc().Voters()), placement.Replication)
 }

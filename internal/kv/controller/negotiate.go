@@ -181,6 +181,8 @@ func (ctl *Controller) answerMergeQuestion(from uint64, question *wire.MergeTerm
 		answer.Refusal, answer.Passing = "is in the middle of another change", true
 	case ctl.state().Restoring():
 		answer.Refusal = whyRestoring
+	case ctl.keptApart(left, ctl.desc()) != "":
+		answer.Refusal = ctl.keptApart(left, ctl.desc())
 	case mover == placement.Blocked:
 		answer.Refusal = "is on other stores, and neither range can move"
 	case question.ByHand:
@@ -205,7 +207,7 @@ func (ctl *Controller) answerMergeQuestion(from uint64, question *wire.MergeTerm
 
 func chooseMover(c *placement.Cluster, left, right *wire.MergeTerms) placement.Mover {
 	side := func(t *wire.MergeTerms) placement.Side {
-		return placement.Side{Stores: t.Route.Range.Voters(), Stored: t.StoredBytes}
+		return placement.Side{Stores: t.Route.Range.Voters(), Stored: t.StoredBytes, Replicas: t.Route.Range.Wanted()}
 	}
 	return placement.ChooseMover(c, side(left), side(right))
 }
@@ -253,6 +255,8 @@ func (ctl *Controller) MergeStatus() string {
 		return "the last range"
 	case ctl.state().Restoring():
 		return whyRestoring
+	case ctl.env.Policies().CutAt(ctl.desc().End):
+		return "ends at the bound of a policy"
 	case ctl.engagedTo() != 0:
 		return fmt.Sprintf("preparing to merge with range %d", t.partner)
 	case ctl.unwilling() != "":

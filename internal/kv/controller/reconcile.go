@@ -110,8 +110,8 @@ func (ctl *Controller) yieldsToScans() bool {
 	return yields
 }
 
-// beginChange does the most urgent thing that the range needs: restore its replicas, split,
-// move, collect history, check its replicas, and last of all merge.
+// beginChange does the most urgent thing that the range needs: take its policy, restore its replicas,
+// split, move, collect history, check its replicas, and last of all merge.
 func (ctl *Controller) beginChange() (idle bool) {
 	state, step := ctl.state(), ctl.nextPlacement()
 	if ctl.holdsBack(step) {
@@ -120,6 +120,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	ctl.askPartiesForCopies()
 	switch {
 	case ctl.seekVerdict():
+	case ctl.takePolicy():
 	case ctl.awaitsVoucher(step):
 		if state.LearnerStore() != 0 && state.Steady() {
 			ctl.seekMerge() // which keeps a move that is for a merge on its course

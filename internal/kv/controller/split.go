@@ -123,10 +123,10 @@ func (ctl *Controller) takeSearch(found *wire.Split, generation uint64) {
 	}
 }
 
-// splitKeyByHand returns the middle one of the keys that callers are waiting
+// splitKeyByHand returns the middle one of the keys that callers or policies are waiting
 // for, so that many splits of one range proceed as a tree.
 func (ctl *Controller) splitKeyByHand() []byte {
-	wanted := ctl.replica.SplitsAsked()
+	wanted := append(ctl.cuts(), ctl.replica.SplitsAsked()...)
 	if len(wanted) == 0 {
 		return nil
 	}

@@ -32,7 +32,7 @@ type vouching struct {
 func (ctl *Controller) oweVoucher() {
 	clear(ctl.sources)
 	if ctl.state().LearnerStore() != 0 && len(ctl.desc().Voters()) < placement.Replication {
-		return // the copy takes no voter's place
+		return // the copy takes no voter's place, and two voters cannot outvote each other
 	}
 	ctl.vouching.owed, ctl.vouching.generation = true, 0
 	if !ctl.sawDifference() && !ctl.state().Disputed {
@@ -46,7 +46,7 @@ func (ctl *Controller) seeksVoucher() bool { return ctl.clock.Now() < ctl.vouchi
 func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 	v, s, now := &ctl.vouching, ctl.state(), ctl.clock.Now()
 	// What is owed can wait for a repair, or for a learner to become a voter.
-	due := ctl.dropsWitness(step) && v.generation != s.Range.Generation || v.owed && !step.Repair && s.LearnerStore() == 0
+	due := (ctl.dropsWitness(step) || ctl.addsCopy(step)) && v.generation != s.Range.Generation || v.owed && !step.Repair && s.LearnerStore() == 0
 	if !due || !s.Steady() || s.Range.Joint() {
 		if step.Action != placement.Stay || !s.Steady() { // a busy learner is caught up only now and then
 			v.until = 0
@@ -94,6 +94,11 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 func (ctl *Controller) dropsWitness(step placement.Step) bool {
 	store, _ := ctl.env.Cluster().Store(step.Outgoing)
 	return step.Action == placement.EnterJoint && step.Outgoing != 0 && store.Status != placement.Gone
+}
+
+// addsCopy reports whether a step makes a copy of the leader a fourth or fifth voter. The others could then outvote it no more.
+func (ctl *Controller) addsCopy(step placement.Step) bool {
+	return step.Action == placement.EnterJoint && step.Outgoing == 0 && len(ctl.desc().Voters()) >= placement.Replication
 }
 
 // dropsUnheard reports whether that voter may be the last that could show the leader to be wrong.

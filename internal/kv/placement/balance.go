@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Balancing is diffusion. On each call a range compares its stores with three
+// Balancing is diffusion. On each call a range compares its stores with as many
 // others, and moves with a probability that makes the flow between them, summed
 // over all ranges, a gain times the gap. No leader needs to know what the others
 // do. A gap then decays without overshooting as long as the gain times the delay,
@@ -75,7 +75,7 @@ func (p *plan) balance() Step {
 }
 
 func (p *plan) mayMove() bool {
-	return len(p.c.track) > Replication && !p.r.Dying && p.r.Backlog < busyBacklog && !slices.ContainsFunc(p.voters, p.unsteady)
+	return len(p.c.track) > p.c.replicas && !p.r.Dying && p.r.Backlog < busyBacklog && !slices.ContainsFunc(p.voters, p.unsteady)
 }
 
 // unsteady voters are waited for before anything moves. One that lags because it
@@ -85,7 +85,7 @@ func (p *plan) unsteady(s *store) bool {
 	return s.place == offRing || !p.reachable(s) || m.Lagging && s.excess() <= replicaTolerance(s)
 }
 
-// A prospect is a move of the range to three stores, some of which it may be on.
+// A prospect is a move of the range to a set of stores, some of which it may be on.
 type prospect struct {
 	to copyset
 	// These are means: of the stores that it would leave, and of those it would join.
@@ -106,8 +106,6 @@ func (p *plan) consider(to copyset) (m prospect, ok bool) {
 	var moves, leading float64
 	for _, s := range to {
 		switch {
-		case s == nil:
-			return m, false
 		case slices.Contains(p.voters, s):
 			continue
 		case !s.open(), p.overloads(s):
@@ -120,11 +118,11 @@ func (p *plan) consider(to copyset) (m prospect, ok bool) {
 			m.joinedLoad, leading = m.joinedLoad+s.Load, leading+1
 		}
 	}
-	if moves == 0 || spreadOf(to[:], nil) < p.c.attainable {
+	if moves == 0 || p.spread(to, nil) < p.attainable() {
 		return m, false
 	}
 	for _, s := range p.voters {
-		if !slices.Contains(to[:], s) {
+		if !slices.Contains(to, s) {
 			m.leastLeft = min(m.leastLeft, s.excess())
 			m.leftExcess, m.leftLoad = m.leftExcess+s.excess()/moves, m.leftLoad+s.Load/moves
 		}
@@ -146,7 +144,7 @@ func (p *plan) takes(m prospect, probability float64) bool {
 }
 
 func (p *plan) burdens(m prospect) bool {
-	return !p.cold() && m.joinedLoad+p.r.Load/Replication > max(m.leftLoad, p.c.meanLoad+p.c.loadTolerance()/2)
+	return !p.cold() && m.joinedLoad+p.r.Load/float64(len(m.to)) > max(m.leftLoad, p.c.meanLoad+p.c.loadTolerance()/2)
 }
 
 // setOut begins a move. The store that is added first will lead, so it is not a
@@ -154,10 +152,13 @@ func (p *plan) burdens(m prospect) bool {
 func (p *plan) setOut(to copyset, reason string) Step {
 	p.rnd.Shuffle(len(to), func(i, j int) { to[i], to[j] = to[j], to[i] })
 	if p.urgency() > 2 {
-		slices.SortStableFunc(to[:], func(a, b *store) int { return cmp.Compare(a.Load, b.Load) })
+		slices.SortStableFunc(to, func(a, b *store) int { return cmp.Compare(a.Load, b.Load) })
 	}
-	slices.SortStableFunc(to[:], func(a, b *store) int { return oneIf(a.slow()) - oneIf(b.slow()) })
-	p.goal, p.heading = []uint64{to[0].ID, to[1].ID, to[2].ID}, true
+	slices.SortStableFunc(to, func(a, b *store) int { return oneIf(a.slow()) - oneIf(b.slow()) })
+	p.goal, p.heading = nil, true
+	for _, s := range to {
+		p.goal = append(p.goal, s.ID)
+	}
 	step := p.align()
 	step.Reason = reason
 	return step
@@ -166,10 +167,10 @@ func (p *plan) setOut(to copyset, reason string) Step {
 // follow may take the range to emptier stores that hold a neighbor.
 func (p *plan) follow() Step {
 	for _, neighbor := range [...][]uint64{p.r.Left, p.r.Right} {
-		if len(neighbor) != Replication {
+		if len(neighbor) != p.c.replicas || !slices.ContainsFunc(neighbor, func(id uint64) bool { return !slices.Contains(p.voters, p.c.byID[id]) }) {
 			continue
 		}
-		m, ok := p.consider(copyset{p.c.byID[neighbor[0]], p.c.byID[neighbor[1]], p.c.byID[neighbor[2]]})
+		m, ok := p.consider(p.copysetOf(neighbor))
 		if !ok || !p.evens(m) || p.c.ring.scatters(m.to) {
 			continue
 		}
@@ -187,11 +188,11 @@ func (p *plan) follow() Step {
 // grow for as long as it takes the next range to strike out, so their length goes
 // with the inverse root of the chance.
 func (p *plan) strikeOut() Step {
-	m, ok := p.consider(p.c.track.copysetAt(p.rnd.Float64()))
+	m, ok := p.consider(p.c.copysetAt(p.rnd.Float64()))
 	if !ok || p.burdens(m) {
 		return Step{}
 	}
-	if p.c.ring.scatters(copyset(p.voters)) && m.gap() >= 0 && p.chance(gatherChance/p.runLength()) {
+	if p.c.ring.scatters(p.voters) && m.gap() >= 0 && p.chance(gatherChance/p.runLength()) {
 		return p.setOut(m.to, "to keep the stores' peers few")
 	}
 	run, held := p.runLength(), max(m.leftExcess+p.leader.share, 1)
@@ -207,12 +208,12 @@ func (p *plan) runLength() float64 { return min(max(p.leader.share/5, 1), longes
 // parts then begin, and multiply, elsewhere: so a young cluster spreads as fast
 // as it splits, rather than as fast as its founders can send.
 func (p *plan) escape() Step {
-	if !p.crowded() || p.r.Dying || len(p.c.track) <= Replication || slices.ContainsFunc(p.voters, p.unsteady) {
+	if !p.crowded() || p.r.Dying || len(p.c.track) <= p.c.replicas || slices.ContainsFunc(p.voters, p.unsteady) {
 		return Step{}
 	}
 	for range 8 {
-		m, ok := p.consider(p.c.track.copysetAt(p.rnd.Float64()))
-		if !ok || m.joinedExcess > 0 || slices.Contains(m.to[:], p.leader) {
+		m, ok := p.consider(p.c.copysetAt(p.rnd.Float64()))
+		if !ok || m.joinedExcess > 0 || slices.Contains(m.to, p.leader) {
 			continue
 		}
 		var step Step
@@ -229,8 +230,8 @@ func (p *plan) escape() Step {
 // is only for a gap that no move to the store's copyset would close without a detour: one
 // between stores of one copyset, such as a repair or a single new store leaves.
 func (p *plan) shift() Step {
-	to, near := copyset(p.voters), p.c.ring.around(p.leader)
-	i, s := p.rnd.IntN(Replication), near[p.rnd.IntN(len(near))]
+	to, near := slices.Clone(p.voters), p.c.ring.around(p.leader)
+	i, s := p.rnd.IntN(len(to)), near[p.rnd.IntN(len(near))]
 	from := to[i]
 	lead := from.excess() - s.excess()
 	feeds := p.c.starved(s) && from.excess() > -replicaTolerance(from) && lead > 1.5
@@ -242,7 +243,7 @@ func (p *plan) shift() Step {
 		return Step{}
 	}
 	gain := shiftGain
-	switch whole, ok := p.consider(p.c.track.copysetAt(s.point(p.rnd.Float64()))); {
+	switch whole, ok := p.consider(p.c.copysetAt(s.point(p.rnd.Float64()))); {
 	case feeds && (!p.evens(m) || p.c.surplus <= m.tolerance):
 		gain *= starvedBoost
 	case p.c.calm && m.gap() < 1.25*m.tolerance && !(ok && p.evens(whole)):
@@ -253,7 +254,7 @@ func (p *plan) shift() Step {
 		return Step{}
 	}
 	gap := min(m.gap(), 4*(m.tolerance-m.joinedExcess))
-	if !p.takes(m, Replication*gain/p.runLength()*gap/float64(max(from.Replicas, 1))) {
+	if !p.takes(m, float64(len(to))*gain/p.runLength()*gap/float64(max(from.Replicas, 1))) {
 		return Step{}
 	}
 	return p.setOut(to, "to balance replicas within a copyset")

@@ -41,12 +41,12 @@ func weigh(stores []*store) {
 }
 
 func assignByteShares(stores []*store) {
-	var bytes float64
+	var bytes, replicas float64
 	for _, s := range stores {
-		bytes += float64(s.Bytes)
+		bytes, replicas = bytes+float64(s.Bytes), replicas+s.share
 	}
 	for _, s := range stores {
-		s.byteShare = bytes * s.part / float64(min(len(stores), Replication))
+		s.byteShare = bytes * s.share / max(replicas, 1)
 	}
 }
 
@@ -73,14 +73,14 @@ func (p *plan) shedBytes() Step {
 	if i < 0 {
 		return Step{}
 	}
-	to, near := copyset(p.voters), p.c.ring.around(p.leader)
+	to, near := slices.Clone(p.voters), p.c.ring.around(p.leader)
 	from, s := to[i], near[p.rnd.IntN(len(near))]
 	if to[i] = s; slices.Contains(p.voters, s) || from.room >= 0 && s.byteExcess()+size > 0 {
 		return Step{}
 	}
 	m, ok := p.consider(to)
 	surplus := max(from.byteExcess(), -from.room)
-	if !ok || p.burdens(m) || p.c.ring.scatters(to) || !p.chance(Replication*byteGain*min(surplus/float64(max(from.Bytes, 1)), 1)) {
+	if !ok || p.burdens(m) || p.c.ring.scatters(to) || !p.chance(float64(len(to))*byteGain*min(surplus/float64(max(from.Bytes, 1)), 1)) {
 		return Step{}
 	}
 	return p.setOut(to, "to balance bytes")

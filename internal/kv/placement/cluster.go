@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 )
 
 // store is a Store and what follows from the facts about all of them.
@@ -15,7 +16,9 @@ type store struct {
 	zone, machine, host int
 	// place is the store's index in the ring, or offRing.
 	place int
-	// part is the fraction of all ranges that it should hold, and share how many that is.
+	// straddles is set if its machine is changing zones.
+	straddles bool
+	// part is the fraction that it should hold of the ranges that the view is for. share is how many replicas it should have in all.
 	part, share float64
 	// weight is 1, or less if its disk cannot hold an even share.
 	weight float64
@@ -43,6 +46,10 @@ func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
 // Cluster is an immutable view of all stores. Making one costs O(n log n), so
 // that asking about a range that needs nothing costs O(1).
 type Cluster struct {
+	// The copysets, and the spreads, are for ranges of so many replicas. ofFive returns the view for the others.
+	replicas int
+	ofFive   func() *Cluster
+
 	byID  map[uint64]*store
 	track track
 	ring  ring
@@ -60,8 +67,9 @@ type Cluster struct {
 	pace float64
 	// surplus is the greatest excess of any open store.
 	surplus float64
-	calm    bool
-	roster  uint64
+	// zoned is set if some leaders prefer a zone, so that their numbers may never be even.
+	calm, zoned bool
+	roster      uint64
 	// clockFloor is the latest of any store.
 	clockFloor int64
 }
@@ -71,7 +79,27 @@ func (c *Cluster) ClockFloor() int64 { return c.clockFloor }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
 func NewCluster(facts []Store) *Cluster {
-	c := &Cluster{byID: make(map[uint64]*store, len(facts))}
+	c := newCluster(facts, Replication)
+	c.ofFive = sync.OnceValue(func() *Cluster {
+		facts := make([]Store, 0, len(c.byID))
+		for _, s := range c.byID {
+			facts = append(facts, s.Store)
+		}
+		return newCluster(facts, MostReplicas)
+	})
+	return c
+}
+
+// viewFor returns the view for a range that should have so many replicas.
+func (c *Cluster) viewFor(replicas int) *Cluster {
+	if replicas == MostReplicas {
+		return c.ofFive()
+	}
+	return c
+}
+
+func newCluster(facts []Store, replicas int) *Cluster {
+	c := &Cluster{replicas: replicas, byID: make(map[uint64]*store, len(facts))}
 	stores := make([]store, len(facts))
 	for i, f := range facts {
 		stores[i] = store{Store: f, place: offRing}
@@ -91,7 +119,7 @@ func NewCluster(facts []Store) *Cluster {
 			c.roster += mix(s.ID, 0)
 		}
 		if s.staying() {
-			staying = append(staying, s)
+			staying, c.zoned = append(staying, s), c.zoned || s.ZonedLeaders > 0
 		}
 		if s.open() {
 			c.open = append(c.open, s)
@@ -105,9 +133,9 @@ func NewCluster(facts []Store) *Cluster {
 	}
 	numberHosts(stores)
 	c.takeMeans()
-	c.attainable, c.restorable, c.owed = bestSpread(c.open), bestSpread(c.usable), bestSpread(members)
+	c.attainable, c.restorable, c.owed = c.spreadOf(c.open), c.spreadOf(c.usable), c.spreadOf(members)
 	weigh(staying)
-	assignShares(staying)
+	assignShares(staying, replicas)
 	assignByteShares(staying)
 	c.track = newTrack(staying)
 	c.ring = newRing(c.track)
@@ -130,7 +158,7 @@ func (c *Cluster) wantsChange(s store) bool {
 		return false
 	}
 	return !s.open() || s.room < 0 ||
-		math.Abs(s.excess()) > replicaTolerance(&s) || !s.slow() && math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
+		math.Abs(s.excess()) > replicaTolerance(&s) || !s.slow() && !c.zoned && math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
 }
 
 // starved stores lack more than any other has to spare, as a new one among many
@@ -167,6 +195,17 @@ func (c *Cluster) Store(id uint64) (Store, bool) {
 
 // Len is the number of stores, whatever their status.
 func (c *Cluster) Len() int { return len(c.byID) }
+
+// Staying is the number of stores that are expected to keep holding replicas.
+func (c *Cluster) Staying() int { return len(c.track) }
+
+// Zones returns those of the staying stores, in order.
+func (c *Cluster) Zones() (zones []string) {
+	for _, zone := range split(c.track, zoneOf) {
+		zones = append(zones, zone[0].Zone)
+	}
+	return zones
+}
 
 // IDs returns those of all the stores, in order.
 func (c *Cluster) IDs() []uint64 { return slices.Sorted(maps.Keys(c.byID)) }

@@ -17,13 +17,22 @@ const (
 	offRing = -1
 )
 
-// A copyset is three stores that are meant to hold ranges together. Ranges move from
-// copyset to copyset, so a store has two to four peers however large the cluster is.
-type copyset [Replication]*store
+// A copyset is three or five stores that are meant to hold ranges together. Ranges move from
+// copyset to copyset, so a store has at most twice as many peers as one range gives it, however large the cluster is.
+type copyset []*store
+
+// copysetOf takes stores by their IDs.
+func (p *plan) copysetOf(ids []uint64) copyset {
+	stores := make(copyset, len(ids))
+	for i, id := range ids {
+		stores[i] = p.store(id)
+	}
+	return stores
+}
 
 // track lays the staying stores end to end, in order of zone and machine, each as
-// long as the part of all ranges that it should hold. That makes three laps of
-// length 1, and the stores that are abreast at any point are a copyset.
+// long as the part of all ranges that it should hold. That makes a lap of length 1
+// for each replica, and the stores that are abreast at any point are a copyset.
 //
 // No zone or machine is longer than the copies that it may hold, so every copyset is
 // as well spread as can be. And if ranges are even along the lap, every store has
@@ -40,7 +49,8 @@ func newTrack(stores []*store) track {
 }
 
 // copysetAt takes a point in [0, 1). There must be enough stores for a copyset.
-func (t track) copysetAt(point float64) (abreast copyset) {
+func (c *Cluster) copysetAt(point float64) copyset {
+	t, abreast := c.track, make(copyset, c.replicas)
 	for lap := range abreast {
 		abreast[lap] = t[sort.Search(len(t)-1, func(i int) bool { return t[i].end > point+float64(lap) })]
 	}
@@ -75,9 +85,14 @@ func (g ring) distance(a, b *store) int {
 	return min(apart, len(g)-apart)
 }
 
-// scatters reports whether three stores are too far apart to be kept together.
-func (g ring) scatters(t copyset) bool {
-	return max(g.distance(t[0], t[1]), g.distance(t[1], t[2]), g.distance(t[2], t[0])) > scattered
+// scatters reports whether some stores are too far apart to be kept together.
+func (g ring) scatters(stores copyset) bool {
+	for i, s := range stores {
+		if slices.ContainsFunc(stores[:i], func(t *store) bool { return g.distance(s, t) > scattered }) {
+			return true
+		}
+	}
+	return false
 }
 
 // around returns the stores within reach of s.

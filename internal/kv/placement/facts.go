@@ -6,8 +6,8 @@ package placement
 
 import "time"
 
-// Replication is the number of voters that a range should have.
-const Replication = 3
+// A range should have Replication voters, unless its policy asks for MostReplicas.
+const Replication, MostReplicas = 3, 5
 
 // Status is what the cluster believes about a store.
 type Status int
@@ -44,6 +44,8 @@ type Store struct {
 	// lose those that they can no longer keep up to date.
 	Full              bool
 	Replicas, Leaders int
+	// So many of those are of ranges that should have five replicas, and so many leaders prefer a zone.
+	ReplicasOfFive, LeadersOfFive, ZonedLeaders int
 	// Load is the requests a second served by the ranges that it leads.
 	Load float64
 	// Shed is as a Member has it, but older.
@@ -83,6 +85,9 @@ type Member struct {
 type Range struct {
 	ID     uint64
 	Leader uint64
+	// Replicas is how many voters it should have. LeaderZone, if set, should hold one of them, which leads.
+	Replicas   int
+	LeaderZone string
 	// Members are in the order in which they were added.
 	Members []Member
 	Load    float64

@@ -113,17 +113,30 @@ func (p *plan) transferAmong(reason string, eligible func(*store) bool) Step {
 		if p.misaligned(s) || s.Status != Live {
 			weight /= 1e6
 		}
+		if p.r.LeaderZone != "" && !p.inLeaderZone(s) {
+			weight /= 1e4
+		}
 		draw.enter(s, weight, p.rnd.Float64())
 	}
 	return draw.step(Transfer, reason)
 }
 
-// balanceLeaders evens out load, and the number of leaders as far as that
-// does not unbalance load.
+func (p *plan) inLeaderZone(s *store) bool { return p.r.LeaderZone != "" && s.Zone == p.r.LeaderZone }
+
+// suits reports whether s, a voter, is fit to lead, and would not take the leader out of its zone.
+func (p *plan) suits(s *store) bool {
+	return p.fit(s) && (p.inLeaderZone(s) || !p.inLeaderZone(p.leader))
+}
+
+// balanceLeaders takes the leader to the zone that the range prefers. It then evens out load, and the
+// number of leaders as far as that does not unbalance load.
 func (p *plan) balanceLeaders() Step {
+	if home := func(s *store) bool { return p.inLeaderZone(s) && p.fit(s) }; !p.inLeaderZone(p.leader) && slices.ContainsFunc(p.voters, home) {
+		return p.transferAmong("to lead from the preferred zone", home)
+	}
 	from, load := p.leader, p.r.Load
 	for _, to := range p.voters {
-		if !p.fit(to) {
+		if !p.suits(to) {
 			continue
 		}
 		if gap, ok := p.relieves(to.Load); ok && p.chance((loadGain+loadSurge*p.c.surge(from.Load))*gap/from.Load) {
@@ -168,7 +181,7 @@ func (p *plan) shedLoad() Step {
 	}
 	// Near the end quiet copysets are few, and one look would seldom find any.
 	for range 4 {
-		m, ok := p.consider(p.c.track.copysetAt(p.rnd.Float64()))
+		m, ok := p.consider(p.c.copysetAt(p.rnd.Float64()))
 		gap, relieved := p.relieves(m.joinedLoad)
 		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
 			continue
@@ -193,8 +206,9 @@ func (p *plan) copysetOverloaded() bool {
 			return false
 		}
 		_, relieves := p.relieves(s.Load)
-		roomInside = roomInside || (relieves || s.Load <= busy) && (s == p.leader || p.fit(s))
+		roomInside = roomInside || (relieves || s.Load <= busy) && (s == p.leader || p.suits(s))
 		total, most = total+s.Load, max(most, s.Load)
 	}
-	return total/Replication > busy && !roomInside || (total-most)/(Replication-1) > busy+p.c.loadTolerance()/2
+	n := float64(len(p.voters))
+	return total/n > busy && !roomInside || (total-most)/(n-1) > busy+p.c.loadTolerance()/2
 }

@@ -70,9 +70,9 @@ func (m *model) addRanges(n int) {
 
 // spreadRanges adds ranges that lie evenly on the copysets, in runs.
 func (m *model) spreadRanges(runs, length int) {
-	track := NewCluster(m.stores).track
+	c := NewCluster(m.stores)
 	for _, place := range m.rnd.Perm(runs) {
-		to := track.copysetAt((float64(place) + 0.5) / float64(runs))
+		to := c.copysetAt((float64(place) + 0.5) / float64(runs))
 		m.addRanges(length)
 		for i, r := range m.ranges[len(m.ranges)-length:] {
 			for j, s := range to {
@@ -89,13 +89,17 @@ func (m *model) store(id uint64) *Store { return &m.stores[m.index[id]] }
 func (m *model) count() {
 	for i := range m.stores {
 		s := &m.stores[i]
+		s.ReplicasOfFive, s.LeadersOfFive, s.ZonedLeaders = 0, 0, 0
 		s.Replicas, s.Leaders, s.Load, s.Bytes, s.FreeBytes = 0, 0, 0, 0, s.DiskBytes
 	}
 	for _, r := range m.ranges {
 		for _, member := range r.Members {
 			s := m.store(member.Store)
 			s.Replicas, s.Bytes, s.FreeBytes = s.Replicas+1, s.Bytes+r.Bytes, s.FreeBytes-r.Bytes
+			s.ReplicasOfFive += oneIf(r.Replicas == MostReplicas)
 		}
+		m.store(r.Leader).LeadersOfFive += oneIf(r.Replicas == MostReplicas)
+		m.store(r.Leader).ZonedLeaders += oneIf(r.LeaderZone != "")
 		m.store(r.Leader).Leaders++
 		m.store(r.Leader).Load += r.Load
 	}
@@ -128,7 +132,7 @@ func (m *model) tick() {
 	sent, learners := make([]int, len(m.stores)), make([]int, len(m.stores))
 	for _, r := range m.ranges {
 		m.observe(r)
-		if len(r.Members) > Replication {
+		if r.Members[len(r.Members)-1].Learner {
 			learners[m.index[r.Leader]]++
 		}
 	}

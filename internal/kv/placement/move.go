@@ -15,7 +15,7 @@ const (
 
 func (m Member) joint() bool { return m.Joining || m.Leaving && !m.Learner }
 
-// finishMove takes a range with a learner, or a joint one, towards three plain voters.
+// finishMove takes a range with a learner, or a joint one, towards plain voters.
 // Once the voters have begun to change, each step is as urgent as a repair: until
 // the last, the range can neither split nor merge.
 func (p *plan) finishMove(needsRepair bool) Step {
@@ -44,6 +44,8 @@ func (p *plan) finishMove(needsRepair bool) Step {
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
 		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && (needsRepair || p.r.SplitWaits):
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
+		case len(p.voters) > p.c.replicas && !needsRepair:
+			return Step{Action: Remove, Store: s.ID, Reason: "the range needs fewer replicas"}
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the range is going elsewhere"}
 		case m.Reachable && m.CaughtUp:
@@ -57,7 +59,7 @@ func (p *plan) finishMove(needsRepair bool) Step {
 // that the range can best do without, unless that would be the learner itself.
 func (p *plan) promote(learner *store) Step {
 	step := Step{Action: EnterJoint, Store: learner.ID, Reason: "the learner has caught up"}
-	if len(p.voters) < Replication {
+	if len(p.voters) < Replication || len(p.voters) < p.c.replicas && p.healthy() == len(p.voters) {
 		return step // one more reachable voter cannot cost a reachable quorum
 	}
 	with := *p
@@ -79,8 +81,8 @@ func (p *plan) spare() *store {
 	least := slices.MinFunc(p.voters, func(a, b *store) int { return cmp.Compare(a.excess(), b.excess()) }).excess()
 	var draw lottery
 	var best [6]int
-	for i, s := range p.voters {
-		rest := slices.Delete(slices.Clone(p.voters), i, i+1)
+	for _, s := range p.voters {
+		rest := p.without(s)
 		if !p.quorum(rest) {
 			continue
 		}
@@ -102,6 +104,24 @@ func (p *plan) spare() *store {
 	return draw.winner
 }
 
+func (p *plan) without(s *store) []*store {
+	return slices.DeleteFunc(slices.Clone(p.voters), func(v *store) bool { return v == s })
+}
+
+// shrink drops one of too many voters. One that does not answer goes first, even at the cost of spread, which
+// can be mended later. Four voters outlast no more than three, and not the loss of a zone, so the second drop is urgent.
+func (p *plan) shrink() Step {
+	spare := p.spare()
+	if i := slices.IndexFunc(p.voters, func(s *store) bool { return !p.reachable(s) }); i >= 0 && p.reachable(spare) {
+		spare = p.voters[i]
+	}
+	rest := p.without(spare)
+	if count(rest, func(s *store) bool { return s == p.leader || p.able(s) }) <= len(rest)/2 {
+		return Step{} // writes would wait until they have caught up
+	}
+	return Step{Action: EnterJoint, Outgoing: spare.ID, Repair: len(rest) == Replication, Reason: "the range needs fewer replicas"}
+}
+
 // dispensable ranks the removal of s, which would leave the rest. The earlier
 // criteria count for more.
 func (p *plan) dispensable(s *store, rest []*store) [6]int {
@@ -119,7 +139,7 @@ func (p *plan) dispensable(s *store, rest []*store) [6]int {
 	return [...]int{
 		unwanted,
 		oneIf(p.misaligned(s)),
-		int(spreadOf(rest, nil)),
+		int(p.spread(rest, nil)),
 		oneIf(!p.reachable(s)),
 		oneIf(s != p.newest()),
 		max(reach, p.c.ring.distance(p.newest(), s)),
@@ -155,7 +175,7 @@ func (p *plan) repair() Step {
 	step := p.align()
 	if step.Action == Stay || failed(step.Store) {
 		p.heading = false
-		step = p.addBeside(kept, p.likely(kept, failed), p.c.attainable)
+		step = p.addBeside(kept, p.likely(kept, failed), p.attainable())
 	}
 	if step.Action == Stay {
 		step = p.addBeside(kept, slices.DeleteFunc(slices.Clone(p.c.open), func(s *store) bool { return failed(s.ID) }), 0)
@@ -169,7 +189,8 @@ func (p *plan) repair() Step {
 	if step.Action == Stay {
 		return p.dropDiverged()
 	}
-	step.Repair, step.Reason = true, "the range is short of replicas"
+	// A range that has three sound voters waits its turn for the fourth, so that few are left for long at four.
+	step.Repair, step.Reason = len(kept) != Replication || len(p.voters) != Replication, "the range is short of replicas"
 	return step
 }
 
@@ -187,25 +208,27 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 	return slices.DeleteFunc(stores, func(s *store) bool { return !s.open() || failed(s.ID) })
 }
 
-// dropGone takes out a voter that is gone, without waiting for its successor. The range needs both of the others
-// either way, but as a range of two it survives their reboots (R19).
+// dropGone takes out a voter that is gone, without waiting for its successor. The range needs as many of the others
+// either way, or fewer, and without it survives their reboots (R19).
 func (p *plan) dropGone() Step {
 	i := slices.IndexFunc(p.voters, func(s *store) bool { return s.Status == Gone && s != p.leader })
-	if i < 0 || len(p.voters) < Replication || slices.ContainsFunc(p.r.Members, Member.joint) {
-		return Step{}
-	}
-	rest := slices.Delete(slices.Clone(p.voters), i, i+1)
-	if slices.ContainsFunc(rest, func(s *store) bool { return s.Status == Gone || !p.reachable(s) }) {
+	if i < 0 || slices.ContainsFunc(p.r.Members, Member.joint) || !p.canDoWithout(p.voters[i]) {
 		return Step{}
 	}
 	return Step{Action: EnterJoint, Outgoing: p.voters[i].ID, Repair: true, Reason: "its store is gone"}
 }
 
+// canDoWithout reports whether two voters or more would be left, and most of them answer.
+func (p *plan) canDoWithout(s *store) bool {
+	rest := p.without(s)
+	return len(rest) >= 2 && count(rest, func(v *store) bool { return v.Status != Gone && p.reachable(v) }) > len(rest)/2
+}
+
 // dropDiverged frees a diverged replica's store for its successor, when there is no other.
 func (p *plan) dropDiverged() Step {
-	for _, m := range p.r.Members {
-		if m.Diverged && m.Store != p.r.Leader && count(p.voters, p.reachable) == Replication {
-			return Step{Action: EnterJoint, Outgoing: m.Store, Repair: true, Reason: "its data is wrong"}
+	for _, s := range p.voters {
+		if m, _ := p.member(s); m.Diverged && m.Reachable && s != p.leader && p.canDoWithout(s) {
+			return Step{Action: EnterJoint, Outgoing: s.ID, Repair: true, Reason: "its data is wrong"}
 		}
 	}
 	return Step{}
@@ -236,12 +259,12 @@ func (p *plan) carryOn() Step {
 // widen adds a replica in a zone, or on a machine, that the range lacks.
 func (p *plan) widen() Step {
 	p.goal, p.heading = nil, false
-	step := p.addBeside(p.voters, p.c.open, spreadOf(p.voters, nil)+1)
+	step := p.addBeside(p.voters, p.c.open, p.spread(p.voters, nil)+1)
 	if step.Action == Stay {
-		step = p.addBeside(p.voters, p.c.usable, spreadOf(p.voters, nil)+1)
+		step = p.addBeside(p.voters, p.c.usable, p.spread(p.voters, nil)+1)
 	}
 	if step.Action != Stay {
-		step.Repair, step.Reason = true, "replicas share a zone or a machine"
+		step.Repair, step.Reason = true, "replicas share a zone or a machine, or none is in the leader's zone"
 	}
 	return step
 }
@@ -249,11 +272,11 @@ func (p *plan) widen() Step {
 // addDraining adds a draining store, if that spreads the range better than the step would.
 // A drain is for a restart, and should not cost a range a zone.
 func (p *plan) addDraining(kept []*store, step Step) Step {
-	if step.Action == Stay || p.c.restorable == p.c.attainable {
+	if step.Action == Stay || p.restorable() == p.attainable() {
 		return Step{}
 	}
 	draining := slices.DeleteFunc(slices.Clone(p.c.usable), func(s *store) bool { return s.open() || slices.Contains(p.r.Failed, s.ID) })
-	return p.addBeside(kept, draining, spreadOf(kept, p.store(step.Store))+1)
+	return p.addBeside(kept, draining, p.spread(kept, p.store(step.Store))+1)
 }
 
 // addBeside picks among candidates a store to join the kept ones: for the best
@@ -268,7 +291,7 @@ func (p *plan) addBeside(kept, candidates []*store, least spread) Step {
 			continue
 		}
 		near := len(kept) == 0 || p.c.ring.distance(kept[len(kept)-1], s) <= reach
-		rank := 2*int(spreadOf(kept, s)) + oneIf(near && s.excess() <= s.share+crowdedBeyond && s.fits(p.r.Bytes))
+		rank := 2*int(p.spread(kept, s)) + oneIf(near && s.excess() <= s.share+crowdedBeyond && s.fits(p.r.Bytes))
 		if rank < best {
 			continue
 		} else if rank > best {

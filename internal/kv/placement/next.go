@@ -12,10 +12,10 @@ import (
 // changes. The leader may change meanwhile, so Next works from what the range itself
 // records: a learner is a move to finish, in place of the least useful voter,
 // and Heading says where it ends. So a policy only ever picks the stores to add,
-// in this order of urgency: repair, Align, Heading, spread, balance.
+// in this order of urgency: repair, the number of replicas, Align, Heading, spread, balance.
 func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
-	var room [Replication + 1]*store
-	p := plan{c: c, r: &r, rnd: rnd, voters: room[:0]}
+	var room [MostReplicas + 1]*store
+	p := plan{c: c.viewFor(r.Replicas), r: &r, rnd: rnd, voters: room[:0]}
 	for _, m := range r.Members {
 		if !m.Learner && !m.Leaving {
 			p.voters = append(p.voters, p.store(m.Store))
@@ -51,7 +51,7 @@ func (p *plan) next() Step {
 	}
 	r := p.r
 	healthy := p.healthy()
-	needsRepair := healthy < Replication
+	needsRepair := healthy < p.c.replicas
 	if len(p.voters) < len(r.Members) || slices.ContainsFunc(r.Members, Member.joint) {
 		step := p.finishMove(needsRepair)
 		step.Repair = step.Action != Stay && (needsRepair || step.Repair)
@@ -65,13 +65,15 @@ func (p *plan) next() Step {
 			return step
 		}
 		return p.balanceLeaders()
+	case len(p.voters) > p.c.replicas:
+		return p.shrink()
 	case len(r.Align) > 0:
 		return p.align()
 	case p.heading && slices.ContainsFunc(p.voters, p.misaligned):
 		return p.carryOn()
-	case r.SplitWaits && len(r.Failed) > 0 && spreadOf(p.voters, nil) < p.c.restorable:
+	case r.SplitWaits && len(r.Failed) > 0 && p.spread(p.voters, nil) < p.restorable():
 		return Step{} // the only store that would do may be the one that failed, and hold up the split again
-	case spreadOf(p.voters, nil) < p.c.restorable:
+	case p.spread(p.voters, nil) < p.restorable():
 		return p.widen()
 	}
 	if r.Splitting {
@@ -164,10 +166,10 @@ func (p *plan) chooseGoal() {
 			p.goal = p.r.Align
 		}
 	case p.canReach(p.r.Heading) && !slices.ContainsFunc(p.voters, func(s *store) bool { return !p.reachable(s) && !p.doomed(s) }):
-		to := copyset{p.store(p.r.Heading[0]), p.store(p.r.Heading[1]), p.store(p.r.Heading[2])}
+		to := p.copysetOf(p.r.Heading)
 		failed := slices.ContainsFunc(p.r.Failed, func(id uint64) bool { _, has := p.member(p.store(id)); return !has && slices.Contains(p.r.Heading, id) })
-		overrun := p.crowded() && slices.Contains(to[:], p.leader)
-		if !failed && !overrun && spreadOf(to[:], nil) >= p.c.attainable {
+		overrun := p.crowded() && slices.Contains(to, p.leader)
+		if !failed && !overrun && p.spread(to, nil) >= p.attainable() {
 			p.goal, p.heading = p.r.Heading, true
 		}
 	}
@@ -175,7 +177,7 @@ func (p *plan) chooseGoal() {
 
 // canReach rejects a goal that repair would undo, or that cannot be reached.
 func (p *plan) canReach(goal []uint64) bool {
-	return len(goal) == Replication && !slices.ContainsFunc(goal, func(id uint64) bool {
+	return len(goal) == p.c.replicas && !slices.ContainsFunc(goal, func(id uint64) bool {
 		s := p.store(id)
 		_, has := p.member(s)
 		return p.doomed(s) || !has && !p.canAdd(s)

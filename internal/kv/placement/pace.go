@@ -5,7 +5,7 @@ const slowestPace = 0.05
 
 // pace slows balancing while the counts of replicas are about to change anyway. No
 // store knows what the others have begun, but every range has one leader: so replicas
-// beyond three for each leader are moves under way, and those missing are repairs.
+// beyond three or five for each leader are moves under way, and those missing are repairs.
 func pace(stores []store) float64 {
 	var held, wanted, tolerance float64
 	var lost bool
@@ -17,7 +17,7 @@ func pace(stores []store) float64 {
 		}
 		held, tolerance = held+float64(s.Replicas), max(tolerance, replicaTolerance(s))
 		if s.Status == Live {
-			wanted += float64(Replication * s.Leaders)
+			wanted += float64(Replication*s.Leaders + (MostReplicas-Replication)*s.LeadersOfFive)
 		}
 	}
 	switch {

@@ -120,6 +120,8 @@ func TooLarge(s *settings.Settings, left, right Size) string {
 type Side struct {
 	Stores []uint64
 	Stored int64
+	// Replicas is as a Range has it.
+	Replicas int
 }
 
 // Mover says which range must move before two can merge.
@@ -153,7 +155,7 @@ func ChooseMover(c *Cluster, left, right Side) Mover {
 
 func canMove(c *Cluster, side Side, to []uint64) (missing int, ok bool) {
 	from := side.Stores
-	ok = len(to) >= min(len(from), Replication)
+	ok = len(to) >= min(len(from), max(side.Replicas, Replication))
 	for _, id := range to {
 		if slices.Contains(from, id) {
 			continue

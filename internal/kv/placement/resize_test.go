@@ -77,7 +77,7 @@ func TestSmallerRangeMovesIfItCan(t *testing.T) {
 		{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4},
 		{ID: silent, Status: Silent}, {ID: draining, Draining: true}, {ID: leaving, Leaving: true}, {ID: full, Full: true},
 	})
-	side := func(bytes int64, stores ...uint64) Side { return Side{stores, bytes} }
+	side := func(bytes int64, stores ...uint64) Side { return Side{Stores: stores, Stored: bytes} }
 	expect := func(want Mover, left, right Side) {
 		t.Helper()
 		if got := ChooseMover(c, left, right); got != want {

@@ -1,61 +1,108 @@
 package placement
 
 import (
-	"cmp"
+	"math"
 	"slices"
 )
 
 // assignShares divides the stores' replicas among them as evenly as spreading
-// and their disks allow. With three zones, say, each holds a third however few stores it has.
+// and their disks allow. With three zones, say, each holds a third of the ranges of three, however few stores it has.
 // Aiming at the plain mean would leave its stores for ever trying to shed.
-func assignShares(stores []*store) {
-	var ranges float64
-	copies := min(len(stores), Replication)
+func assignShares(stores []*store, view int) {
+	held := map[int]int{}
 	for _, s := range stores {
-		ranges += float64(s.Replicas) / float64(copies)
+		held[Replication] += s.Replicas - s.ReplicasOfFive
+		held[MostReplicas] += s.ReplicasOfFive
 	}
-	// A range has at most this many copies in one zone, and on one machine.
-	zones := split(stores, zoneOf)
-	perZone := max(1, Replication+1-len(zones))
-	perMachine := max(1, Replication+1-len(split(stores, machineOf)))
-
-	machineLimit := func(machine []*store) int { return min(perMachine, len(machine)) }
-	zoneLimit := func(zone []*store) (limit int) {
-		for _, machine := range split(zone, machineOf) {
-			limit += machineLimit(machine)
+	for _, replicas := range [...]int{Replication, MostReplicas} {
+		if held[replicas] == 0 && replicas != view {
+			continue
 		}
-		return min(perZone, limit)
-	}
-	divide(float64(copies), zones, zoneLimit, func(zone []*store, copies float64) {
-		divide(copies, split(zone, machineOf), machineLimit, func(machine []*store, copies float64) {
-			divide(copies, slices.Collect(slices.Chunk(machine, 1)), func([]*store) int { return 1 }, func(one []*store, part float64) {
-				one[0].part, one[0].share = part, ranges*part
+		copies := float64(min(len(stores), replicas))
+		divide(copies, split(stores, zoneOf), zoneCosts, func(zone []*store, inZone float64) {
+			divide(inZone, split(zone, machineOf), machineCosts, func(machine []*store, onMachine float64) {
+				divide(onMachine, slices.Collect(slices.Chunk(machine, 1)), machineCosts, func(one []*store, part float64) {
+					if one[0].share += float64(held[replicas]) / copies * part; replicas == view {
+						one[0].part = part
+					}
+				})
 			})
 		})
-	})
+	}
 }
 
-// divide gives each domain a part of total in proportion to the weight of its
-// stores, but no more than its limit.
-func divide(total float64, domains [][]*store, limit func([]*store) int, give func([]*store, float64)) {
-	type bounded struct {
-		stores      []*store
-		size, limit float64
+// machineCosts is the spread that a range gives up for its first copy on a machine, its second, and so on.
+func machineCosts(machine []*store) []spread {
+	return copiesBefore[:min(len(machine), MostReplicas)]
+}
+
+var copiesBefore = []spread{0, 1, 2, 3, 4}
+
+func zoneCosts(zone []*store) (costs []spread) {
+	for _, machine := range split(zone, machineOf) {
+		costs = append(costs, machineCosts(machine)...)
 	}
-	all := make([]bounded, len(domains))
-	var size float64
-	for i, d := range domains {
-		all[i] = bounded{stores: d, limit: float64(limit(d))}
-		for _, s := range d {
-			all[i].size += s.weight
+	slices.Sort(costs)
+	costs = costs[:min(len(costs), MostReplicas)]
+	for before := range costs {
+		costs[before] += spread(before * perZone)
+	}
+	return costs
+}
+
+// A domain is a zone, a machine or a store, and the least and most copies that a well spread range has there.
+type domain struct {
+	stores            []*store
+	size, least, most float64
+}
+
+// divide gives each domain a part of so many copies, in proportion to the weight of its stores as far as
+// every range still takes the copies that cost least.
+func divide(copies float64, parts [][]*store, costsOf func([]*store) []spread, give func([]*store, float64)) {
+	if len(parts) == 1 {
+		give(parts[0], copies)
+	}
+	if len(parts) <= 1 {
+		return
+	}
+	costs := make([][]spread, len(parts))
+	for i, stores := range parts {
+		costs[i] = costsOf(stores)
+	}
+	const rounding = 1e-9
+	dearest := slices.Sorted(slices.Values(slices.Concat(costs...)))[max(int(math.Ceil(copies-rounding))-1, 0)]
+	domains := make([]domain, len(parts))
+	for i, stores := range parts {
+		least, _ := slices.BinarySearch(costs[i], dearest)
+		most, _ := slices.BinarySearch(costs[i], dearest+1)
+		domains[i] = domain{stores: stores, least: float64(least), most: float64(most)}
+		for _, s := range stores {
+			domains[i].size += s.weight
 		}
-		size += all[i].size
 	}
-	// Those that reach their limits first leave more for the rest.
-	slices.SortStableFunc(all, func(a, b bounded) int { return cmp.Compare(a.limit/a.size, b.limit/b.size) })
-	for _, d := range all {
-		part := min(d.limit, total*d.size/size)
-		give(d.stores, part)
-		total, size = total-part, size-d.size
+	apportion(copies, domains, give)
+}
+
+// apportion settles the domains that a proportional part would take past a bound, and shares out the rest anew.
+// Those on the side that is passed by more are sure to end on their bounds.
+func apportion(total float64, domains []domain, give func([]*store, float64)) {
+	for len(domains) > 0 {
+		var size, raised float64
+		for _, d := range domains {
+			size += d.size
+		}
+		each := total / size
+		bounded := func(d domain) float64 { return min(max(each*d.size, d.least), d.most) }
+		for _, d := range domains {
+			raised += bounded(d) - each*d.size
+		}
+		domains = slices.DeleteFunc(domains, func(d domain) bool {
+			settled := raised == 0 || (bounded(d)-each*d.size)*math.Copysign(1, raised) > 0
+			if settled {
+				give(d.stores, bounded(d))
+				total -= bounded(d)
+			}
+			return settled
+		})
 	}
 }

@@ -1,13 +1,18 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
-// spread ranks a set of stores by its zones, then its machines. More is safer.
+// spread ranks a set of stores by the pairs of them that are in different zones, and then by those on
+// different machines. More is safer: five in three zones are best as 2, 2 and 1.
 type spread int
 
-func newSpread(zones, machines int) spread { return spread(zones*(Replication+1) + machines) }
+// perZone outweighs all the pairs of machines.
+const perZone = MostReplicas * MostReplicas
 
-func (s spread) zones() int { return int(s) / (Replication + 1) }
+func (s spread) zones() int { return int(s) / perZone }
 
 // numberHosts takes stores in order of zone and machine. While zones are changed by a
 // rolling restart, one machine's stores are in two of them. A name that is in more zones
@@ -22,54 +27,68 @@ func numberHosts(stores []store) {
 	for i := range stores {
 		s := &stores[i]
 		if s.host = s.machine; len(machines[s.Machine]) == 2 {
-			s.host = machines[s.Machine][0]
+			s.host, s.straddles = machines[s.Machine][0], true
 		}
 	}
 }
 
-// spreadOf is the spread of the best Replication among a few stores and, unless it
-// is nil, one more.
-func spreadOf(stores []*store, extra *store) (best spread) {
-	var room [2 * Replication]*store
+// spreadOf is the best spread that a range can have on some stores. It takes them one by one,
+// each time the one that has least in common with those taken.
+func (c *Cluster) spreadOf(stores []*store) (total spread) {
+	var room [MostReplicas]*store
+	for taken := room[:0]; len(taken) < min(len(stores), c.replicas); {
+		next, most := (*store)(nil), spread(0)
+		for _, s := range stores {
+			var gain spread
+			for _, t := range taken {
+				gain += spread(perZone*oneIf(s.zone != t.zone) + oneIf(s.host != t.host))
+			}
+			if (next == nil || gain > most || gain == most && next.straddles) && !slices.Contains(taken, s) {
+				next, most = s, gain
+			}
+		}
+		if next == nil { // a store is listed twice
+			break
+		}
+		taken, total = append(taken, next), total+most
+	}
+	return total
+}
+
+// spread is spreadOf for the plan's range, to which a replica in its leader's zone is worth a little more.
+// The stores are a few, and extra, unless it is nil.
+func (p *plan) spread(stores []*store, extra *store) spread {
+	var room [2 * MostReplicas]*store
 	if extra != nil {
 		stores = append(append(room[:0], stores...), extra)
 	}
-	distinct := func(a, b, c int) int { return 1 + oneIf(b != a) + oneIf(c != a && c != b) }
-	for i, a := range stores {
-		for j, b := range stores[:i+1] {
-			for _, c := range stores[:j+1] {
-				best = max(best, newSpread(distinct(a.zone, b.zone, c.zone), distinct(a.host, b.host, c.host)))
-			}
-		}
-	}
-	return best
+	return 2*p.c.spreadOf(stores) + spread(oneIf(slices.ContainsFunc(stores, p.inLeaderZone)))
 }
 
-// bestSpread is spreadOf for any number of stores. It tries only a few of each zone, and
-// only the first zones: if those offer no three apart, there are no others.
-func bestSpread(stores []*store) spread {
-	var few []*store
-	for _, zone := range split(stores, zoneOf) {
-		for machines := split(zone, machineOf); len(machines) > 0 && len(few) < 4*Replication; machines = machines[1:] {
-			if few = append(few, machines[0][0]); len(few) >= Replication && few[len(few)-Replication].zone == zone[0].zone {
-				break
-			}
-		}
+// attainable and restorable are the cluster's, as the plan's range ranks them.
+func (p *plan) attainable() spread { return p.best(p.c.attainable, p.c.open) }
+func (p *plan) restorable() spread { return p.best(p.c.restorable, p.c.usable) }
+
+func (p *plan) best(of spread, byZone []*store) spread {
+	if p.r.LeaderZone == "" {
+		return 2 * of
 	}
-	return spreadOf(few, nil)
+	_, found := slices.BinarySearchFunc(byZone, p.r.LeaderZone, func(s *store, zone string) int { return strings.Compare(s.Zone, zone) })
+	return 2*of + spread(oneIf(found))
 }
 
-// Shared says what a range's voters have in common that they need not, given the stores
-// that the cluster has, working or not: "a zone", "a machine", or "".
-func (c *Cluster) Shared(voters []uint64) string {
+// Shared says what the voters of a range that should have so many have in common that they need not, given
+// the stores that the cluster has, working or not: "a zone", "a machine", or "".
+func (c *Cluster) Shared(voters []uint64, replicas int) string {
+	c = c.viewFor(replicas)
 	stores := make([]*store, len(voters))
 	for i, id := range voters {
 		stores[i] = c.byID[id]
 	}
-	if len(stores) < Replication || slices.Contains(stores, nil) {
+	if len(stores) < c.replicas || slices.Contains(stores, nil) {
 		return "" // the range has worse to report
 	}
-	switch has := spreadOf(stores, nil); {
+	switch has := c.spreadOf(stores); {
 	case has.zones() < c.owed.zones():
 		return "a zone"
 	case has < c.owed:

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -25,10 +24,10 @@ import (
 // proposed, and raftgroup/admit.go is how a store keeps a Commit out of its log until
 // it could apply it (R8).
 
-// Mergeable reports whether two ranges are adjacent, and on the same few stores.
+// Mergeable reports whether two ranges are adjacent, have one policy, and are on the same few stores.
 func Mergeable(left, right *seampb.Descriptor) bool {
 	return len(left.End) > 0 && bytes.Equal(left.End, right.Start) && !left.Joint() && !right.Joint() &&
-		len(left.Members) == len(right.Members) && len(left.Members) <= placement.Replication &&
+		len(left.Members) == len(right.Members) && len(left.Members) <= left.Wanted() && left.Policy().EqualVT(right.Policy()) &&
 		!slices.ContainsFunc(left.Members, func(m *seampb.Member) bool {
 			other := right.OnStore(m.Store)
 			return m.Learner || other == nil || other.Learner

@@ -77,6 +77,8 @@ func (s State) Apply(c *wire.Change, at Position) State {
 		return s.closeMerge(c.CloseMerge)
 	case c.Members != nil:
 		return s.changeMembers(c, at)
+	case c.Policy != nil:
+		return s.takePolicy(c, at)
 	case len(c.Diverged) > 0, c.Dispute != wire.Change_UNCHANGED:
 		return s.judge(c)
 	case len(c.Differing) > 0:

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -114,6 +115,8 @@ type Stats struct {
 
 	StagedBytes, LogBytes int64
 	Replicas, Leaders     int
+	// These are as placement.Store has them.
+	ReplicasOfFive, LeadersOfFive, ZonedLeaders int
 	// Unrecorded replicas are voters that have yet to apply the record of this incarnation,
 	// or even to be made. Waiting ones cannot go on without some store that is silent (R19).
 	Unrecorded, Waiting int
@@ -179,9 +182,26 @@ func (s *Store) Stats() Stats {
 			stats.Leaders++
 			stats.Load += r.Load()
 		}
+		stats.countPolicy(v.RangeState.GetRange(), v.Leader == s.env.Store)
 	}
 	stats.Unrecorded = max(s.unrecordedReplicas(), s.unrecorded.count(s.recordedAt))
 	return stats
+}
+
+func (stats *Stats) countPolicy(d *seampb.Descriptor, leads bool) {
+	five := d.Wanted() == placement.MostReplicas
+	if five {
+		stats.ReplicasOfFive++
+	}
+	if !leads {
+		return
+	}
+	if five {
+		stats.LeadersOfFive++
+	}
+	if d.GetLeaderZone() != "" {
+		stats.ZonedLeaders++
+	}
 }
 
 func (s *Store) unrecordedReplicas() (n int) {

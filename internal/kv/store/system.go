@@ -9,28 +9,42 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/system"
 )
 
-// The store saves the cluster's settings, to start with them. It need not save the
-// pins: until its first poll it collects nothing, and serves all the history that it has.
-var settingsKey = []byte("settings")
+// The store saves some records, to start with them. It need not save the pins: until its
+// first poll it collects nothing, and serves all the history that it has.
+var savedRecords = []savedRecord{{system.SettingsKey, []byte("settings")}, {system.PoliciesKey, []byte("span policies")}}
+
+type savedRecord struct {
+	key string
+	// under is its key in the engine, where many first letters are taken.
+	under []byte
+}
 
 // longestHorizonStep bounds how far the horizon lags. Each step is an entry in the first range's log.
 const longestHorizonStep = 5 * time.Second
 
-// loadSystem puts the saved settings in force.
+// loadSystem puts the saved records in force.
 func (s *Store) loadSystem() error {
-	s.env.System.Copy.Store(&system.Copy{})
-	return s.env.Engine.ScanMeta(settingsKey, func(_, value []byte) error {
-		saved, err := system.Decode(system.Records{{Key: system.SettingsKey, Value: bytes.Clone(value)}})
-		if err != nil {
-			return fmt.Errorf("%w: its copy of the settings is unreadable", ErrCorrupt)
+	var records system.Records
+	for _, r := range savedRecords {
+		if err := s.env.Engine.ScanMeta(r.under, func(_, value []byte) error {
+			records = append(records, &seampb.SystemRecord{Key: r.key, Value: bytes.Clone(value)})
+			return nil
+		}); err != nil {
+			return err
 		}
-		s.env.System.Copy.Store(saved)
-		s.env.SetSettings(new(s.ownSettings.Over(saved.Settings)))
-		return nil
-	})
+	}
+	saved, err := system.Decode(records)
+	if err != nil {
+		return fmt.Errorf("%w: its copy of the settings and policies is unreadable", ErrCorrupt)
+	}
+	s.env.System.Copy.Store(saved)
+	s.env.SetSettings(new(s.ownSettings.Over(saved.Settings)))
+	return nil
 }
 
 // SystemPoll returns what to ask the first range's leader next. The answer is for AdoptSystem.
@@ -41,7 +55,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Swap(false) {
 		horizon = 0
 	}
-	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PinsKey}}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey}}
 }
 
 // AdoptSystem takes the answer to a poll that began at a time of the cluster's clock.
@@ -52,8 +66,13 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 		return err
 	}
 	c.AskedAt, c.FreshUntil = askedAt, askedAt+int64(system.FreshFor(s.Nodes()))
-	defer s.env.System.Copy.Store(c) // last, since a fresh copy vouches for the settings
-	if slices.Equal(c.Settings, s.System().Settings) {
+	old := s.System()
+	changed := slices.ContainsFunc(savedRecords, func(r savedRecord) bool { return !bytes.Equal(records.Get(r.key), old.Records.Get(r.key)) })
+	if changed {
+		defer s.control.Post(func() { s.visitAll((*replica.Replica).Unquiesce) })
+	}
+	defer s.env.System.Copy.Store(c) // after the settings, since a fresh copy vouches for them
+	if !changed {
 		return nil
 	}
 	inForce := s.ownSettings.Over(c.Settings)
@@ -61,13 +80,15 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 	s.env.Peers.AvoidWhenSlower(inForce.NodeSlowFactor)
 	s.env.Pacing.Adjust(&inForce, s.runtime.Mono())
 	s.control.Post(func() { s.control.sender.SetOptions(s.senderOptions(0)) })
-	s.env.Logger.Info("the cluster's settings have changed", "settings", c.Settings)
+	s.env.Logger.Info("the cluster's settings have changed", "settings", c.Settings, "policies", len(c.Policies))
 
 	b := s.env.Engine.NewBatch()
-	if record := records.Get(system.SettingsKey); record != nil {
-		b.SetMeta(settingsKey, record)
-	} else {
-		b.DeleteMeta(settingsKey)
+	for _, r := range savedRecords {
+		if record := records.Get(r.key); record != nil {
+			b.SetMeta(r.under, record)
+		} else {
+			b.DeleteMeta(r.under)
+		}
 	}
 	if err = b.Commit(); err == nil {
 		err = s.env.Engine.Sync()
@@ -89,3 +110,6 @@ func (s *Store) Settings() *settings.Settings { return s.env.Settings() }
 
 // Nodes is the size of the cluster, as far as the store knows.
 func (s *Store) Nodes() int { return len(s.env.Cluster().IDs()) }
+
+// Cluster is what the store has heard of the others.
+func (s *Store) Cluster() *placement.Cluster { return s.env.Cluster() }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/system"
 )
 
@@ -34,4 +36,17 @@ func (e *Env) SystemStale() bool {
 func (e *Env) MayBePinned(at int64) bool {
 	c := e.System.Copy.Load()
 	return c != nil && c.Spares(at, c.Fresh(e.Peers.Time()))
+}
+
+// Policies returns those that the store last heard of.
+func (e *Env) Policies() system.Policies {
+	if c := e.System.Copy.Load(); c != nil {
+		return c.Policies
+	}
+	return nil
+}
+
+// PolicyFor returns what the descriptor of a range with that span should say, as far as the store has heard.
+func (e *Env) PolicyFor(span keys.Span) *seampb.Policy {
+	return e.Policies().For(span, int(e.Settings().Replicas))
 }

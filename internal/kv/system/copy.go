@@ -24,11 +24,12 @@ func PollEvery(nodes int, historyKeep time.Duration) time.Duration {
 // FreshFor is how long a copy counts as fresh. It allows for one poll that is lost.
 func FreshFor(nodes int) time.Duration { return 2*PollEvery(nodes, time.Hour) + time.Second }
 
-// A Copy is the settings and the pins as they were at one moment. It is never modified.
+// A Copy is the settings, the policies and the pins as they were at one moment. It is never modified.
 // The zero Copy knows nothing, and so lets nothing be collected.
 type Copy struct {
 	Records  Records
 	Settings []string
+	Policies Policies
 	Pins     []*seampb.Pin
 	Horizon  int64
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
@@ -39,12 +40,13 @@ type Copy struct {
 func Decode(r Records) (*Copy, error) {
 	var (
 		settings seampb.ClusterSettings
+		policies seampb.Policies
 		pins     seampb.Pins
 	)
-	if err := errors.Join(settings.UnmarshalVT(r.Get(SettingsKey)), pins.UnmarshalVT(r.Get(PinsKey))); err != nil {
+	if err := errors.Join(settings.UnmarshalVT(r.Get(SettingsKey)), policies.UnmarshalVT(r.Get(PoliciesKey)), pins.UnmarshalVT(r.Get(PinsKey))); err != nil {
 		return nil, err
 	}
-	return &Copy{Records: r, Settings: settings.Assignments, Pins: pins.Pins, Horizon: pins.Horizon}, nil
+	return &Copy{Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon}, nil
 }
 
 // Fresh takes the cluster's clock, and whether the store is sure of it.

@@ -308,6 +308,7 @@ func (r *roster) view(now time.Time) *View {
 			ID: m.Store, Incarnation: f.GetIncarnation(), Zone: f.GetZone(), Machine: f.GetMachine(),
 			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, WrittenOff: m.WrittenOff, Full: f.GetFull(),
 			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
+			ReplicasOfFive: int(u.GetReplicasOfFive()), LeadersOfFive: int(u.GetLeadersOfFive()), ZonedLeaders: int(u.GetZonedLeaders()),
 			Shed: u.GetSlowness().GetShed(), ClockFloor: u.GetClockFloor(),
 			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),
 		}

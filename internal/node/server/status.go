@@ -10,7 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/health"
@@ -27,7 +30,7 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 	for i, m := range view.Members {
 		nodes[i] = describe(m)
 	}
-	status := health.Judge(nodes, s.cfg.Directory, view.Cluster)
+	status := health.Judge(nodes, s.cfg.Directory, view.Cluster, s.replicasAsked())
 	if why := s.refusal(view); why != "" {
 		status.Unavailable = max(status.Unavailable, status.Ranges)
 		status.Findings = slices.Insert(status.Findings, 0, &seampb.Finding{Effect: seampb.Finding_UNAVAILABLE, Reason: why, Count: status.Ranges})
@@ -36,6 +39,15 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 		}
 	}
 	return status
+}
+
+func (s *Server) replicasAsked() health.Asked {
+	var st *seampb.SystemStatus
+	if s.cfg.System != nil {
+		st = s.cfg.System()
+	}
+	usual := int(settings.Default().Over(st.GetSettings()).Replicas)
+	return func(span keys.Span) int { return int(system.Policies(st.GetPolicies()).For(span, usual).Replicas) }
 }
 
 func describe(m membership.Member) *health.Node {

@@ -1,5 +1,5 @@
 // Package systemapi is a node's part in the system keyspace. It keeps the store's copy fresh, answers
-// "seam config", "seam pin" and "seam audit", and adds to the audit trail. Package system has the rules.
+// "seam config", "seam policy", "seam pin" and "seam audit", and adds to the audit trail. Package system has the rules.
 package systemapi
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -40,6 +41,7 @@ type Cluster interface {
 type Store interface {
 	Time() (now int64, sure bool)
 	Nodes() int
+	Cluster() *placement.Cluster
 	Settings() *settings.Settings
 	SystemPoll() *seampb.SystemOp
 	AdoptSystem(records system.Records, askedAt int64) error
@@ -145,7 +147,7 @@ func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
 	entry := s.entry(s.cfg.Actor(ctx), ch.action, ch.detail)
 	key := fmt.Sprintf("%s%016x", Admin, ch.nonce)
 	for update := (*seampb.SystemUpdate)(nil); ; {
-		c, err := s.ask(ctx, update, system.SettingsKey, system.PinsKey, key)
+		c, err := s.ask(ctx, update, system.SettingsKey, system.PoliciesKey, system.PinsKey, key)
 		if err != nil {
 			return nil, err
 		}

@@ -27,15 +27,22 @@ func (s *Service) ChangeSettings(ctx context.Context, req *seampb.ChangeSettings
 	}
 	return settingsIn(s.commit(ctx, change{req.Nonce, action, strings.Join(slices.Concat(req.Set, req.Unset), " "),
 		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-			return putSettings(c, c.Settings, req.Set, req.Unset)
+			puts, err := putSettings(c, c.Settings, req.Set, req.Unset)
+			if err == nil {
+				err = s.checkReplicas(uint32(settings.Default().Over(req.Set).Replicas))
+			}
+			return puts, err
 		}}))
 }
 
-// Import takes over another cluster's settings and audit trail.
+// Import takes over another cluster's settings, policies and audit trail. Status tells if this one has too few nodes for them.
 func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seampb.ClusterSettings, error) {
 	other, err := system.Decode(req.Records)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "the system records are unreadable: %v", err)
+	}
+	if !other.Policies.WellFormed() {
+		return nil, status.Error(codes.InvalidArgument, "the policies are unreadable")
 	}
 	var entries []*seampb.SystemUpdate_Put
 	for _, t := range trims {
@@ -53,6 +60,9 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 	return settingsIn(s.commit(ctx, change{req.Nonce, "import", strings.Join(other.Settings, " "),
 		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 			puts, err := putSettings(c, other.Settings, c.Settings, nil)
+			if len(c.Policies) == 0 {
+				puts = append(puts, c.Records.Replace(system.PoliciesKey, other.Records.Get(system.PoliciesKey)))
+			}
 			return append(puts, entries...), err
 		}}))
 }

@@ -84,7 +84,7 @@ func TestSettingsChangeWithoutARestart(t *testing.T) {
 
 	expect(t, seam(t, c, 2, "config", "set", "request.keep=1h", "range.min-bytes=1MiB"), "is above range.max-bytes (8KiB)")
 	expect(t, seam(t, c, 2, "config", "set", "request.keep=1h", "node.memory=1GiB"), "restart the node with --set")
-	expect(t, seam(t, c, 2, "config", "set", "replicas=5"), "cannot be set yet")
+	expect(t, seam(t, c, 2, "config", "set", "replicas=4"), "3 replicas or 5")
 	expect(t, seam(t, c, 0, "config", "get", "request.keep"), "24h")
 	override := "history.keep is 1h for the cluster, but --set makes it 2m on " + c.Endpoints()[2]
 	expect(t, seam(t, c, 0, "config", "get", "history.keep"), override)

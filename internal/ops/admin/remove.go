@@ -22,7 +22,7 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// missedWithin is how long gossip may take to miss a node that has just stopped.
 	missedWithin = 10 * time.Second
-	// markCopies is how many other nodes record a removal: as many as hold a range.
+	// markCopies is how many other nodes record a removal, so that it outlasts any two.
 	markCopies = 3
 )
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 )
@@ -46,7 +47,7 @@ func sketch(stores, voters string) *seampb.StatusResponse {
 	if voters != "" {
 		table.Learn(&seampb.Route{Range: descriptor(voters), Leader: uint64(voters[0])})
 	}
-	return Judge(nodes, table, placement.NewCluster(facts))
+	return Judge(nodes, table, placement.NewCluster(facts), askedNothing)
 }
 
 func TestJudge(t *testing.T) {
@@ -133,7 +134,7 @@ func TestAStallEndsWithItsTerm(t *testing.T) {
 		table := directory.New()
 		table.Learn(&seampb.Route{Range: descriptor("A"), Leader: 'A', Term: term})
 		nodes := []*Node{{NodeStatus: &seampb.NodeStatus{Store: 'A', Addr: "A"}, Troubles: troubles}}
-		if got := Judge(nodes, table, placement.NewCluster([]placement.Store{{ID: 'A'}})).Unavailable; got != want {
+		if got := Judge(nodes, table, placement.NewCluster([]placement.Store{{ID: 'A'}}), askedNothing).Unavailable; got != want {
 			t.Errorf("in term %d, %d ranges are unavailable", term, got)
 		}
 	}
@@ -157,7 +158,7 @@ func BenchmarkJudge(b *testing.B) {
 		for i, f := range facts {
 			nodes[i] = &Node{NodeStatus: &seampb.NodeStatus{Store: f.ID, Addr: f.Machine, State: seampb.NodeStatus_State(i % 3 / 2)}}
 		}
-		Judge(nodes, table, cluster)
+		Judge(nodes, table, cluster, askedNothing)
 	}
 }
 
@@ -175,3 +176,5 @@ func TestUseless(t *testing.T) {
 		}
 	}
 }
+
+func askedNothing(keys.Span) int { return 0 }

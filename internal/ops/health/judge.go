@@ -62,6 +62,7 @@ type judge struct {
 	*seampb.StatusResponse
 	nodes   map[uint64]*Node
 	cluster *placement.Cluster
+	asked   Asked
 	// usable is how many stores could hold a replica, now or when they return.
 	usable   int
 	findings map[finding]*seampb.Finding
@@ -72,13 +73,16 @@ type finding struct {
 	reason string
 }
 
+// Asked returns how many replicas the policies ask for a span, which its range may be yet to hear.
+type Asked func(keys.Span) int
+
 // Judge describes a cluster, in time that is linear in its stores and ranges. It keeps
 // the nodes, and fills in their counts of replicas and leaders.
-func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster) *seampb.StatusResponse {
+func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster, asked Asked) *seampb.StatusResponse {
 	routes := table.Span(keys.Span{}, 0)
 	j := judge{
 		StatusResponse: &seampb.StatusResponse{Ranges: uint32(len(routes))},
-		nodes:          make(map[uint64]*Node, len(nodes)), cluster: cluster, findings: map[finding]*seampb.Finding{},
+		nodes:          make(map[uint64]*Node, len(nodes)), cluster: cluster, asked: asked, findings: map[finding]*seampb.Finding{},
 	}
 	for _, n := range nodes {
 		j.nodes[n.Store] = n
@@ -164,7 +168,12 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	}
 	// While its voters change, a range needs a majority of the old and of the new, so each must have one to spare.
 	fewest := min(count(working, (*seampb.Member).VotedBefore), count(working, (*seampb.Member).VotesAfter))
-	short := fewest < min(placement.Replication, max(j.usable, len(voters)))
+	// A small cluster does without three replicas, but five were asked for.
+	wanted := max(d.Wanted(), j.asked(d.Span()))
+	short := fewest < wanted && (wanted > placement.Replication || fewest < max(j.usable, len(voters)))
+	if wanted > placement.Replication && j.usable < wanted {
+		faults = append(faults, fmt.Sprintf("%d replicas need as many nodes, and the cluster has %d", wanted, j.usable))
+	}
 	if short {
 		j.UnderReplicated++
 	}
@@ -184,7 +193,7 @@ func (j *judge) judgeRange(route *seampb.Route) {
 			j.Unavailable++
 			j.find(seampb.Finding_UNAVAILABLE, d.Id, "the leader keeps callers waiting, and sends them away")
 		}
-		j.judgeServing(d.Id, leader, voters, short, faults)
+		j.judgeServing(d, voters, leader, short, faults)
 		return
 	}
 	for _, m := range d.Members {
@@ -203,7 +212,8 @@ func count(members []*seampb.Member, votes func(*seampb.Member) bool) (n int) {
 	return n
 }
 
-func (j *judge) judgeServing(rangeID uint64, leader *Node, voters []uint64, short bool, faults []string) {
+func (j *judge) judgeServing(d *seampb.Descriptor, voters []uint64, leader *Node, short bool, faults []string) {
+	rangeID := d.Id
 	if leader.has(seampb.Trouble_FULL, rangeID) {
 		j.Full++
 		j.find(seampb.Finding_FULL, rangeID, "most of the replicas are on full disks")
@@ -214,7 +224,7 @@ func (j *judge) judgeServing(rangeID uint64, leader *Node, voters []uint64, shor
 	if short {
 		j.find(seampb.Finding_UNDER_REPLICATED, rangeID, cmp.Or(strings.Join(faults, "; "), "more replicas have yet to be added"))
 	}
-	if shared := j.cluster.Shared(voters); shared != "" {
+	if shared := j.cluster.Shared(voters, d.Wanted()); shared != "" {
 		j.BadlySpread++
 		j.find(seampb.Finding_BADLY_SPREAD, rangeID, "replicas share "+shared)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/directory"
-	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // Tiling collects confirmed descriptors. Each was its range's newest at some moment
@@ -75,7 +74,7 @@ func (t *Tiling) Replicated(span keys.Span, without uint64) error {
 		idle := func(m *seampb.Member) bool {
 			return m.Learner || m.Store == without || slices.Contains(r.Behind, m.Store)
 		}
-		if n := len(slices.DeleteFunc(slices.Clone(d.Members), idle)); n < placement.Replication {
+		if n := len(slices.DeleteFunc(slices.Clone(d.Members), idle)); n < d.Wanted() {
 			return fmt.Errorf("range %d has only %d replicas that are up to date", d.Id, n)
 		}
 	}

@@ -60,8 +60,13 @@ func (c *Canvass) blame(d *seampb.Descriptor, store uint64, ok func(*seampb.Memb
 // MayLeave returns nil if a store's replicas may begin to move off it. One that does
 // not answer is no loss, so it may leave even if they have nowhere to go yet.
 func MayLeave(store uint64, t *Tiling, c *Canvass) error {
-	if _, err := t.Ranges(keys.Span{}); err != nil {
+	ranges, err := t.Ranges(keys.Span{})
+	if err != nil {
 		return err
+	}
+	wanted := placement.Replication
+	for _, r := range ranges {
+		wanted = max(wanted, r.Route.Range.Wanted())
 	}
 	staying, off := 0, c.writtenOff()
 	for _, n := range c.Nodes {
@@ -69,8 +74,12 @@ func MayLeave(store uint64, t *Tiling, c *Canvass) error {
 			staying++
 		}
 	}
-	if c.Answers[store] != nil && staying < placement.Replication {
-		return fmt.Errorf("only %d working nodes would be left for %d replicas of each range: add a node first", staying, placement.Replication)
+	switch {
+	case c.Answers[store] == nil || staying >= wanted:
+	case wanted > placement.Replication:
+		return fmt.Errorf("only %d working nodes would be left for ranges of %d replicas: add a node first, or go back to %d replicas", staying, wanted, placement.Replication)
+	default:
+		return fmt.Errorf("only %d working nodes would be left for %d replicas of each range: add a node first", staying, wanted)
 	}
 	return nil
 }
@@ -157,7 +166,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			return fmt.Errorf("range %d would have no safe quorum without %s%s: bring %[2]s back with its disk, "+
 				`or if that is lost, move the data to a new cluster with "seam salvage"`, d.Id, c.name(store),
 				c.blame(d, store, recorded, ", as %s has restarted, and nothing shows that its disk is not an old copy"))
-		case d.OnStore(store) != nil && promotionCouldCost(d, off):
+		case d.OnStore(store) != nil && (promotionCouldCost(d, off) || c.dropCouldCost(d, off)):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
 		}
 	}
@@ -204,4 +213,17 @@ func promotionCouldCost(d *seampb.Descriptor, off map[uint64]bool) bool {
 		voter, learner = voter || off[m.Store] && !m.Learner, learner || off[m.Store] && m.Learner
 	}
 	return voter && learner
+}
+
+// dropCouldCost reports whether a range of five could lose its majority to two voters that are
+// written off, if a change that is in its log already drops a third.
+func (c *Canvass) dropCouldCost(d *seampb.Descriptor, off map[uint64]bool) bool {
+	if len(slices.DeleteFunc(d.Voters(), func(store uint64) bool { return !off[store] })) < 2 {
+		return false
+	}
+	return slices.ContainsFunc(d.Voters(), func(store uint64) bool {
+		return slices.ContainsFunc(c.Answers[store].GetReplicas(), func(info *seampb.ReplicaInfo) bool {
+			return info.LoggedMemberChanges > 0 && info.Route.GetRange().GetId() == d.Id
+		})
+	})
 }

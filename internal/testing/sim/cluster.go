@@ -50,6 +50,10 @@ type Config struct {
 	//
 	// See journal/pins.md.
 	Pins bool
+	// Policies has them poll too, and the storms change the number of replicas, for the cluster and for spans.
+	//
+	// See journal/five-replicas.md.
+	Policies bool
 	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
 	//
 	// It slows a run, so one seed in three has it. It catches the bug of journal/bugs/f01-votes-for-an-unsynced-log.md.
@@ -123,6 +127,8 @@ type Cluster struct {
 	// panicked means that a store's locks may be held, so it cannot be closed.
 	panicked bool
 
+	// keepsPolicies is set while no workload may change them.
+	keepsPolicies bool
 	// young is set during a storm that began with too few nodes to lose one.
 	young bool
 	// unproven is set once some store has had to restart without its sync counter.

@@ -235,7 +235,7 @@ func (s *storm) leave(n *Node) func() {
 }
 
 func (s *storm) replace() {
-	for s.staying() < placement.Replication {
+	for s.staying() < s.c.mostReplicas() {
 		s.c.Add()
 	}
 }

@@ -72,6 +72,7 @@ func (n *Node) publish() {
 	n.identity.facts = &placement.Store{
 		ID: s.ID(), Incarnation: s.Incarnation(), Zone: n.zone, Machine: cmp.Or(n.Machine, n.Name), Draining: n.Draining || n.Leaving || s.Damaged(), Leaving: n.Leaving,
 		Full: n.Store().Space() != storeenv.Ample, Replicas: stats.Replicas, Leaders: stats.Leaders, Load: stats.Load,
+		ReplicasOfFive: stats.ReplicasOfFive, LeadersOfFive: stats.LeadersOfFive, ZonedLeaders: stats.ZonedLeaders,
 		Shed: stats.Pace.Shed, Bytes: stats.DataBytes, ClockFloor: s.ClockFloor(),
 	}
 }

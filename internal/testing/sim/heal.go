@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
@@ -126,6 +125,7 @@ func (c *Cluster) whole() error {
 	}
 	ranges := c.Ranges()
 	var end []byte
+	members := 0
 	for i, d := range ranges {
 		if !bytes.Equal(d.Start, end) || (len(d.End) == 0) != (i == len(ranges)-1) {
 			return fmt.Errorf("the ranges do not tile the keyspace at %s", Describe(d))
@@ -133,13 +133,13 @@ func (c *Cluster) whole() error {
 		if err := c.wholeRange(d); err != nil {
 			return fmt.Errorf("%s: %w", Describe(d), err)
 		}
-		end = d.End
+		end, members = d.End, members+len(d.Members)
 	}
 	replicas := 0
 	for _, n := range c.running() {
 		replicas += len(n.Store().Replicas())
 	}
-	if extra := replicas - c.replication()*len(ranges); extra != 0 || len(ranges) == 0 {
+	if extra := replicas - members; extra != 0 || len(ranges) == 0 {
 		return fmt.Errorf("%d ranges have %d obsolete replicas", len(ranges), extra)
 	}
 	for _, n := range c.running() {
@@ -150,11 +150,11 @@ func (c *Cluster) whole() error {
 	return nil
 }
 
-// replication is how many replicas each range should have.
-func (c *Cluster) replication() int { return min(placement.Replication, len(c.Nodes)) }
-
 func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
-	if len(d.Members) != c.replication() {
+	if err := c.checkPolicy(d); err != nil {
+		return err
+	}
+	if len(d.Members) != min(d.Wanted(), len(c.Nodes)) {
 		return errors.New("it has too many or too few members")
 	}
 	var first *seampb.ReplicaInfo

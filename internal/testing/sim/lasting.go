@@ -156,7 +156,7 @@ func (c *Cluster) demandProgress(o *lastingFault, nodes []*Node) {
 	}
 	c.Verify()
 	c.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte(pick(c, c.config.Keys[1:]...))}})
-	if o.away != nil && !o.limps && len(nodes)-1-len(o.full) >= placement.Replication {
+	if o.away != nil && !o.limps && len(nodes)-1-len(o.full) >= c.mostReplicas() {
 		c.demandReplacement(o.away)
 	}
 }

@@ -11,7 +11,7 @@ const FirstMixedSeed = 6_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins bool
+	transactions, damage, mistakes, clock, cold, pins, policies bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -32,6 +32,8 @@ func mixOf(seed uint64) mix {
 		return mixes[seed%uint64(len(mixes))]
 	case seed/1e9 == FirstPinSeed/1e9:
 		return mix{pins: true, transactions: seed%2 == 1}
+	case seed/1e9 == FirstPolicySeed/1e9:
+		return policyMixes[seed%uint64(len(policyMixes))]
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -50,6 +52,9 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Seed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
 		config.ReconcileShare = time.Duration(config.Seed/uint64(len(mixes))%2) * time.Second
+	}
+	if m.policies {
+		config = withPolicies(config)
 	}
 	if m.clock {
 		config = withWrongClock(config)

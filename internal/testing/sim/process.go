@@ -84,7 +84,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
-		Recoverer: recoverer, Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins,
+		Recoverer: recoverer, Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
 	if c.config.Still {
@@ -112,7 +112,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 			c.register(n, p.store.ID())
 			p.hearGossip(true)
 		}
-		if c.config.Pins {
+		if config.SystemPolled {
 			p.after(0, otherWork, p.poll)
 		}
 		for loop := range p.store.Loops() {

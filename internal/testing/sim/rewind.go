@@ -72,9 +72,9 @@ func (w *rewind) churn() {
 		return
 	case c.chance(0.3) && len(w.moving) > 0:
 		w.moving[0].Leaving, w.moving = false, w.moving[1:]
-	case w.staying() <= 3 && len(w.members()) < maxNodes:
+	case w.staying() <= c.mostReplicas() && len(w.members()) < maxNodes:
 		c.Add()
-	case w.staying() > 3 && n != w.restored && !n.Leaving:
+	case w.staying() > c.mostReplicas() && n != w.restored && !n.Leaving:
 		n.Leaving, w.moving = true, append(w.moving, n)
 	}
 	w.after(c.between(100*time.Millisecond, time.Second), w.churn)

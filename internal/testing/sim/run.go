@@ -49,7 +49,9 @@ func Run(seed uint64, log Log) Result {
 		}
 		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
 	}
-	if c.err == nil && (mix.endures || !config.Damage && c.chance(0.5)) {
+	if c.err == nil && mix.policies && !config.Damage && c.chance(0.5) {
+		c.endureTwo()
+	} else if c.err == nil && (mix.endures || !config.Damage && c.chance(0.5)) {
 		c.endure()
 	}
 	if c.err == nil && !config.Damage && !config.Mistakes && c.chance(salvagedSeeds) {

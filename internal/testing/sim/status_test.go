@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/ops/health"
@@ -123,5 +124,5 @@ func statusAfter(c *Cluster, d time.Duration, watches map[*Node]*health.Watch) *
 			}
 		}
 	}
-	return health.Judge(nodes, judge.directory, judge.view.cluster)
+	return health.Judge(nodes, judge.directory, judge.view.cluster, func(keys.Span) int { return 0 })
 }

@@ -97,6 +97,7 @@ func (s *storm) blow() {
 func (s *storm) ambush(p Packet) {
 	c := s.c
 	s.aimDamage(p)
+	s.aimPolicy(p)
 	s.aim(p)
 	if c.now < s.nextAmbush || !eventful(p.Batch) || !c.chance(0.1) {
 		return

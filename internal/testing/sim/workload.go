@@ -62,6 +62,9 @@ func (w *workload) start() {
 	if w.c.config.Pins {
 		w.startPins()
 	}
+	if w.c.config.Policies && !w.c.keepsPolicies {
+		w.startPolicies()
+	}
 	if w.c.config.WrongClock {
 		w.repeat(time.Second, w.pushTime)
 	}

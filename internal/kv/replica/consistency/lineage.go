@@ -10,7 +10,7 @@ import (
 const damagedEntry = 0
 
 // lineage says which stores a replica's data was copied from. A snapshot passes on whatever is
-// wrong with its sender, so a copy is no second opinion until all three replicas have
+// wrong with its sender, so a copy is no second opinion until all the voters have
 // been seen to agree (R22).
 type lineage struct {
 	// sources are the stores that the data has been copied from since then, in order.

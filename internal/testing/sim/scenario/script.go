@@ -70,6 +70,8 @@
 //
 //	force NODE VIA         declares a node gone, if that is safe
 //	remove NODE            shuts a leaving node down, if no range names it
+//	replicas N             sets the cluster's number, with "policies=true"
+//	policy FROM TO N [ZONE]  sets a span's; 0 and no zone is none
 //
 // Time passes only in a request and in these, which fail after a minute:
 //

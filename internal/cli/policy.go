@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/admin"
+)
+
+func newPolicy() *cobra.Command {
+	list := clientCommand(&cobra.Command{
+		Use:   "list",
+		Short: "List the policies in key order",
+	}, requestTimeout, func(ctx context.Context, s *session, _ []string) error {
+		policies, err := admin.System(ctx, s.admin, seampb.SystemClient.ListPolicies, &seampb.ListPoliciesRequest{})
+		if err != nil {
+			return err
+		}
+		return s.printPolicies(policies)
+	})
+	drop := policyCommand(&cobra.Command{
+		Use:   "drop START END",
+		Short: "Take a span out of every policy, so that it follows the cluster's settings",
+	}, func(ctx context.Context, s *session, span keys.Span) (*seampb.Policies, error) {
+		return admin.System(ctx, s.admin, seampb.SystemClient.DropPolicy, &seampb.DropPolicyRequest{Nonce: nonce(), Start: span.Start, End: span.End})
+	})
+	return group("policy", "Give a span its own number of replicas, or a zone for its leaders", []*cobra.Command{newPolicySet(), list, drop})
+}
+
+func newPolicySet() *cobra.Command {
+	var (
+		replicas uint32
+		zone     string
+	)
+	cmd := &cobra.Command{
+		Use:   "set START END",
+		Short: "Set the replicas, or the leaders' zone, of the keys from START up to END",
+		Long: `Set the replicas, or the leaders' zone, of the keys from START up to END. An empty END
+is the end of the keyspace. What no flag names stays as it is.
+
+Ranges split at the span's bounds, and then change while they serve. Until they
+have all their replicas, "seam status" counts them as under-replicated.`,
+		Example: `  seam policy set --prefix acct/ --replicas 5
+  seam policy set "" "" --leader-zone us-east-1a`,
+	}
+	cmd.Flags().Uint32Var(&replicas, "replicas", 0, `3 or 5; 0 follows "seam config set replicas"`)
+	cmd.Flags().StringVar(&zone, "leader-zone", "", `lead from this zone while a replica there is well; "" is any`)
+	return policyCommand(cmd, func(ctx context.Context, s *session, span keys.Span) (*seampb.Policies, error) {
+		req := &seampb.SetPolicyRequest{Nonce: nonce(), Start: span.Start, End: span.End}
+		if cmd.Flags().Changed("replicas") {
+			req.Replicas = &replicas
+		}
+		if cmd.Flags().Changed("leader-zone") {
+			req.LeaderZone = &zone
+		}
+		if req.Replicas == nil && req.LeaderZone == nil {
+			return nil, invalid(errors.New("give --replicas or --leader-zone"))
+		}
+		return admin.System(ctx, s.admin, seampb.SystemClient.SetPolicy, req)
+	})
+}
+
+// policyCommand makes a change to a span, and prints all the policies.
+func policyCommand(cmd *cobra.Command, change func(context.Context, *session, keys.Span) (*seampb.Policies, error)) *cobra.Command {
+	var args spanArgs
+	return args.takeSpan(keyCommand(cmd, requestTimeout, func(ctx context.Context, s *session, _ *client.Client, bounds [][]byte) error {
+		policies, err := change(ctx, s, args.span(bounds))
+		if err != nil {
+			return withExitCode(err)
+		}
+		if err := s.printPolicies(policies); err != nil {
+			return exitError{exitUnreported, fmt.Errorf("the policies were changed, but: %w", err)}
+		}
+		return nil
+	}))
+}
+
+type policyJSON struct {
+	Start string `json:"start"`
+	End   string `json:"end"`
+	// Replicas is left out if the span follows the cluster's setting.
+	Replicas   uint32 `json:"replicas,omitempty"`
+	LeaderZone string `json:"leader_zone,omitempty"`
+}
+
+func describePolicies(policies []*seampb.Policy) []policyJSON {
+	list := []policyJSON{}
+	for _, p := range policies {
+		list = append(list, policyJSON{keys.Escape(p.Start), keys.Escape(p.End), p.Replicas, p.LeaderZone})
+	}
+	return list
+}
+
+func (s *session) printPolicies(policies *seampb.Policies) error {
+	list := describePolicies(policies.Policies)
+	if s.json {
+		return printJSON(s.out, list)
+	}
+	t := newTable(s.out, "START", "END", "REPLICAS", "LEADER ZONE")
+	for _, p := range list {
+		replicas := "as the cluster"
+		if p.Replicas != 0 {
+			replicas = fmt.Sprint(p.Replicas)
+		}
+		t.row(p.Start, p.End, replicas, cmp.Or(p.LeaderZone, "any"))
+	}
+	return t.Flush()
+}

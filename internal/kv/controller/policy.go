@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A range goes by the policy in its own descriptor, so a leader that cannot reach the first range, or has
+// not heard of a change, undoes nothing. Only one with a fresh copy of the policies changes it (R46).
+
+// takePolicy reports whether it proposed to. A range that a policy cuts is split first.
+func (ctl *Controller) takePolicy() bool {
+	desc := ctl.desc()
+	policy := ctl.env.PolicyFor(desc.Span())
+	if policy.EqualVT(desc.Policy()) || ctl.env.SystemStale() || !ctl.state().MayTakePolicy() || len(ctl.cuts()) > 0 {
+		return false
+	}
+	if ctl.propose(&wire.Change{Generation: desc.Generation, Policy: policy}) {
+		ctl.logger().Info("taking a new policy", "replicas", max(policy.Replicas, placement.Replication), "leader_zone", policy.LeaderZone)
+	}
+	return true
+}
+
+// cuts returns the keys inside the range at which a policy begins or ends.
+func (ctl *Controller) cuts() [][]byte { return ctl.env.Policies().Cuts(ctl.desc().Span()) }
+
+// keptApart says why the policies keep two neighbors from merging, or "". It is said of the right one.
+func (ctl *Controller) keptApart(left, right *seampb.Descriptor) string {
+	switch {
+	case ctl.env.Policies().CutAt(right.Start):
+		return "begins at the bound of a policy"
+	case left.Wanted() != right.Wanted():
+		return fmt.Sprintf("has %d replicas, and this range %d", right.Wanted(), left.Wanted())
+	case left.LeaderZone != right.LeaderZone:
+		return "is led from another zone"
+	}
+	return ""
+}

@@ -1,0 +1,130 @@
+package system
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A policy says how many replicas the ranges of a span have, and where they are led from. A range's leader
+// copies that into its descriptor, by which all else goes (R46).
+
+// PoliciesKey is their record, which every node polls for.
+const PoliciesKey = "policies"
+
+// MaxPolicyBytes keeps the record small, since every poll brings it.
+const MaxPolicyBytes = 16 << 10
+
+// The reasons for which policies are not set or dropped.
+var (
+	ErrNoPolicy        = errors.New("no policy has any key of that span")
+	ErrTooManyPolicies = fmt.Errorf("the policies would take more than %d KiB: drop some, or give them shorter bounds", MaxPolicyBytes>>10)
+)
+
+// Policies are in key order, and do not overlap. They are never modified.
+type Policies []*seampb.Policy
+
+// within returns those that have a key of a span.
+func (ps Policies) within(span keys.Span) Policies {
+	ps = ps[sort.Search(len(ps), func(i int) bool { return keys.Before(span.Start, ps[i].End) }):]
+	return ps[:sort.Search(len(ps), func(i int) bool { return !keys.Before(ps[i].Start, span.End) })]
+}
+
+// Cuts returns the keys inside a span at which a range must begin.
+func (ps Policies) Cuts(span keys.Span) (cuts [][]byte) {
+	for _, p := range ps.within(span) {
+		for _, bound := range [...][]byte{p.Start, p.End} {
+			if span.Contains(bound) && !bytes.Equal(bound, span.Start) && len(bound) > 0 {
+				cuts = append(cuts, bound)
+			}
+		}
+	}
+	return slices.CompactFunc(cuts, bytes.Equal)
+}
+
+// CutAt reports whether a range must begin at a key.
+func (ps Policies) CutAt(key []byte) bool {
+	return len(key) > 0 && slices.ContainsFunc(ps, func(p *seampb.Policy) bool { return bytes.Equal(p.Start, key) || bytes.Equal(p.End, key) })
+}
+
+// For returns the policy of the range that holds a span, as its descriptor should have it. usual is the cluster's number of replicas.
+// A range that is yet to be cut gets the most that any of its keys should have. The first gets the most that any range
+// does, since it holds the system records and hands out range IDs.
+func (ps Policies) For(span keys.Span, usual int) *seampb.Policy {
+	policy, own := new(seampb.Policy), ps.within(span)
+	if len(own) == 1 && own[0].Span().Covers(span) {
+		policy.LeaderZone = own[0].LeaderZone
+		if own[0].Replicas != 0 && len(span.Start) > 0 {
+			usual = 0
+		}
+	}
+	if len(span.Start) == 0 {
+		own = ps
+	}
+	if usual == placement.MostReplicas || slices.ContainsFunc(own, func(p *seampb.Policy) bool { return p.Replicas == placement.MostReplicas }) {
+		policy.Replicas = placement.MostReplicas
+	}
+	return policy
+}
+
+// Edit returns the policies after a change to every key of a span, whether or not it had one. Keys
+// whose policy then says nothing have none, and neighbors that say the same are joined.
+func (ps Policies) Edit(span keys.Span, change func(*seampb.Policy)) (edited Policies) {
+	starts := [][]byte{nil, span.Start, span.End}
+	for _, p := range ps {
+		starts = append(starts, p.Start, p.End)
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	starts = append(slices.CompactFunc(starts, bytes.Equal), nil) // the last is the end of the keyspace
+	for i, start := range starts[:len(starts)-1] {
+		piece := &seampb.Policy{Start: start, End: starts[i+1]}
+		for _, old := range ps.within(piece.Span()) {
+			piece.Replicas, piece.LeaderZone = old.Replicas, old.LeaderZone
+		}
+		if span.Contains(start) {
+			change(piece)
+		}
+		switch last := len(edited) - 1; {
+		case piece.Replicas == 0 && piece.LeaderZone == "":
+		case last >= 0 && bytes.Equal(edited[last].End, start) && edited[last].Replicas == piece.Replicas && edited[last].LeaderZone == piece.LeaderZone:
+			edited[last].End = piece.End
+		default:
+			edited = append(edited, piece)
+		}
+	}
+	return edited
+}
+
+// Without returns the policies less a span.
+func (ps Policies) Without(span keys.Span) (Policies, error) {
+	if len(ps.within(span)) == 0 {
+		return nil, ErrNoPolicy
+	}
+	return ps.Edit(span, func(p *seampb.Policy) { p.Replicas, p.LeaderZone = 0, "" }), nil
+}
+
+// SetPolicies returns the put that replaces all the policies.
+func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
+	record := wire.Encode(&seampb.Policies{Policies: ps})
+	if len(record) > MaxPolicyBytes {
+		return nil, ErrTooManyPolicies
+	}
+	return c.Records.Replace(PoliciesKey, record), nil
+}
+
+// WellFormed reports whether policies from outside are as Edit and SetPolicies leave them.
+func (ps Policies) WellFormed() bool {
+	for i, p := range ps {
+		if p.Span().Empty() || max(len(p.Start), len(p.End)) > keys.MaxKeySize || i > 0 && keys.Before(p.Start, ps[i-1].End) {
+			return false
+		}
+	}
+	return (&seampb.Policies{Policies: ps}).SizeVT() <= MaxPolicyBytes
+}
