@@ -9,7 +9,7 @@ import (
 )
 
 // A range goes by the policy in its own descriptor, so a leader that cannot reach the first range, or has
-// not heard of a change, undoes nothing. Only one with a fresh copy of the policies changes it (R46).
+// not heard of a change, undoes nothing. Only one with a fresh copy of the policies changes it (R20).
 
 // takePolicy reports whether it proposed to. A range that a policy cuts is split first.
 func (ctl *Controller) takePolicy() bool {

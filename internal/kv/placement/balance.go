@@ -118,7 +118,7 @@ func (p *plan) consider(to copyset) (m prospect, ok bool) {
 			m.joinedLoad, leading = m.joinedLoad+s.Load, leading+1
 		}
 	}
-	if moves == 0 || p.spread(to, nil) < p.attainable() {
+	if moves == 0 || len(to) != p.c.replicas || p.spread(to, nil) < p.attainable() {
 		return m, false
 	}
 	for _, s := range p.voters {
@@ -188,7 +188,7 @@ func (p *plan) follow() Step {
 // grow for as long as it takes the next range to strike out, so their length goes
 // with the inverse root of the chance.
 func (p *plan) strikeOut() Step {
-	m, ok := p.consider(p.c.copysetAt(p.rnd.Float64()))
+	m, ok := p.consider(p.copysetAt(p.rnd.Float64()))
 	if !ok || p.burdens(m) {
 		return Step{}
 	}
@@ -212,7 +212,7 @@ func (p *plan) escape() Step {
 		return Step{}
 	}
 	for range 8 {
-		m, ok := p.consider(p.c.copysetAt(p.rnd.Float64()))
+		m, ok := p.consider(p.copysetAt(p.rnd.Float64()))
 		if !ok || m.joinedExcess > 0 || slices.Contains(m.to, p.leader) {
 			continue
 		}
@@ -243,7 +243,7 @@ func (p *plan) shift() Step {
 		return Step{}
 	}
 	gain := shiftGain
-	switch whole, ok := p.consider(p.c.copysetAt(s.point(p.rnd.Float64()))); {
+	switch whole, ok := p.consider(p.copysetAt(s.point(p.rnd.Float64()))); {
 	case feeds && (!p.evens(m) || p.c.surplus <= m.tolerance):
 		gain *= starvedBoost
 	case p.c.calm && m.gap() < 1.25*m.tolerance && !(ok && p.evens(whole)):

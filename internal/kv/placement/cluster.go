@@ -18,7 +18,7 @@ type store struct {
 	place int
 	// straddles is set if its machine is changing zones.
 	straddles bool
-	// part is the fraction that it should hold of the ranges that the view is for. share is how many replicas it should have in all.
+	// part is the fraction that it should hold of the ranges of three. share is how many replicas it should have in all.
 	part, share float64
 	// weight is 1, or less if its disk cannot hold an even share.
 	weight float64
@@ -46,7 +46,7 @@ func (s *store) excess() float64 { return float64(s.Replicas) - s.share }
 // Cluster is an immutable view of all stores. Making one costs O(n log n), so
 // that asking about a range that needs nothing costs O(1).
 type Cluster struct {
-	// The copysets, and the spreads, are for ranges of so many replicas. ofFive returns the view for the others.
+	// The spreads are for ranges of so many replicas. ofFive returns the view for the others.
 	replicas int
 	ofFive   func() *Cluster
 
@@ -79,27 +79,7 @@ func (c *Cluster) ClockFloor() int64 { return c.clockFloor }
 
 // NewCluster makes a view of the given stores, whose order does not matter.
 func NewCluster(facts []Store) *Cluster {
-	c := newCluster(facts, Replication)
-	c.ofFive = sync.OnceValue(func() *Cluster {
-		facts := make([]Store, 0, len(c.byID))
-		for _, s := range c.byID {
-			facts = append(facts, s.Store)
-		}
-		return newCluster(facts, MostReplicas)
-	})
-	return c
-}
-
-// viewFor returns the view for a range that should have so many replicas.
-func (c *Cluster) viewFor(replicas int) *Cluster {
-	if replicas == MostReplicas {
-		return c.ofFive()
-	}
-	return c
-}
-
-func newCluster(facts []Store, replicas int) *Cluster {
-	c := &Cluster{replicas: replicas, byID: make(map[uint64]*store, len(facts))}
+	c := &Cluster{replicas: Replication, byID: make(map[uint64]*store, len(facts))}
 	stores := make([]store, len(facts))
 	for i, f := range facts {
 		stores[i] = store{Store: f, place: offRing}
@@ -135,7 +115,7 @@ func newCluster(facts []Store, replicas int) *Cluster {
 	c.takeMeans()
 	c.attainable, c.restorable, c.owed = c.spreadOf(c.open), c.spreadOf(c.usable), c.spreadOf(members)
 	weigh(staying)
-	assignShares(staying, replicas)
+	assignShares(staying)
 	assignByteShares(staying)
 	c.track = newTrack(staying)
 	c.ring = newRing(c.track)
@@ -144,6 +124,20 @@ func newCluster(facts []Store, replicas int) *Cluster {
 	}
 	c.pace = pace(stores)
 	c.calm = !slices.ContainsFunc(stores, c.wantsChange)
+	c.ofFive = sync.OnceValue(func() *Cluster {
+		five := *c
+		five.replicas = MostReplicas
+		five.attainable, five.restorable, five.owed = five.spreadOf(c.open), five.spreadOf(c.usable), five.spreadOf(members)
+		return &five
+	})
+	return c
+}
+
+// viewFor returns the view for a range that should have so many replicas.
+func (c *Cluster) viewFor(replicas int) *Cluster {
+	if replicas == MostReplicas {
+		return c.ofFive()
+	}
 	return c
 }
 

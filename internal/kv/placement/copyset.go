@@ -13,12 +13,15 @@ const (
 	// scattered is how far apart a range's replicas may drift, as stores come and
 	// go, before it is worth moving to a copyset.
 	scattered = 15
+	// snug is how far apart the five replicas of a range are, if they lie on two copysets that are side by side.
+	snug = 2*Replication - 1
 
 	offRing = -1
 )
 
-// A copyset is three or five stores that are meant to hold ranges together. Ranges move from
-// copyset to copyset, so a store has at most twice as many peers as one range gives it, however large the cluster is.
+// A copyset is three stores that are meant to hold ranges together. Ranges move from
+// copyset to copyset, so a store has two to four peers however large the cluster is. A range
+// of five adds two stores that are next to its three, so a change of policy moves nothing else.
 type copyset []*store
 
 // copysetOf takes stores by their IDs.
@@ -31,8 +34,8 @@ func (p *plan) copysetOf(ids []uint64) copyset {
 }
 
 // track lays the staying stores end to end, in order of zone and machine, each as
-// long as the part of all ranges that it should hold. That makes a lap of length 1
-// for each replica, and the stores that are abreast at any point are a copyset.
+// long as the part of all ranges that it should hold. That makes three laps of
+// length 1, and the stores that are abreast at any point are a copyset.
 //
 // No zone or machine is longer than the copies that it may hold, so every copyset is
 // as well spread as can be. And if ranges are even along the lap, every store has
@@ -49,12 +52,25 @@ func newTrack(stores []*store) track {
 }
 
 // copysetAt takes a point in [0, 1). There must be enough stores for a copyset.
-func (c *Cluster) copysetAt(point float64) copyset {
-	t, abreast := c.track, make(copyset, c.replicas)
+func (t track) copysetAt(point float64) copyset {
+	abreast := make(copyset, Replication, MostReplicas)
 	for lap := range abreast {
 		abreast[lap] = t[sort.Search(len(t)-1, func(i int) bool { return t[i].end > point+float64(lap) })]
 	}
 	return abreast
+}
+
+// copysetAt returns as many stores as the plan's range should have, or fewer if no more would take it.
+func (p *plan) copysetAt(point float64) copyset {
+	to := p.c.track.copysetAt(point)
+	for len(to) < p.c.replicas {
+		next := p.beside(to, p.c.ring.around(to[0]), 0, func(s *store) bool { return s.open() && !slices.Contains(to, s) })
+		if next.winner == nil {
+			break
+		}
+		to = append(to, next.winner)
+	}
+	return to
 }
 
 // point returns a point of the lap that s covers: from its end, back by a fraction of its length.
@@ -85,15 +101,23 @@ func (g ring) distance(a, b *store) int {
 	return min(apart, len(g)-apart)
 }
 
-// scatters reports whether some stores are too far apart to be kept together.
-func (g ring) scatters(stores copyset) bool {
+// extent is the distance of the two stores that are furthest apart.
+func (g ring) extent(stores []*store) (most int) {
 	for i, s := range stores {
-		if slices.ContainsFunc(stores[:i], func(t *store) bool { return g.distance(s, t) > scattered }) {
-			return true
-		}
+		most = max(most, g.furthest(s, stores[:i]))
 	}
-	return false
+	return most
 }
+
+func (g ring) furthest(from *store, stores []*store) (most int) {
+	for _, s := range stores {
+		most = max(most, g.distance(from, s))
+	}
+	return most
+}
+
+// scatters reports whether some stores are too far apart to be kept together.
+func (g ring) scatters(stores copyset) bool { return g.extent(stores) > scattered }
 
 // around returns the stores within reach of s.
 func (g ring) around(s *store) []*store {

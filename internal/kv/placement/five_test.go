@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -95,7 +96,8 @@ func (m *model) conforms() bool {
 }
 
 func TestClusterChangesItsReplicasAndComesToRest(t *testing.T) {
-	for _, stores := range []int{6, 30} {
+	t.Parallel()
+	for _, stores := range []int{6, 31} {
 		m := newModel(t, 1)
 		m.addStores(stores, 3)
 		m.spreadRanges(4*stores, 10)
@@ -104,6 +106,9 @@ func TestClusterChangesItsReplicasAndComesToRest(t *testing.T) {
 			m.setPolicy(m.ranges[:c.ranges], c.replicas, "")
 			got := m.run(even)
 			t.Logf("%d stores, %d ranges to %d replicas: %+v, %s", stores, c.ranges, c.replicas, got, m)
+			if mean, _ := m.peers(); mean > 2*reach {
+				t.Errorf("a store has %.1f peers", mean)
+			}
 			if wasted := got.moves - c.added*c.ranges; wasted > len(m.ranges) {
 				t.Errorf("%d replicas were moved for nothing", wasted)
 			}
@@ -124,5 +129,38 @@ func TestLeadersGoToTheirZoneAndAreEvenThere(t *testing.T) {
 	}
 	if !NewCluster(m.stores).Calm() {
 		t.Errorf("idle ranges are kept awake: %s", m)
+	}
+}
+
+func TestSharesOfFive(t *testing.T) {
+	for stores, want := range map[string][]float64{
+		"a1 a2 b3 b4 c5 c6":       {100, 100, 100, 100, 100, 100},
+		"a1 b2 c3 c4 c5 c6":       {120, 120, 90, 90, 90, 90},
+		"a1 a2 a3 a4 b5 b6 c7":    {60, 60, 60, 60, 120, 120, 120},
+		"a1 a2 a3 b4 b5 b6 c7 d8": {60, 60, 60, 60, 60, 60, 120, 120},
+		"a1 a1 a2 a3 a4 a5":       {60, 60, 120, 120, 120, 120},
+	} {
+		facts := parseStores(stores)
+		facts[0].Replicas, facts[0].ReplicasOfFive = 600, 600
+		c := NewCluster(facts)
+		for i, share := range want {
+			if got := c.byID[uint64(i+1)].share; math.Abs(got-share) > 1e-9 {
+				t.Errorf("%s: store %d has a share of %v, want %v", stores, i+1, got, share)
+			}
+		}
+	}
+}
+
+func TestRangesOfFiveSpreadOverNewStores(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1)
+	m.addStores(6, 3)
+	m.addRanges(600)
+	m.setPolicy(m.ranges, MostReplicas, "")
+	m.run(m.conforms)
+	m.addStores(54, 3)
+	t.Logf("%+v, %s", m.run(func() bool { return m.even(replicas, 0.2) }), m)
+	if mean, _ := m.peers(); !m.conforms() || mean > 2*reach {
+		t.Errorf("the ranges are scattered, or badly spread: %s", m)
 	}
 }

@@ -181,7 +181,7 @@ func (p *plan) shedLoad() Step {
 	}
 	// Near the end quiet copysets are few, and one look would seldom find any.
 	for range 4 {
-		m, ok := p.consider(p.c.copysetAt(p.rnd.Float64()))
+		m, ok := p.consider(p.copysetAt(p.rnd.Float64()))
 		gap, relieved := p.relieves(m.joinedLoad)
 		if !ok || !relieved || m.joinedLoad > p.c.meanLoad {
 			continue

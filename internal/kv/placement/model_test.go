@@ -70,9 +70,9 @@ func (m *model) addRanges(n int) {
 
 // spreadRanges adds ranges that lie evenly on the copysets, in runs.
 func (m *model) spreadRanges(runs, length int) {
-	c := NewCluster(m.stores)
+	track := NewCluster(m.stores).track
 	for _, place := range m.rnd.Perm(runs) {
-		to := c.copysetAt((float64(place) + 0.5) / float64(runs))
+		to := track.copysetAt((float64(place) + 0.5) / float64(runs))
 		m.addRanges(length)
 		for i, r := range m.ranges[len(m.ranges)-length:] {
 			for j, s := range to {

@@ -136,13 +136,17 @@ func (p *plan) dispensable(s *store, rest []*store) [6]int {
 	case p.doomed(s):
 		unwanted = 1
 	}
+	newest, remote := s == p.newest(), max(reach, p.c.ring.distance(p.newest(), s))
+	if !slices.ContainsFunc(p.r.Members, func(m Member) bool { return m.Learner }) { // it shrinks
+		newest, remote = false, len(p.c.ring)-p.c.ring.extent(rest)
+	}
 	return [...]int{
 		unwanted,
 		oneIf(p.misaligned(s)),
 		int(p.spread(rest, nil)),
 		oneIf(!p.reachable(s)),
-		oneIf(s != p.newest()),
-		max(reach, p.c.ring.distance(p.newest(), s)),
+		oneIf(!newest),
+		remote,
 	}
 }
 
@@ -212,7 +216,7 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 // either way, or fewer, and without it survives their reboots (R19).
 func (p *plan) dropGone() Step {
 	i := slices.IndexFunc(p.voters, func(s *store) bool { return s.Status == Gone && s != p.leader })
-	if i < 0 || slices.ContainsFunc(p.r.Members, Member.joint) || !p.canDoWithout(p.voters[i]) {
+	if i < 0 || slices.ContainsFunc(p.r.Members, func(m Member) bool { return m.Joining || m.Leaving }) || !p.canDoWithout(p.voters[i]) {
 		return Step{}
 	}
 	return Step{Action: EnterJoint, Outgoing: p.voters[i].ID, Repair: true, Reason: "its store is gone"}
@@ -279,29 +283,36 @@ func (p *plan) addDraining(kept []*store, step Step) Step {
 	return p.addBeside(kept, draining, p.spread(kept, p.store(step.Store))+1)
 }
 
-// addBeside picks among candidates a store to join the kept ones: for the best
-// spread, which must be at least the given one, then for being within their
-// reach and not crowded, and then by lot, favoring stores that are short of replicas or hold
-// the range's neighbors.
+// addBeside adds a learner beside the kept stores.
 func (p *plan) addBeside(kept, candidates []*store, least spread) Step {
-	var draw lottery
-	best := 2 * int(least)
+	draw := p.beside(kept, candidates, least, func(s *store) bool { _, has := p.member(s); return !has && s.usable() && !p.risks(s) })
+	return draw.step(AddLearner, "")
+}
+
+// beside picks among candidates a store to join the kept ones: for the best spread, which must be at least the
+// given one, then for being within their reach and not crowded, then, as a fourth or fifth, for being snug,
+// and then by lot, favoring stores that are short of replicas or hold the range's neighbors.
+func (p *plan) beside(kept, candidates []*store, least spread, eligible func(*store) bool) (draw lottery) {
+	// The few stores that are snug could not take all of a dead one's replicas.
+	best, grows := 3*int(least), p.c.replicas > Replication && len(kept) >= Replication && p.healthy() == len(p.voters)
 	for _, s := range candidates {
-		if _, has := p.member(s); has || !s.usable() || p.risks(s) {
+		if !eligible(s) {
 			continue
 		}
+		tolerance, rank := replicaTolerance(s), 3*int(p.spread(kept, s))
 		near := len(kept) == 0 || p.c.ring.distance(kept[len(kept)-1], s) <= reach
-		rank := 2*int(p.spread(kept, s)) + oneIf(near && s.excess() <= s.share+crowdedBeyond && s.fits(p.r.Bytes))
+		if near && s.excess() <= s.share+crowdedBeyond && s.fits(p.r.Bytes) {
+			rank += 1 + oneIf(grows && p.c.ring.furthest(s, kept) <= snug)
+		}
 		if rank < best {
 			continue
 		} else if rank > best {
 			draw, best = lottery{}, rank
 		}
-		tolerance := replicaTolerance(s)
 		room := max(tolerance-s.excess(), tolerance/8)
 		draw.enter(s, room*affinity(p.neighborsOn(s)), p.rnd.Float64())
 	}
-	return draw.step(AddLearner, "")
+	return draw
 }
 
 // neighborsOn counts the range's neighbors that have a replica on s.

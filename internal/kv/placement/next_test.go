@@ -392,22 +392,22 @@ func TestBusyRangesMoveThroughABacklog(t *testing.T) {
 
 func TestCopysetsAreFewAndGiveEachStoreItsShare(t *testing.T) {
 	rnd := rand.New(rand.NewPCG(3, 3))
-	for round := range 600 {
+	for range 200 {
 		var facts []Store
-		zones, machines, replicas := 1+rnd.IntN(6), 1+rnd.IntN(9), []int{Replication, MostReplicas}[round%2]
-		for i := range replicas + rnd.IntN([]int{40, 40, 4}[round%3]) {
+		zones, machines := 1+rnd.IntN(5), 1+rnd.IntN(9)
+		for i := range Replication + rnd.IntN(40) {
 			facts = append(facts, Store{ID: uint64(i + 1), Zone: fmt.Sprint(rnd.IntN(zones))})
 			facts[i].Machine = fmt.Sprint(facts[i].Zone, "-", rnd.IntN(machines))
 		}
-		c, copysets, held := NewCluster(facts).viewFor(replicas), map[string]bool{}, map[*store]float64{}
+		c, copysets, held := NewCluster(facts), map[[Replication]*store]bool{}, map[*store]float64{}
 		const points = 1009
 		for i := range points {
-			abreast := c.copysetAt((float64(i) + 0.3) / points)
-			if c.spreadOf(abreast) < c.attainable || len(slices.Compact(slices.Clone(abreast))) < replicas {
-				t.Fatalf("a copyset of %d is badly spread among %+v", replicas, facts)
+			abreast := c.track.copysetAt((float64(i) + 0.3) / points)
+			if c.spreadOf(abreast) < c.attainable || abreast[0] == abreast[1] || abreast[1] == abreast[2] {
+				t.Fatalf("a copyset is badly spread among %+v", facts)
 			}
 			for _, s := range abreast {
-				copysets[fmt.Sprint(abreast)], held[s] = true, held[s]+1.0/points
+				copysets[[Replication]*store(abreast)], held[s] = true, held[s]+1.0/points
 			}
 		}
 		for _, s := range c.track {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -8,27 +9,34 @@ import (
 // assignShares divides the stores' replicas among them as evenly as spreading
 // and their disks allow. With three zones, say, each holds a third of the ranges of three, however few stores it has.
 // Aiming at the plain mean would leave its stores for ever trying to shed.
-func assignShares(stores []*store, view int) {
-	held := map[int]int{}
-	for _, s := range stores {
-		held[Replication] += s.Replicas - s.ReplicasOfFive
-		held[MostReplicas] += s.ReplicasOfFive
-	}
+func assignShares(stores []*store) {
 	for _, replicas := range [...]int{Replication, MostReplicas} {
-		if held[replicas] == 0 && replicas != view {
+		var ranges float64
+		copies := float64(min(len(stores), replicas))
+		for _, s := range stores {
+			ranges += float64(s.held(replicas)) / copies
+		}
+		if ranges == 0 && replicas != Replication {
 			continue
 		}
-		copies := float64(min(len(stores), replicas))
 		divide(copies, split(stores, zoneOf), zoneCosts, func(zone []*store, inZone float64) {
 			divide(inZone, split(zone, machineOf), machineCosts, func(machine []*store, onMachine float64) {
 				divide(onMachine, slices.Collect(slices.Chunk(machine, 1)), machineCosts, func(one []*store, part float64) {
-					if one[0].share += float64(held[replicas]) / copies * part; replicas == view {
+					if one[0].share += ranges * part; replicas == Replication {
 						one[0].part = part
 					}
 				})
 			})
 		})
 	}
+}
+
+// held counts the store's replicas of the ranges that should have so many.
+func (s *store) held(replicas int) int {
+	if replicas == MostReplicas {
+		return s.ReplicasOfFive
+	}
+	return s.Replicas - s.ReplicasOfFive
 }
 
 // machineCosts is the spread that a range gives up for its first copy on a machine, its second, and so on.
@@ -50,10 +58,13 @@ func zoneCosts(zone []*store) (costs []spread) {
 	return costs
 }
 
+// rounding is more than floating point can be off by.
+const rounding = 1e-9
+
 // A domain is a zone, a machine or a store, and the least and most copies that a well spread range has there.
 type domain struct {
-	stores            []*store
-	size, least, most float64
+	stores                  []*store
+	size, least, most, part float64
 }
 
 // divide gives each domain a part of so many copies, in proportion to the weight of its stores as far as
@@ -69,7 +80,6 @@ func divide(copies float64, parts [][]*store, costsOf func([]*store) []spread, g
 	for i, stores := range parts {
 		costs[i] = costsOf(stores)
 	}
-	const rounding = 1e-9
 	dearest := slices.Sorted(slices.Values(slices.Concat(costs...)))[max(int(math.Ceil(copies-rounding))-1, 0)]
 	domains := make([]domain, len(parts))
 	for i, stores := range parts {
@@ -83,26 +93,30 @@ func divide(copies float64, parts [][]*store, costsOf func([]*store) []spread, g
 	apportion(copies, domains, give)
 }
 
-// apportion settles the domains that a proportional part would take past a bound, and shares out the rest anew.
-// Those on the side that is passed by more are sure to end on their bounds.
+// apportion first fixes the parts of the domains that would fall short of their least. That only lowers the others'.
 func apportion(total float64, domains []domain, give func([]*store, float64)) {
-	for len(domains) > 0 {
-		var size, raised float64
+	// Those that reach their most first leave more for the rest.
+	slices.SortStableFunc(domains, func(a, b domain) int { return cmp.Compare(a.most/a.size, b.most/b.size) })
+	for before := 0; len(domains) != before; {
+		left, size := total, 0.0
 		for _, d := range domains {
 			size += d.size
 		}
-		each := total / size
-		bounded := func(d domain) float64 { return min(max(each*d.size, d.least), d.most) }
-		for _, d := range domains {
-			raised += bounded(d) - each*d.size
+		for i := range domains {
+			d := &domains[i]
+			d.part = min(d.most, left*d.size/size)
+			left, size = left-d.part, size-d.size
 		}
-		domains = slices.DeleteFunc(domains, func(d domain) bool {
-			settled := raised == 0 || (bounded(d)-each*d.size)*math.Copysign(1, raised) > 0
-			if settled {
-				give(d.stores, bounded(d))
-				total -= bounded(d)
+		before, domains = len(domains), slices.DeleteFunc(domains, func(d domain) bool {
+			short := d.part < d.least-rounding
+			if short {
+				give(d.stores, d.least)
+				total -= d.least
 			}
-			return settled
+			return short
 		})
+	}
+	for _, d := range domains {
+		give(d.stores, d.part)
 	}
 }

@@ -13,7 +13,7 @@ func (s State) MayTakePolicy() bool {
 	return s.Steady() && !s.Range.Joint() && !slices.ContainsFunc(s.Range.Members, (*seampb.Member).GetLeaving)
 }
 
-// takePolicy only says what the range should come to. Its leaders then change its members, one at a time (R46).
+// takePolicy only says what the range should come to. Its leaders then change its members, one at a time (R20).
 func (s State) takePolicy(c *wire.Change, at Position) State {
 	if !s.expectedBy(c) || !s.MayTakePolicy() {
 		return s

@@ -14,7 +14,7 @@ import (
 )
 
 // A policy says how many replicas the ranges of a span have, and where they are led from. A range's leader
-// copies that into its descriptor, by which all else goes (R46).
+// copies that into its descriptor, by which all else goes (R20).
 
 // PoliciesKey is their record, which every node polls for.
 const PoliciesKey = "policies"

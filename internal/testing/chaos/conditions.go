@@ -88,6 +88,7 @@ func inOrder(steps ...func() error) error {
 type placed struct {
 	Start, Leader      string
 	Replicas, Learners []string
+	Wanted             int `json:"wanted_replicas"`
 }
 
 // everyRange is the condition that no range draws a complaint.

@@ -36,6 +36,11 @@ var Scenarios = []Scenario{
 	{"unheard", System, oneSize(unheardScript()), "a removal through a node that is cut off waits, or reaches the others"},
 	{"heat", Manual, oneSize(heatScript()), "ranges split by load, survive a dip, and merge only once idle"},
 
+	// Five replicas.
+	{"five", Quick, fiveScript, "with five replicas, a storm's ranges serve and merge through two dead nodes, one dead and one rebooted, and a lost zone"},
+	{"five-ledger", System, oneSize(fiveLedgerScript()), "the ledger fails no request through those, nor while its replicas change from three to five and back"},
+	{"policies", System, oneSize(policiesScript()), "a storm in which the number of replicas and the leaders' zone keep changing"},
+
 	// Merges.
 	{"fold", Quick, func(full bool) Script { return foldScript(full, false) }, "2,000 emptied ranges merge under load"},
 	{"fold-one-down", Quick, func(full bool) Script { return foldScript(full, true) }, "the same with one node of three down, which returns under follower reads"},

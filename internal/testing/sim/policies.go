@@ -115,7 +115,7 @@ func (s *storm) aimPolicy(p Packet) {
 	})
 }
 
-// checkPolicy holds R46, in a cluster that has settled: a range is as every node has heard that it should be.
+// checkPolicy holds R20, in a cluster that has settled: a range is as every node has heard that it should be.
 func (c *Cluster) checkPolicy(d *seampb.Descriptor) error {
 	if !c.config.Policies {
 		return nil
