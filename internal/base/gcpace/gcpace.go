@@ -18,8 +18,8 @@ import (
 )
 
 // every is the usual time between collections. One slows requests for tens of
-// milliseconds, so this keeps them out of the p99.
-const every = 10 * time.Second
+// milliseconds, on each of a range's replicas, so this keeps them out of the p99.
+const every = 30 * time.Second
 
 // Run collects by time, or before the garbage passes most bytes, until ctx ends. It
 // affects the whole process, and does nothing if GOGC is set.

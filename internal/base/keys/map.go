@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // leafSize is the most pieces in a leaf. A change copies one or two leaves and
@@ -54,6 +56,30 @@ func leavesOf[V any](pieces []Piece[V]) (leaves []*leaf[V]) {
 func (x *Map[V]) At(key []byte) V {
 	l := x.leaves[x.firsts.floor(key, false)]
 	return l.values[l.starts.floor(key, false)]
+}
+
+// AtEach is At for a few keys, whose waits for memory overlap.
+func (x *Map[V]) AtEach(keys [][]byte, values []V) {
+	var few [16]*leaf[V]
+	leaves := few[:0]
+	for _, key := range keys {
+		l := x.leaves[x.firsts.floor(key, false)]
+		prefetch.Value(l)
+		leaves = append(leaves, l)
+	}
+	for _, l := range leaves {
+		prefetch.Slice(l.starts.common)
+		prefetch.Whole(l.starts.heads)
+	}
+	var found [16]*V
+	places := found[:0]
+	for i, l := range leaves {
+		places = append(places, &l.values[l.starts.floor(keys[i], false)])
+		prefetch.Value(places[i])
+	}
+	for i, place := range places {
+		values[i] = *place
+	}
 }
 
 // Before returns the piece that holds the keys just before key, which must not be empty.

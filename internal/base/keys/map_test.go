@@ -25,6 +25,10 @@ func TestMapAgreesWithAModelAndShrinks(t *testing.T) {
 			continue
 		}
 		for i, want := range model {
+			var each [2]int
+			if m.AtEach([][]byte{key(0), key(i)}, each[:]); each != [2]int{m.At(key(0)), want} {
+				t.Fatalf("AtEach found %v at key %d, which has %d", each, i, want)
+			}
 			if before := m.Before(key(i + 1)); m.At(key(i)) != want || before.Value != want || !before.Contains(key(i)) {
 				t.Fatalf("step %d: key %d does not have %d", step, i, want)
 			}

@@ -25,5 +25,12 @@ func Slice[T any](s []T) {
 	}
 }
 
+// Whole fetches all of a short slice that will not be read in order.
+func Whole[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
+
 // Next fetches the place where an append to a slice would go.
 func Next[T any](s []T) { Slice(s[len(s):min(len(s)+1, cap(s))]) }

@@ -36,5 +36,6 @@ func (r *Replica) PrefetchForRead(depth int) {
 		prefetch.Slice(v.Span.Start)
 		prefetch.Slice(v.Span.End)
 		prefetch.Value(v.Members)
+		prefetch.Value(v.RangeState.RangeState)
 	}
 }

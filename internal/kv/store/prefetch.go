@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/replica"
-	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // prefetchGroup is how many replicas are fetched at a time: enough to keep the memory
@@ -30,29 +29,5 @@ func eachPrefetched[T any](inputs []T, replicaOf func(T) *replica.Replica, handl
 			handle(input)
 		}
 		inputs = inputs[len(group):]
-	}
-}
-
-// eachRead handles some reads, each with the replica that holds its key. It fetches
-// what their gates will look at just before.
-func (s *Store) eachRead(calls []admission.Call, handle func(admission.Call, *replica.Replica)) {
-	for len(calls) > 0 {
-		group, holders := calls[:min(len(calls), prefetchGroup)], [prefetchGroup]*replica.Replica{}
-		for i, c := range group {
-			holders[i] = s.holderFor(c)
-		}
-		for depth := range replica.ReadPrefetchDepth {
-			for _, r := range holders[:len(group)] {
-				if r != nil {
-					r.PrefetchForRead(depth)
-				}
-			}
-		}
-		for i, c := range group {
-			if holders[i] != nil {
-				handle(c, holders[i])
-			}
-		}
-		calls = calls[len(group):]
 	}
 }

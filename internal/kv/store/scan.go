@@ -178,7 +178,9 @@ func (s *Store) runScan(reading replica.Reading) {
 
 // scanAfresh serves a call of which nothing else was kept, not even its replica (R24).
 func (s *Store) scanAfresh(c admission.Call) {
-	r := s.holderFor(c)
+	var holder [1]*replica.Replica
+	s.findHolders([]admission.Call{c}, holder[:])
+	r := holder[0]
 	if r == nil {
 		return
 	}

@@ -88,9 +88,11 @@ func (c *Cache) Drop() {
 	}
 }
 
+func (c *Cache) shardOf(hash uint64) *shard { return &c.shards[hash&uint64(len(c.shards)-1)] }
+
 // lock returns the key's shard, locked, and its place in it.
 func (c *Cache) lock(hash uint64, key []byte) (*shard, place) {
-	s := &c.shards[hash&uint64(len(c.shards)-1)]
+	s := c.shardOf(hash)
 	s.mu.Lock()
 	return s, s.find(hash, key, c.voided.Load())
 }

@@ -96,9 +96,15 @@ type place struct {
 	epoch  int64
 }
 
+func (s *shard) bucketOf(hash uint64) *bucket {
+	return &s.buckets[(hash>>32)*uint64(len(s.buckets))>>32]
+}
+
+func tagOf(hash uint64) uint64 { return hash >> 16 & tagMask }
+
 func (s *shard) find(hash uint64, key []byte, v *voided) place {
-	b := &s.buckets[(hash>>32)*uint64(len(s.buckets))>>32]
-	p := place{bucket: b, slot: &b.slots[0], tag: hash >> 16 & tagMask, epoch: v.epoch}
+	b := s.bucketOf(hash)
+	p := place{bucket: b, slot: &b.slots[0], tag: tagOf(hash), epoch: v.epoch}
 	for i, slot := range &b.slots {
 		if slot < *p.slot {
 			p.slot = &b.slots[i] // the oldest so far

@@ -1,0 +1,25 @@
+//go:build !race
+
+package store
+
+import (
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// The race detector has pools drop things at random.
+func TestReadsInRoomsMakeNoGarbage(t *testing.T) {
+	c := newStepped(t)
+	leader := c.servingStore()
+	at := c.exchange(leader, forEachKey(func(key string) *seampb.Request { return put(key, key) }))[0].Timestamp
+	for _, read := range []*seampb.Read{{Mode: seampb.Read_AT, Timestamp: at}, {Mode: seampb.Read_RECENT}, {Witnessed: true}} {
+		conn, encoded := new(connection), encodeEach(forEachKey(func(key string) *seampb.Request {
+			read.Key = []byte(key)
+			return &seampb.Request{Read: read.CloneVT()}
+		}))
+		if objects := testing.AllocsPerRun(50, func() { conn.submit(t, leader, encoded) }); objects > 0 || len(conn.ends) != len(encoded) {
+			t.Errorf("%d reads like %v allocate %v objects, and %d were answered at once", len(encoded), read, objects, len(conn.ends))
+		}
+	}
+}

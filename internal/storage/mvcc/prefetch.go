@@ -1,0 +1,24 @@
+package mvcc
+
+import "github.com/seamkv/seam/internal/storage/pointread"
+
+// A Lookahead gathers a few keys that are about to be read, so that the processor can load their versions together.
+type Lookahead struct {
+	n      int
+	sought [LookaheadKeys]pointread.Sought
+}
+
+// LookaheadKeys is how many it holds.
+const LookaheadKeys = 16
+
+// Add notes that a key will be read at a timestamp.
+func (l *Lookahead) Add(key []byte, at int64) {
+	l.sought[l.n] = pointread.Sought{Hash: pointread.Hash(key), At: at}
+	l.n++
+}
+
+// Prefetch empties a lookahead. It is only a hint, and changes nothing.
+func (e *Engine) Prefetch(l *Lookahead) {
+	e.cache.Prefetch(l.sought[:l.n])
+	l.n = 0
+}
