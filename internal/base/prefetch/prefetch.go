@@ -34,3 +34,23 @@ func Whole[T any](s []T) {
 
 // Next fetches the place where an append to a slice would go.
 func Next[T any](s []T) { Slice(s[len(s):min(len(s)+1, cap(s))]) }
+
+// Group is how many items are fetched for at a time: enough to keep the memory
+// busy, and few enough to stay in the nearest cache until their turn.
+const Group = 16
+
+// Each handles items in order. Just before, it has fetch called for a few of them at depth 0, then at depth 1, and so on.
+func Each[T any](items []T, depths int, fetch func(item *T, depth int), handle func(*T)) {
+	for len(items) > 0 {
+		group := items[:min(len(items), Group)]
+		for depth := range depths {
+			for i := range group {
+				fetch(&group[i], depth)
+			}
+		}
+		for i := range group {
+			handle(&group[i])
+		}
+		items = items[len(group):]
+	}
+}

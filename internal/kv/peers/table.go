@@ -25,6 +25,8 @@ const (
 	idleAfter = 40 * time.Second
 	// lagLasts is how long after the last sign of it a store is taken to lag.
 	lagLasts = 1500 * time.Millisecond
+	// maxWorkers is far more than a store has.
+	maxWorkers = 1024
 )
 
 // Health is what a store knows first-hand about another.
@@ -51,6 +53,7 @@ type Change struct {
 // Table is safe for concurrent use.
 type Table struct {
 	self, incarnation, boot uint64
+	workers                 uint32
 	clock                   clock
 	highWater               highWater
 	// lagUntil is a reading of the monotonic clock.
@@ -72,6 +75,7 @@ type Table struct {
 
 type peer struct {
 	id, incarnation, boot uint64
+	workers               uint32
 	adoptedAt             time.Duration
 	health                Health
 	lagging               bool
@@ -146,15 +150,19 @@ func (t *Table) Lagging(store uint64) bool {
 	return t.peer(store).lagging
 }
 
-// Boot returns the current boot of a store, or 0.
-func (t *Table) Boot(store uint64) uint64 {
+// Process returns the incarnation and the boot of a store's current process, which are 0 if none has been heard, and how many workers it has.
+func (t *Table) Process(store uint64) (incarnation, boot uint64, workers int) {
 	if store == t.self {
-		return t.boot
+		return t.incarnation, t.boot, int(t.workers)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.peer(store).boot
+	p := t.peer(store)
+	return p.incarnation, p.boot, int(max(p.workers, 1))
 }
+
+// SetWorkers says how many this store has. Call it before the table is in use.
+func (t *Table) SetWorkers(n int) { t.workers = uint32(n) }
 
 func (t *Table) peer(store uint64) *peer {
 	p := t.peers[store]
@@ -186,7 +194,7 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 
 func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
-	b.Sent, b.Echo = int64(now), p.heard
+	b.Sent, b.Echo, b.Workers = int64(now), p.heard, t.workers
 	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
 	b.DiskStall, b.DiskUsual = uint32(t.disk.Stall.Milliseconds()), uint32(t.disk.Usual.Milliseconds())
 	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
@@ -207,7 +215,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 // Boot IDs have no order. A new one is believed once it echoes a time after the
 // last one was adopted, which a boot that had already ended cannot do.
 func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change) {
-	if b.To != t.self || b.From == t.self || b.From == 0 || b.FromBoot == 0 {
+	if b.To != t.self || b.From == t.self || b.From == 0 || b.FromBoot == 0 || b.Workers > maxWorkers {
 		return false, nil, nil
 	}
 	now := t.clock.source.Mono()
@@ -224,7 +232,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	restarted := newBoot && p.boot != 0
 	if newBoot {
 		p.incarnation, p.boot, p.adoptedAt, p.heard = b.FromIncarnation, b.FromBoot, now, 0
-		p.heardDirectly, p.owed, p.report = 0, 0, nil
+		p.heardDirectly, p.owed, p.report, p.workers = 0, 0, nil, b.Workers
 	}
 	t.highWater.mark.raise(b.HighWater)
 	p.notePath(b)

@@ -106,8 +106,9 @@ func TestOnlyTheCurrentBootsAreHeard(t *testing.T) {
 	if want := []Change{{Store: 2, Health: Healthy, Restarted: true}}; !slices.Equal(a.changes, want) {
 		t.Errorf("the restart was reported as %v", a.changes)
 	}
-	if w.send(fromOld) || a.Boot(2) != 99 {
-		t.Errorf("a late batch from the last boot was admitted; the boot is now %d", a.Boot(2))
+	admitted := w.send(fromOld)
+	if _, boot, _ := a.Process(2); admitted || boot != 99 {
+		t.Errorf("a late batch from the last boot was admitted; the boot is now %d", boot)
 	}
 	if !w.send(b.Address(&wire.Batch{To: 1})) || !w.send(a.Address(&wire.Batch{To: 2})) {
 		t.Error("the new boot is not heard")

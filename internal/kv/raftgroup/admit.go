@@ -20,7 +20,7 @@ func (g *Group) admit(m *wire.Message) {
 		change, err := g.changeIn(e)
 		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
 			g.Halt(index, err)
-			m.Entries = m.Entries[:i]
+			cutShort(m, i)
 			return
 		}
 		freeze := change.GetCommit().GetFreeze()
@@ -30,7 +30,8 @@ func (g *Group) admit(m *wire.Message) {
 		// The Commit proves that the Freeze is committed, which the right range's
 		// own peers may no longer be there to say.
 		g.owner.FreezeCommitted(freeze)
-		m.Entries, g.stuck = m.Entries[:i], &stuckCommit{index, freeze.Attempt}
+		g.stuck = &stuckCommit{index, freeze.Attempt}
+		cutShort(m, i)
 		return
 	}
 }

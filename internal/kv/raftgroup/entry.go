@@ -82,7 +82,6 @@ func (g *Group) propose(data []byte) (index uint64, ok bool) {
 	index, l.unapplied = g.log.LastIndex()+1, l.unapplied+len(data)
 	g.appendToLog(index, g.meta.Term, data)
 	g.advanceSoon()
-	g.watchFollowers()
 	return index, true
 }
 

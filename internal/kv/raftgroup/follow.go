@@ -11,7 +11,7 @@ import (
 
 // stepFromLeader takes an append, a heartbeat or a notice, of this term or a later one.
 func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
-	if m.Term == g.meta.Term && g.leader != nil || g.tooSickToLead(g.storeOf(m.From)) || g.applyBacklogged(m) || !g.makeRoom(m) {
+	if m.Term == g.meta.Term && g.leader != nil || g.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
 	if m.Term > g.meta.Term || g.lead != m.From {
@@ -30,6 +30,13 @@ func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
 	if m.Kept > g.kept {
 		g.kept = m.Kept
 		g.Truncate()
+	}
+}
+
+// takeNotice listens only to the leader that the replica follows.
+func (g *Group) takeNotice(from Sender, m *wire.Message) {
+	if m.Term == g.meta.Term && m.From == g.lead {
+		g.stepFromLeader(from, m)
 	}
 }
 
@@ -74,7 +81,7 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 		return writes.UnmarshalVTUnsafe(writesIn(e)) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData)
 	})
 	if first >= 0 {
-		m.Entries = m.Entries[:first]
+		cutShort(m, first)
 	}
 	return first != 0
 }

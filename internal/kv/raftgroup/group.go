@@ -23,8 +23,13 @@ type Host interface {
 	// One that IsAnswer goes by Answer, and reaches no process but the one that asked (R35).
 	Send(store uint64, m *wire.Message)
 	Answer(to Sender, m *wire.Message)
-	// AfterLog waits until LogBatch, and all before it, is durable.
+	// Link returns the way by which a range's appends go to a store, and come from it.
+	Link(store, rangeID uint64) *Link
+	// Draft returns an empty message, which lasts until the next call.
+	Draft() *wire.Message
+	// AfterLog waits until LogBatch, and all before it, is durable. Logged is the same for a call of Appended.Durable.
 	AfterLog(func())
+	Logged(Appended)
 	LogBatch() *raftlog.Batch
 
 	// ReplayAllowance is how many more entries the round may read for followers that
@@ -99,6 +104,8 @@ type Group struct {
 	reloaded bool
 	// run is nil unless the phase is running or halting.
 	*run
+	// cuts counts the times that the log has lost its tail, or a run has begun.
+	cuts     uint32
 	haltedBy string
 	paused   *pause
 	// early holds the first messages that come while there is no run.

@@ -47,6 +47,8 @@ func (*idle) RoleChanged()                            {}
 func (*idle) Route() *seampb.Route                    { return nil }
 func (*idle) MaySendSnapshot(uint64) bool             { return true }
 func (h *idle) AfterLog(then func())                  { h.afterLog = append(h.afterLog, then) }
+func (h *idle) Logged(a Appended)                     { h.AfterLog(a.Durable) }
+func (*idle) Draft() *wire.Message                    { return new(wire.Message) }
 func (h *idle) Answer(to Sender, m *wire.Message)     { h.Send(to.Store, m) }
 
 func (h *idle) Send(_ uint64, m *wire.Message) {

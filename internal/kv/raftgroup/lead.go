@@ -11,7 +11,7 @@ import (
 const (
 	// followerCheck is how often a leader looks at followers that are not up to
 	// date. It is also the most that a commit notice is put off, in the hope that
-	// it can ride on the next append.
+	// it can ride on the next frame.
 	followerCheck = 100 * time.Millisecond
 	// maxBeatSkip spaces out the heartbeats to a follower that never answers.
 	maxBeatSkip = 8
@@ -44,6 +44,8 @@ type leader struct {
 	hurry uint64
 	// awaitsReplay is set from AwaitReplay until ResumeReplay.
 	awaitsReplay bool
+	// keptUntold is set if a link has told one follower of a commit that another still lacked.
+	keptUntold bool
 }
 
 type follower struct {
@@ -61,6 +63,8 @@ type follower struct {
 	// the log held then.
 	checkedMatch, checkedLast uint64
 	unanswered                int
+	// silent is set once it has been left behind for that, until its store answers.
+	silent bool
 	// fetching is set while old entries are fetched for it from the disk. The last fetch began at fetched.
 	fetching bool
 	fetched  uint64
@@ -120,7 +124,7 @@ func (g *Group) followerChanged(c peers.Change) {
 		}
 	}
 	if c.Health != peers.Silent {
-		f.unanswered = 0
+		f.unanswered, f.silent = 0, false
 		g.reviewIncarnations()
 		g.heartbeat(f.replica)
 		g.watchFollowers()
@@ -142,8 +146,12 @@ func (g *Group) CheckLeadership() {
 
 // watchFollowers unquiesces the range until its followers are up to date.
 func (g *Group) watchFollowers() {
+	g.watchFollowersFrom(g.clock.Now())
+}
+
+func (g *Group) watchFollowersFrom(since time.Duration) {
 	if l := g.leader; l.checkAt == 0 {
-		l.checkAt = g.clock.Now() + followerCheck
+		l.checkAt = max(since+followerCheck, g.clock.Now())
 		g.clock.WakeAt(l.checkAt)
 	}
 }
@@ -153,7 +161,7 @@ func (g *Group) tickFollowers() {
 	if l.checkAt == 0 || !g.clock.Due(l.checkAt) {
 		return
 	}
-	l.checkAt = 0
+	l.checkAt, l.keptUntold = 0, false
 	g.Truncate()
 	last := g.log.LastIndex()
 	for _, f := range l.followers {
@@ -181,6 +189,7 @@ func (g *Group) tickFollowers() {
 // whose disk is stalled or exhausted is pressed only if some range has no majority without it.
 func (g *Group) leavesBehind(f *follower) bool {
 	health := g.env.Peers.Health(f.store)
+	f.silent = health == peers.Silent
 	unwell := health == peers.Sick || health == peers.Exhausted
 	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.desc().Replica(f.replica).Learner && !g.enoughAtLeast(peers.Healthy))
 	return health != peers.Healthy && !f.pressed
@@ -212,10 +221,7 @@ func (g *Group) notify(f *follower) {
 
 func (g *Group) commitNotice(f *follower) *wire.Message {
 	f.told, f.toldKept = min(f.match, g.meta.Commit), g.kept
-	m := wire.NewMessage()
-	m.Kind, m.To, m.Term, m.Commit, m.Kept = wire.Message_NOTICE, f.replica, g.meta.Term, f.told, f.toldKept
-	m.ToIncarnation = f.incarnation
-	return m
+	return &wire.Message{Kind: wire.Message_NOTICE, To: f.replica, Term: g.meta.Term, Commit: f.told, Kept: f.toldKept, ToIncarnation: f.incarnation}
 }
 
 // HurryNotices sends commit notices without delay, until the followers know that everything

@@ -174,22 +174,34 @@ func (g *Group) Durable() uint64 { return g.durable }
 // MadeDurable raises Durable.
 func (g *Group) MadeDurable(index uint64) { g.durable = max(g.durable, index) }
 
+// raiseKept has a leader work out how much of the log every replica has.
+func (g *Group) raiseKept() {
+	kept := g.meta.Commit
+	for _, f := range g.leader.followers {
+		kept = min(kept, f.match)
+	}
+	g.kept = max(g.kept, kept)
+}
+
 // Truncate drops the entries that are durably applied here (R17), and that
 // every replica has or that are more than a lagging one is owed.
 func (g *Group) Truncate() {
 	if g.run == nil {
 		return
 	}
+	if g.leader != nil {
+		g.raiseKept()
+	}
+	if g.durable < g.log.FirstIndex() {
+		return
+	}
 	index, roomy := g.durable, g.env.Log.LiveBytes() <= g.env.Settings().LogMaxBytes/2 // see raftlog.Options.MaxBytes
 	if g.leader != nil {
-		kept := g.meta.Commit
 		for _, f := range g.leader.followers {
-			kept = min(kept, f.match)
 			if g.clock.Now() < f.holdUntil || roomy && f.holdUntil != 0 {
 				index = min(index, max(f.hold, f.match))
 			}
 		}
-		g.kept = max(g.kept, kept)
 	}
 	if roomy {
 		owed := min(g.applied.Index, uint64(g.env.Settings().LogMaxEntries))

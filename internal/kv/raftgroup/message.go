@@ -20,7 +20,7 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 	switch {
 	case g.run == nil:
 		if len(g.early) < maxEarly {
-			g.early = append(g.early, received{m, from})
+			g.early = append(g.early, received{m.CloneVT(), from}) // one from a frame does not last
 		}
 	case !g.recognize(from.Store, m.From):
 	case m.Kind != wire.Message_POKE && m.Kind != wire.Message_ADVANCE:
@@ -74,12 +74,11 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 			g.answer(from, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: g.meta.Term})
 		}
 	case wire.Message_NOTICE:
-		if m.Term == g.meta.Term && m.From == g.lead {
-			g.stepFromLeader(from, m)
-		}
+		g.takeNotice(from, m)
 	case wire.Message_APPEND_RESPONSE, wire.Message_HEARTBEAT_RESPONSE:
 		if g.enterTermOf(m) && g.leader != nil {
 			g.stepFromFollower(from, m)
+			g.watchFollowers()
 		}
 	case wire.Message_PRE_VOTE:
 		g.hearCommitted(m)

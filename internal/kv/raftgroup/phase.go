@@ -54,11 +54,8 @@ type run struct {
 	lead uint64
 	// leader is set while this replica leads.
 	leader *leader
-	// stable is the index up to which the log is durable. unstable has, for each append that
-	// is not yet, the index that it will bring stable to. onStable is called for each.
-	stable   uint64
-	unstable []uint64
-	onStable func()
+	// stable is the index up to which the log is durable.
+	stable uint64
 	// unsyncedRecords counts the applied records of this incarnation that the log does not yet show to be committed.
 	unsyncedRecords int
 	// takenBytes is what the entries taken since FinishApplying weigh.
@@ -91,12 +88,7 @@ func (g *Group) start(campaignDelay time.Duration) {
 		return
 	}
 	g.become(running)
-	run := &run{stable: g.log.LastIndex()}
-	g.run, run.onStable = run, func() {
-		if g.run == run {
-			g.advanceStable()
-		}
-	}
+	g.run, g.cuts = &run{stable: g.log.LastIndex()}, g.cuts+1
 	g.campaignAt = g.clock.Now() + campaignDelay
 	g.promised.Store(g.meta.Term)
 	g.committed.Store(g.meta.Commit)

@@ -14,7 +14,6 @@ func (g *Group) Prefetch(depth int) {
 		prefetch.Value(g.members)
 	case 2:
 		prefetch.Value(g.leader)
-		prefetch.Next(g.unstable)
 		g.log.PrefetchEnds()
 	case 3:
 		if g.log.PrefetchEntry(); g.leader != nil {
@@ -30,6 +29,18 @@ func (g *Group) Prefetch(depth int) {
 		}
 	}
 }
+
+const AckDepth, NoticeDepth = 5, 3
+
+func (g *Group) PrefetchForAck(depth int) {
+	if depth == 0 {
+		prefetch.Value(g)
+	} else {
+		g.Prefetch(depth)
+	}
+}
+
+func (g *Group) PrefetchForNotice(depth int) { g.PrefetchForAck(depth) }
 
 // PrefetchShared fetches what other goroutines read of the group. It may be called from anywhere.
 func (g *Group) PrefetchShared() { prefetch.Value(&g.shared) }

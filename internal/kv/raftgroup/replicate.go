@@ -90,7 +90,10 @@ func (g *Group) replicate(f *follower) {
 	for g.sendEntries(f) {
 	}
 	if f.flowing && f.told < min(g.leader.hurry, g.meta.Commit, f.next-1) && !g.logTooShort(f) {
-		g.sendAppend(f, wire.NewMessage(), f.next-1)
+		g.sendAppend(f, g.host.Draft(), f.next-1)
+	}
+	if (!f.flowing || f.next <= g.log.LastIndex()) && !f.silent { // or its link watches over all that it lacks
+		g.watchFollowers()
 	}
 }
 
@@ -104,7 +107,7 @@ func (g *Group) sendEntries(f *follower) bool {
 	if f.next >= end || f.blocked() || g.logTooShort(f) {
 		return false
 	}
-	m := wire.NewMessage()
+	m := g.host.Draft()
 	if m.Entries = g.readFor(f, m.Entries, min(end, g.log.TermEnd(f.next))); len(m.Entries) == 0 {
 		return false
 	}
@@ -118,7 +121,7 @@ func (g *Group) sendEntries(f *follower) bool {
 	return true
 }
 
-// sendAppend sends a message's entries, if it has any, as those after an index.
+// sendAppend sends a draft's entries, if it has any, as those after an index.
 func (g *Group) sendAppend(f *follower, m *wire.Message, after uint64) {
 	m.Kind, m.Range, m.From, m.To, m.Term = wire.Message_APPEND, g.rangeID, g.id, f.replica, g.meta.Term
 	m.Index, m.Commit, m.Kept, m.Pressing = after, g.meta.Commit, g.kept, f.pressed
@@ -128,7 +131,11 @@ func (g *Group) sendAppend(f *follower, m *wire.Message, after uint64) {
 	} else {
 		g.introduce(m)
 	}
-	g.host.Send(f.store, m)
+	if f.flowing && len(m.Entries) > 0 {
+		g.host.Link(f.store, g.rangeID).send(g, m)
+	} else {
+		g.host.Send(f.store, m.CloneVT())
+	}
 }
 
 // logTooShort reports whether the next entry for a follower has been truncated.
@@ -143,7 +150,7 @@ func (g *Group) stepFromFollower(from Sender, m *wire.Message) {
 	if f.incarnation != from.Incarnation {
 		g.followIncarnation(f, from.Incarnation)
 	}
-	f.unanswered = 0
+	f.unanswered, f.silent = 0, false
 	g.noteStuck(f, m.Stuck)
 	switch {
 	case m.Kind == wire.Message_HEARTBEAT_RESPONSE:
@@ -154,7 +161,6 @@ func (g *Group) stepFromFollower(from Sender, m *wire.Message) {
 		g.takeAck(f, m.Index)
 	}
 	g.replicate(f)
-	g.watchFollowers()
 }
 
 // takeHeartbeatResponse draws an answer from a follower that may be behind, since appends get
@@ -163,7 +169,7 @@ func (g *Group) stepFromFollower(from Sender, m *wire.Message) {
 func (g *Group) takeHeartbeatResponse(f *follower) {
 	f.probed = false
 	if (f.match < g.log.LastIndex() || !f.flowing) && !g.sendEntries(f) {
-		g.sendAppend(f, wire.NewMessage(), max(f.next, g.log.FirstIndex())-1)
+		g.sendAppend(f, g.host.Draft(), max(f.next, g.log.FirstIndex())-1)
 	}
 }
 

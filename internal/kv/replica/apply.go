@@ -156,6 +156,7 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 	if changed {
 		r.checker.TakeVerdict(before.RangeState)
 	}
+	r.meter.Sample(r.host.Now(), &r.env.Env)
 	r.meter.Weigh(r.host.Now(), r.machine.Data.LiveBytes, r.env.Settings())
 	r.gc.consider()
 	if r.gate.State() == lifecycle.Frozen && before.RangeState.Frozen != r.machine.State.Frozen {

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/testing/frames"
 )
 
 type responder func(*seampb.Response)
@@ -84,7 +85,8 @@ type stepped struct {
 	stores []*steppedStore
 	tasks  []func()
 	// tap sees each batch on its way, and may change it.
-	tap func(*wire.Batch)
+	tap    func(*wire.Batch)
+	frames frames.Book
 	// tune changes each store's settings.
 	tune []func(*settings.Settings)
 	// halted is for each store that is opened.
@@ -167,8 +169,9 @@ func (c *stepped) close() {
 }
 
 func (c *stepped) send(b *wire.Batch) {
-	b = overTheWire(b)
+	b = overTheWire(c.frames.Unpack(b))
 	c.tap(b)
+	b = c.frames.Pack(b)
 	for _, s := range c.stores {
 		if s.ID() == b.To {
 			c.tasks = append(c.tasks, func() { s.Receive(b) })

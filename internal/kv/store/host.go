@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -32,9 +33,17 @@ func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
 }
 
-func (w *worker) AfterLog(fn func())       { w.afterLog = append(w.afterLog, fn) }
-func (w *worker) Scratch() *apply.Scratch  { return &w.scratch }
-func (w *worker) LogBatch() *raftlog.Batch { return w.logBatch }
+func (w *worker) AfterLog(fn func())          { w.afterLog = append(w.afterLog, fn) }
+func (w *worker) Logged(a raftgroup.Appended) { w.appended = append(w.appended, a) }
+func (w *worker) Scratch() *apply.Scratch     { return &w.scratch }
+func (w *worker) LogBatch() *raftlog.Batch    { return w.logBatch }
+
+func (w *worker) Draft() *wire.Message {
+	entries := w.draft.Entries
+	clear(entries)
+	w.draft = wire.Message{Entries: entries[:0]}
+	return &w.draft
+}
 
 func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
 func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays, g) }

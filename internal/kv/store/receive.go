@@ -15,10 +15,11 @@ import (
 // maxInboxBytes bounds the messages waiting for a worker. Raft sends again what is dropped.
 const maxInboxBytes = 64 << 20
 
-// delivery is a message, and the process that it came from.
+// delivery is a message or a frame, and the process that it came from.
 type delivery struct {
 	*wire.Message
-	from raftgroup.Sender
+	frame *wire.Frame
+	from  raftgroup.Sender
 	// to is filled in by the worker, and is nil if it had no such replica.
 	to *replica.Replica
 }
@@ -64,7 +65,7 @@ func senderOf(b *wire.Batch) raftgroup.Sender {
 }
 
 func (s *Store) dispatch(b *wire.Batch) {
-	if len(b.Messages) > 0 {
+	if len(b.Frames)+len(b.Messages) > 0 {
 		for _, w := range s.workers {
 			w.accept(b)
 		}
@@ -83,16 +84,21 @@ func (s *Store) dispatch(b *wire.Batch) {
 	}
 }
 
-// accept puts the batch's messages for this worker in its inbox.
+// accept puts the batch's frames and messages for this worker in its inbox.
 func (w *worker) accept(b *wire.Batch) {
+	myFrame := func(f *wire.Frame) bool { return f.ToWorker == uint32(w.loop) }
 	mine := func(m *wire.Message) bool { return w.store.workerOf(m.Range) == w }
-	first := slices.IndexFunc(b.Messages, mine)
-	if first < 0 {
+	if !slices.ContainsFunc(b.Frames, myFrame) && !slices.ContainsFunc(b.Messages, mine) {
 		return
 	}
 	from := senderOf(b)
 	w.deposit(func(in *inbox) {
-		for _, m := range b.Messages[first:] {
+		for _, f := range b.Frames {
+			if myFrame(f) && in.bytes < maxInboxBytes {
+				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)
+			}
+		}
+		for _, m := range b.Messages {
 			if mine(m) && in.bytes < maxInboxBytes {
 				in.messages, in.bytes = append(in.messages, delivery{Message: m, from: from}), in.bytes+weight(m)
 			}
@@ -112,16 +118,29 @@ func (s *Store) announce(c peers.Change) {
 // visitAll has each replica's worker call do.
 func (s *Store) visitAll(do func(*replica.Replica)) { s.visit(s.index.all(), do) }
 
-// deliver drops messages from a boot that has ended while they waited, so that
+// deliver drops what is from a boot that has ended while it waited, so that
 // a leader hears a follower's incarnations in the order in which they began.
 func (w *worker) deliver(deliveries []delivery) {
-	w.store.index.addressees(deliveries)
-	var store, boot uint64
-	eachPrefetched(deliveries, func(d delivery) *replica.Replica { return d.to }, func(d delivery) {
-		if d.from.Store != store || d.from.Boot != boot {
-			store, boot = d.from.Store, w.store.env.Peers.Boot(d.from.Store)
+	deliveries = slices.DeleteFunc(deliveries, func(d delivery) bool { return d.from.Boot != w.peer(d.from.Store).process.Boot })
+	for {
+		at := slices.IndexFunc(deliveries, func(d delivery) bool { return d.frame != nil })
+		if at < 0 {
+			w.stepAll(deliveries)
+			return
 		}
-		if d.from.Boot == boot && d.WellFormed() {
+		w.stepAll(deliveries[:at])
+		w.stepFrame(w.peer(deliveries[at].from.Store), deliveries[at].frame)
+		deliveries = deliveries[at+1:]
+	}
+}
+
+func (w *worker) stepAll(messages []delivery) {
+	if len(messages) == 0 {
+		return
+	}
+	w.store.index.addressees(messages)
+	eachPrefetched(messages, func(d delivery) *replica.Replica { return d.to }, func(d delivery) {
+		if d.WellFormed() {
 			w.step(d.from, d.to, d.Message)
 		}
 	})

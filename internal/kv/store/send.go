@@ -41,6 +41,17 @@ type outgoing struct {
 }
 
 func (o *outbox) add(store, boot uint64, m *wire.Message) {
+	b := o.batchFor(store, boot, weight(m))
+	b.Messages = append(b.Messages, m)
+}
+
+func (o *outbox) addFrame(to raftgroup.Sender, f *wire.Frame) {
+	b := o.batchFor(to.Store, to.Boot, frameWeight(f))
+	b.Frames = append(b.Frames, f)
+}
+
+// batchFor returns the batch that is to carry so many more bytes.
+func (o *outbox) batchFor(store, boot uint64, bytes int) *wire.Batch {
 	i := len(*o) - 1
 	for i >= 0 && (*o)[i].To != store {
 		i--
@@ -49,7 +60,8 @@ func (o *outbox) add(store, boot uint64, m *wire.Message) {
 		i, *o = len(*o), append(*o, outgoing{Batch: &wire.Batch{To: store}})
 	}
 	b := &(*o)[i]
-	b.ToBoot, b.Messages, b.bytes = cmp.Or(b.ToBoot, boot), append(b.Messages, m), b.bytes+weight(m)
+	b.ToBoot, b.bytes = cmp.Or(b.ToBoot, boot), b.bytes+bytes
+	return b.Batch
 }
 
 // takes reports whether a message for a boot can share the batch. One that is for any boot
@@ -67,13 +79,11 @@ func weight(m *wire.Message) int {
 	return bytes
 }
 
+func frameWeight(f *wire.Frame) int { return 64 + len(f.Appends) }
+
 func (o *outbox) send(s *Store) {
 	for _, b := range *o {
-		if s.send(b.Batch); b.To != s.env.Store { // the network has encoded it
-			for _, m := range b.Messages {
-				m.Recycle()
-			}
-		}
+		s.send(b.Batch)
 	}
 	clear(*o)
 	*o = (*o)[:0]

@@ -216,6 +216,7 @@ func syncDir(fs vfs.FS, path string) error {
 func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)
 	s.env.Peers.AvoidWhenSlower(s.env.Settings().NodeSlowFactor)
+	s.env.Peers.SetWorkers(max(cfg.Workers, 1))
 	s.index.init()
 	s.env.Peers.Place(site{s, s.runtime.Mono()})
 	for i := range max(cfg.Workers, 1) {
@@ -349,4 +350,6 @@ func (s *Store) closeFiles() (err error) {
 	return err
 }
 
-func (s *Store) workerOf(rangeID uint64) *worker { return s.workers[rangeID%uint64(len(s.workers))] }
+func (s *Store) workerOf(rangeID uint64) *worker {
+	return s.workers[wire.WorkerOf(rangeID, len(s.workers))]
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -63,9 +64,12 @@ type worker struct {
 	scratch  apply.Scratch
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
+	links    links
+	draft    wire.Message
 	outbox   outbox
-	// promises and afterLog wait for logBatch to be durable.
+	// promises, appended and afterLog wait for logBatch to be durable.
 	promises  outbox
+	appended  []raftgroup.Appended
 	afterLog  []func()
 	resubmits []admission.Call
 	exclusive []func() error
@@ -75,6 +79,8 @@ type worker struct {
 
 type inbox struct {
 	posts []func()
+	// durable is the appends that have become so.
+	durable []raftgroup.Appended
 	// bulk is visits, which come by the thousand. A few are made in each round.
 	bulk     []visit
 	messages []delivery
@@ -109,13 +115,14 @@ type assignedCall struct {
 }
 
 func (in *inbox) empty() bool {
-	return len(in.posts)+len(in.bulk)+len(in.messages)+len(in.calls)+len(in.limited) == 0
+	return len(in.posts)+len(in.durable)+len(in.bulk)+len(in.messages)+len(in.calls)+len(in.limited) == 0
 }
 
 func newWorker(s *Store, loop int, seed uint64) *worker {
 	return &worker{
 		store: s, loop: loop, now: s.runtime.Mono(), random: rand.New(rand.NewPCG(seed, 0)),
 		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(), collecting: map[*replica.Replica]bool{},
+		links: links{peers: map[uint64]*peerLinks{}, nextNumber: 1},
 	}
 }
 
@@ -215,7 +222,11 @@ func (w *worker) takeInputs() time.Duration {
 	w.inbox, w.gathering = w.spare, false
 	w.mu.Unlock()
 
+	w.links.round++
 	w.resumeReplays()
+	for _, a := range in.durable {
+		a.Durable()
+	}
 	for _, post := range in.posts {
 		post()
 	}
@@ -232,10 +243,11 @@ func (w *worker) takeInputs() time.Duration {
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
 
 	clear(in.posts)
+	clear(in.durable)
 	clear(in.messages)
 	clear(in.calls)
 	clear(in.limited)
-	w.spare = inbox{posts: in.posts[:0], messages: in.messages[:0], calls: in.calls[:0], limited: in.limited[:0]}
+	w.spare = inbox{posts: in.posts[:0], durable: in.durable[:0], messages: in.messages[:0], calls: in.calls[:0], limited: in.limited[:0]}
 	return in.since
 }
 
@@ -253,14 +265,16 @@ func (w *worker) resumeReplays() {
 // flush hands on what the replicas have produced.
 func (w *worker) flush() {
 	s := w.store
+	w.flushLinks()
 	if w.hasLogWork() { // first, since it takes the longest
-		promises, callbacks := w.promises, w.afterLog
-		w.promises, w.afterLog = nil, nil
+		promises, appended, callbacks := w.promises, slices.Clone(w.appended), w.afterLog
+		clear(w.appended)
+		w.promises, w.appended, w.afterLog = nil, w.appended[:0], nil
 		w.beginWrite()
 		s.writeLog(w.logBatch, func() {
 			promises.send(s) // straight from the log's goroutine: a commit is waiting for these
 			w.deposit(func(in *inbox) {
-				in.posts = append(in.posts, callbacks...)
+				in.durable, in.posts = append(in.durable, appended...), append(in.posts, callbacks...)
 				w.writing--
 				w.gathering = w.gathering && w.writing > 0
 			})
@@ -288,11 +302,14 @@ func (w *worker) hasLogWork() bool { return len(w.promises)+len(w.afterLog) > 0 
 
 func (w *worker) nextRound() time.Duration {
 	next := w.now + time.Hour
-	if len(w.bulk)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() {
+	if len(w.bulk)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
 		return w.now
 	}
 	if w.gatherUntil != 0 {
 		next = w.gatherUntil
+	}
+	if w.links.due != 0 {
+		next = min(next, w.links.due)
 	}
 	if w.turns.waiting {
 		next = min(next, w.turns.nextAt)

@@ -111,7 +111,7 @@ func (x Message_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Message_Kind.Descriptor instead.
 func (Message_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Transfer_Kind int32
@@ -173,7 +173,7 @@ func (x Transfer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Kind.Descriptor instead.
 func (Transfer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Batch is everything that one store has for another at one moment. An empty
@@ -235,7 +235,11 @@ type Batch struct {
 	TimedEcho int64 `protobuf:"varint,81,opt,name=timed_echo,json=timedEcho,proto3" json:"timed_echo,omitempty"`
 	Pace      *Pace `protobuf:"bytes,82,opt,name=pace,proto3" json:"pace,omitempty"`
 	// The sender has ended, in this incarnation. Such a batch has nothing else but from and to.
-	EndedIn           uint64             `protobuf:"fixed64,120,opt,name=ended_in,json=endedIn,proto3" json:"ended_in,omitempty"`
+	EndedIn uint64 `protobuf:"fixed64,120,opt,name=ended_in,json=endedIn,proto3" json:"ended_in,omitempty"`
+	// How many workers the sender's process has.
+	Workers uint32 `protobuf:"varint,21,opt,name=workers,proto3" json:"workers,omitempty"`
+	// A worker takes its frames before its messages.
+	Frames            []*Frame           `protobuf:"bytes,20,rep,name=frames,proto3" json:"frames,omitempty"`
 	Messages          []*Message         `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
 	ReadIndexRequest  *ReadIndexRequest  `protobuf:"bytes,13,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
 	ReadIndexResponse *ReadIndexResponse `protobuf:"bytes,14,opt,name=read_index_response,json=readIndexResponse,proto3" json:"read_index_response,omitempty"`
@@ -499,6 +503,20 @@ func (x *Batch) GetEndedIn() uint64 {
 	return 0
 }
 
+func (x *Batch) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *Batch) GetFrames() []*Frame {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
 func (x *Batch) GetMessages() []*Message {
 	if x != nil {
 		return x.Messages
@@ -534,6 +552,104 @@ func (x *Batch) GetIdGrant() *IDGrant {
 	return nil
 }
 
+// Frame is what one worker has for another about the ranges in which appends flow (R40). A range belongs to the
+// worker that its ID gives, modulo their number. The leader's worker numbers the appends that it sends to each other worker.
+type Frame struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromWorker uint32                 `protobuf:"varint,1,opt,name=from_worker,json=fromWorker,proto3" json:"from_worker,omitempty"`
+	ToWorker   uint32                 `protobuf:"varint,2,opt,name=to_worker,json=toWorker,proto3" json:"to_worker,omitempty"`
+	// Appends, as frame.go packs them, which are numbered from first on.
+	First   uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Appends []byte `protobuf:"bytes,4,opt,name=appends,proto3" json:"appends,omitempty"`
+	// The rest are runs of numbers. Each in acked is an APPEND_RESPONSE that takes all of the receiver's append.
+	Acked []uint64 `protobuf:"varint,5,rep,packed,name=acked,proto3" json:"acked,omitempty"`
+	// Each of these is a NOTICE that an append of the sender's, which the receiver has acknowledged, is
+	// committed. One in kept also says that no replica needs its entries.
+	Committed     []uint64 `protobuf:"varint,6,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	Kept          []uint64 `protobuf:"varint,7,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Frame) Reset() {
+	*x = Frame{}
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Frame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Frame) ProtoMessage() {}
+
+func (x *Frame) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Frame.ProtoReflect.Descriptor instead.
+func (*Frame) Descriptor() ([]byte, []int) {
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Frame) GetFromWorker() uint32 {
+	if x != nil {
+		return x.FromWorker
+	}
+	return 0
+}
+
+func (x *Frame) GetToWorker() uint32 {
+	if x != nil {
+		return x.ToWorker
+	}
+	return 0
+}
+
+func (x *Frame) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Frame) GetAppends() []byte {
+	if x != nil {
+		return x.Appends
+	}
+	return nil
+}
+
+func (x *Frame) GetAcked() []uint64 {
+	if x != nil {
+		return x.Acked
+	}
+	return nil
+}
+
+func (x *Frame) GetCommitted() []uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *Frame) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // Pace is a store's report on its speed, as package peers describes it. Times are in nanoseconds.
 type Pace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -550,7 +666,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +678,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +691,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pace) GetRoundTrip() int64 {
@@ -648,14 +764,16 @@ type Message struct {
 	CommitTerm uint64 `protobuf:"varint,20,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// A request for votes names the incarnations that the candidate's log has recorded.
 	// A grant says how far the voter has heard each of them get (R19).
-	Reach         []*Reach `protobuf:"bytes,21,rep,name=reach,proto3" json:"reach,omitempty"`
+	Reach []*Reach `protobuf:"bytes,21,rep,name=reach,proto3" json:"reach,omitempty"`
+	// In an append that was taken out of a frame: its number.
+	Number        uint64 `protobuf:"varint,200,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +785,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +798,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Message) GetKind() Message_Kind {
@@ -830,6 +948,13 @@ func (x *Message) GetReach() []*Reach {
 	return nil
 }
 
+func (x *Message) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Introduction lets a store create the replica that a message is for. It comes
 // from a committed descriptor that lists that replica.
 type Introduction struct {
@@ -843,7 +968,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +980,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +993,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Introduction) GetStart() []byte {
@@ -942,7 +1067,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1079,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1092,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Control) GetOrigin() uint64 {
@@ -1171,7 +1296,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1308,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1321,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Values) GetRange() uint64 {
@@ -1263,7 +1388,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1400,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1413,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1341,7 +1466,7 @@ type MergeTerms struct {
 
 func (x *MergeTerms) Reset() {
 	*x = MergeTerms{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1478,7 @@ func (x *MergeTerms) String() string {
 func (*MergeTerms) ProtoMessage() {}
 
 func (x *MergeTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1491,7 @@ func (x *MergeTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeTerms.ProtoReflect.Descriptor instead.
 func (*MergeTerms) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MergeTerms) GetRoute() *seampb.Route {
@@ -1447,7 +1572,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1584,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1597,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -1521,7 +1646,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1658,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1671,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Custody) GetRange() uint64 {
@@ -1603,7 +1728,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1740,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1753,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadIndexRequest) GetRound() uint64 {
@@ -1656,7 +1781,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1793,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1806,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadIndexResponse) GetRound() uint64 {
@@ -1722,7 +1847,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1859,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1872,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Transfer) GetKind() Transfer_Kind {
@@ -1846,7 +1971,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1983,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1996,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotHeader) GetFrom() uint64 {
@@ -1963,7 +2088,7 @@ type IDGrant struct {
 
 func (x *IDGrant) Reset() {
 	*x = IDGrant{}
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2100,7 @@ func (x *IDGrant) String() string {
 func (*IDGrant) ProtoMessage() {}
 
 func (x *IDGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_kv_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2113,7 @@ func (x *IDGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDGrant.ProtoReflect.Descriptor instead.
 func (*IDGrant) Descriptor() ([]byte, []int) {
-	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_kv_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IDGrant) GetBoot() uint64 {
@@ -2016,7 +2141,7 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xaa\t\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xf1\t\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -2057,19 +2182,30 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"timed_echo\x18Q \x01(\x03R\ttimedEcho\x12&\n" +
 	"\x04pace\x18R \x01(\v2\x12.seam.wire.v1.PaceR\x04pace\x12\x19\n" +
-	"\bended_in\x18x \x01(\x06R\aendedIn\x121\n" +
+	"\bended_in\x18x \x01(\x06R\aendedIn\x12\x18\n" +
+	"\aworkers\x18\x15 \x01(\rR\aworkers\x12+\n" +
+	"\x06frames\x18\x14 \x03(\v2\x13.seam.wire.v1.FrameR\x06frames\x121\n" +
 	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12L\n" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +
 	"\x13read_index_response\x18\x0e \x01(\v2\x1f.seam.wire.v1.ReadIndexResponseR\x11readIndexResponse\x122\n" +
 	"\btransfer\x18\x0f \x01(\v2\x16.seam.wire.v1.TransferR\btransfer\x120\n" +
-	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"y\n" +
+	"\bid_grant\x18\x10 \x01(\v2\x15.seam.wire.v1.IDGrantR\aidGrant\"\xbd\x01\n" +
+	"\x05Frame\x12\x1f\n" +
+	"\vfrom_worker\x18\x01 \x01(\rR\n" +
+	"fromWorker\x12\x1b\n" +
+	"\tto_worker\x18\x02 \x01(\rR\btoWorker\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x18\n" +
+	"\aappends\x18\x04 \x01(\fR\aappends\x12\x14\n" +
+	"\x05acked\x18\x05 \x03(\x04R\x05acked\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x03(\x04R\tcommitted\x12\x12\n" +
+	"\x04kept\x18\a \x03(\x04R\x04kept\"y\n" +
 	"\x04Pace\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x01 \x01(\x03R\troundTrip\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\x03R\anetwork\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x03R\x04disk\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x03R\x03cpu\x12\x12\n" +
-	"\x04shed\x18\x05 \x01(\x02R\x04shed\"\xe2\x06\n" +
+	"\x04shed\x18\x05 \x01(\x02R\x04shed\"\xfb\x06\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
@@ -2094,7 +2230,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x0eto_incarnation\x18\x13 \x01(\x06R\rtoIncarnation\x12\x1f\n" +
 	"\vcommit_term\x18\x14 \x01(\x04R\n" +
 	"commitTerm\x12)\n" +
-	"\x05reach\x18\x15 \x03(\v2\x13.seam.wire.v1.ReachR\x05reach\"\xd1\x01\n" +
+	"\x05reach\x18\x15 \x03(\v2\x13.seam.wire.v1.ReachR\x05reach\x12\x17\n" +
+	"\x06number\x18\xc8\x01 \x01(\x04R\x06number\"\xd1\x01\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06APPEND\x10\x00\x12\n" +
@@ -2249,74 +2386,76 @@ func file_internal_kv_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_kv_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(Message_Kind)(0),         // 0: seam.wire.v1.Message.Kind
 	(Transfer_Kind)(0),        // 1: seam.wire.v1.Transfer.Kind
 	(*Batch)(nil),             // 2: seam.wire.v1.Batch
-	(*Pace)(nil),              // 3: seam.wire.v1.Pace
-	(*Message)(nil),           // 4: seam.wire.v1.Message
-	(*Introduction)(nil),      // 5: seam.wire.v1.Introduction
-	(*Control)(nil),           // 6: seam.wire.v1.Control
-	(*Values)(nil),            // 7: seam.wire.v1.Values
-	(*Digest)(nil),            // 8: seam.wire.v1.Digest
-	(*MergeTerms)(nil),        // 9: seam.wire.v1.MergeTerms
-	(*Survey)(nil),            // 10: seam.wire.v1.Survey
-	(*Custody)(nil),           // 11: seam.wire.v1.Custody
-	(*ReadIndexRequest)(nil),  // 12: seam.wire.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 13: seam.wire.v1.ReadIndexResponse
-	(*Transfer)(nil),          // 14: seam.wire.v1.Transfer
-	(*SnapshotHeader)(nil),    // 15: seam.wire.v1.SnapshotHeader
-	(*IDGrant)(nil),           // 16: seam.wire.v1.IDGrant
-	(*Reach)(nil),             // 17: seam.wire.v1.Reach
-	(*seampb.Route)(nil),      // 18: seam.v1.Route
-	(*Attempt)(nil),           // 19: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 20: seam.v1.Descriptor
-	(*RangeState)(nil),        // 21: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 22: seam.wire.v1.Progress
+	(*Frame)(nil),             // 3: seam.wire.v1.Frame
+	(*Pace)(nil),              // 4: seam.wire.v1.Pace
+	(*Message)(nil),           // 5: seam.wire.v1.Message
+	(*Introduction)(nil),      // 6: seam.wire.v1.Introduction
+	(*Control)(nil),           // 7: seam.wire.v1.Control
+	(*Values)(nil),            // 8: seam.wire.v1.Values
+	(*Digest)(nil),            // 9: seam.wire.v1.Digest
+	(*MergeTerms)(nil),        // 10: seam.wire.v1.MergeTerms
+	(*Survey)(nil),            // 11: seam.wire.v1.Survey
+	(*Custody)(nil),           // 12: seam.wire.v1.Custody
+	(*ReadIndexRequest)(nil),  // 13: seam.wire.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil), // 14: seam.wire.v1.ReadIndexResponse
+	(*Transfer)(nil),          // 15: seam.wire.v1.Transfer
+	(*SnapshotHeader)(nil),    // 16: seam.wire.v1.SnapshotHeader
+	(*IDGrant)(nil),           // 17: seam.wire.v1.IDGrant
+	(*Reach)(nil),             // 18: seam.wire.v1.Reach
+	(*seampb.Route)(nil),      // 19: seam.v1.Route
+	(*Attempt)(nil),           // 20: seam.wire.v1.Attempt
+	(*seampb.Descriptor)(nil), // 21: seam.v1.Descriptor
+	(*RangeState)(nil),        // 22: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 23: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
-	3,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
-	4,  // 1: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
-	12, // 2: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
-	13, // 3: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
-	14, // 4: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
-	16, // 5: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
-	0,  // 6: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
-	5,  // 7: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
-	6,  // 8: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
-	17, // 9: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
-	18, // 10: seam.wire.v1.Control.news:type_name -> seam.v1.Route
-	10, // 11: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
-	10, // 12: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
-	9,  // 13: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
-	9,  // 14: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
-	19, // 15: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
-	19, // 16: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
-	19, // 17: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
-	19, // 18: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
-	19, // 19: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
-	8,  // 20: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
-	8,  // 21: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
-	8,  // 22: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
-	8,  // 23: seam.wire.v1.Control.sources_answer:type_name -> seam.wire.v1.Digest
-	11, // 24: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
-	11, // 25: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
-	7,  // 26: seam.wire.v1.Control.values_question:type_name -> seam.wire.v1.Values
-	7,  // 27: seam.wire.v1.Control.values_answer:type_name -> seam.wire.v1.Values
-	7,  // 28: seam.wire.v1.Control.objection:type_name -> seam.wire.v1.Values
-	7,  // 29: seam.wire.v1.Control.objection_heard:type_name -> seam.wire.v1.Values
-	18, // 30: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	20, // 31: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 32: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	15, // 33: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	21, // 34: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	22, // 35: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	4,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
+	3,  // 1: seam.wire.v1.Batch.frames:type_name -> seam.wire.v1.Frame
+	5,  // 2: seam.wire.v1.Batch.messages:type_name -> seam.wire.v1.Message
+	13, // 3: seam.wire.v1.Batch.read_index_request:type_name -> seam.wire.v1.ReadIndexRequest
+	14, // 4: seam.wire.v1.Batch.read_index_response:type_name -> seam.wire.v1.ReadIndexResponse
+	15, // 5: seam.wire.v1.Batch.transfer:type_name -> seam.wire.v1.Transfer
+	17, // 6: seam.wire.v1.Batch.id_grant:type_name -> seam.wire.v1.IDGrant
+	0,  // 7: seam.wire.v1.Message.kind:type_name -> seam.wire.v1.Message.Kind
+	6,  // 8: seam.wire.v1.Message.introduction:type_name -> seam.wire.v1.Introduction
+	7,  // 9: seam.wire.v1.Message.control:type_name -> seam.wire.v1.Control
+	18, // 10: seam.wire.v1.Message.reach:type_name -> seam.wire.v1.Reach
+	19, // 11: seam.wire.v1.Control.news:type_name -> seam.v1.Route
+	11, // 12: seam.wire.v1.Control.survey_question:type_name -> seam.wire.v1.Survey
+	11, // 13: seam.wire.v1.Control.survey_answer:type_name -> seam.wire.v1.Survey
+	10, // 14: seam.wire.v1.Control.merge_question:type_name -> seam.wire.v1.MergeTerms
+	10, // 15: seam.wire.v1.Control.merge_answer:type_name -> seam.wire.v1.MergeTerms
+	20, // 16: seam.wire.v1.Control.freeze:type_name -> seam.wire.v1.Attempt
+	20, // 17: seam.wire.v1.Control.thaw:type_name -> seam.wire.v1.Attempt
+	20, // 18: seam.wire.v1.Control.frozen_question:type_name -> seam.wire.v1.Attempt
+	20, // 19: seam.wire.v1.Control.frozen:type_name -> seam.wire.v1.Attempt
+	20, // 20: seam.wire.v1.Control.freeze_refused:type_name -> seam.wire.v1.Attempt
+	9,  // 21: seam.wire.v1.Control.digest_question:type_name -> seam.wire.v1.Digest
+	9,  // 22: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
+	9,  // 23: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
+	9,  // 24: seam.wire.v1.Control.sources_answer:type_name -> seam.wire.v1.Digest
+	12, // 25: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
+	12, // 26: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
+	8,  // 27: seam.wire.v1.Control.values_question:type_name -> seam.wire.v1.Values
+	8,  // 28: seam.wire.v1.Control.values_answer:type_name -> seam.wire.v1.Values
+	8,  // 29: seam.wire.v1.Control.objection:type_name -> seam.wire.v1.Values
+	8,  // 30: seam.wire.v1.Control.objection_heard:type_name -> seam.wire.v1.Values
+	19, // 31: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	21, // 32: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 33: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	16, // 34: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	22, // 35: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	23, // 36: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }
@@ -2331,7 +2470,7 @@ func file_internal_kv_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_wire_peer_proto_rawDesc), len(file_internal_kv_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/testing/frames"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
 )
@@ -140,6 +141,7 @@ type Cluster struct {
 	stores []*identity
 	byID   map[uint64]*identity
 	rules  []*Rule
+	frames frames.Book
 	// spy is shown each batch as it is sent.
 	spy     func(Packet)
 	history *oracle.History

@@ -50,7 +50,7 @@ func describeMessage(m *wire.Message) string {
 		return text + "control" + fields(m.Control)
 	}
 	text += cmp.Or(raftNames[m.Kind], m.Kind.String())
-	omit := []string{"kind", "range", "from", "to", "entries", "entries_term", "introduction", "to_incarnation", "commit_term"}
+	omit := []string{"kind", "range", "from", "to", "entries", "entries_term", "introduction", "to_incarnation", "commit_term", "number"}
 	if m.CommitTerm != 0 { // between replicas with no leader, it is an aside
 		return text + fields(m, append(omit, "commit")...) + fmt.Sprintf(" (commit=%d)", m.Commit)
 	}

@@ -145,7 +145,8 @@ func (p *process) Send(b *wire.Batch) {
 		c.carry(packet)
 		return
 	}
-	if p.store != nil {
+	b = c.frames.Unpack(b)
+	if packet.Batch = b; p.store != nil {
 		if err := c.sizes.sent(b, p.store.Engine(), &c.config.Settings); err != nil {
 			c.Failf("%s: %w", p.node.Name, err)
 		}
@@ -225,7 +226,7 @@ func (c *Cluster) transmit(p Packet) {
 
 // carry encodes a batch for one link, and leaves the bytes to chance.
 func (c *Cluster) carry(p Packet) {
-	data, err := p.Batch.MarshalVT()
+	data, err := c.frames.Pack(p.Batch).MarshalVT()
 	if err != nil {
 		c.Failf("encoding a batch: %w", err)
 		return

@@ -124,6 +124,7 @@ func (c *Cluster) logPacket(fate string, p Packet) {
 	if fate != "" {
 		fate = " (" + fate + ")"
 	}
+	p.Batch = c.frames.Unpack(p.Batch)
 	for _, part := range p.parts() {
 		c.logMessage(part.String() + fate)
 	}
