@@ -71,7 +71,7 @@ func (t *Table) NoteRound(d time.Duration) { t.rounds.note(d) }
 // timing is the round trips with one peer, and its last report.
 type timing struct {
 	timedAt time.Duration
-	// owed is the peer's oldest timed batch that is yet to be answered, which came at owedSince.
+	// owed is the slowest of the peer's timed batches that are yet to be answered. It came at owedSince.
 	owed      int64
 	owedSince time.Duration
 	timed     int
@@ -102,7 +102,7 @@ func (t *Table) stampTiming(b *wire.Batch, p *timing, now time.Duration) {
 
 func (p *timing) noteTiming(b *wire.Batch, now time.Duration) {
 	if b.Timed {
-		if p.timed++; p.owed == 0 {
+		if p.timed++; p.owed == 0 || int64(now)-b.Sent > int64(p.owedSince)-p.owed {
 			p.owed, p.owedSince = b.Sent, now
 		}
 	}

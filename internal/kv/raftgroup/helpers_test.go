@@ -28,6 +28,9 @@ type idle struct {
 	leapt             time.Duration
 	sent              []*wire.Message
 	afterLog          []func()
+	links             map[uint64]*Link
+	frames            []*wire.Frame
+	nextNumber        uint64
 }
 
 func (h *idle) Now() time.Duration                    { return time.Second + h.leapt }
@@ -47,9 +50,21 @@ func (*idle) RoleChanged()                            {}
 func (*idle) Route() *seampb.Route                    { return nil }
 func (*idle) MaySendSnapshot(uint64) bool             { return true }
 func (h *idle) AfterLog(then func())                  { h.afterLog = append(h.afterLog, then) }
-func (h *idle) Logged(a Appended)                     { h.AfterLog(a.Durable) }
-func (*idle) Draft() *wire.Message                    { return new(wire.Message) }
-func (h *idle) Answer(to Sender, m *wire.Message)     { h.Send(to.Store, m) }
+func (h *idle) NextNumber() *uint64                   { return &h.nextNumber }
+func (h *idle) SendFrame(_ *Link, f *wire.Frame)      { h.frames = append(h.frames, f.CloneVT()) }
+func (h *idle) PromiseFrame(l *Link, f *wire.Frame)   { h.AfterLog(func() { h.SendFrame(l, f) }) }
+
+// Link leads to boot 0 of a store, in incarnation 1.
+func (h *idle) Link(store, _ uint64) *Link {
+	if h.links[store] == nil {
+		h.links[store] = NewLink(h, Sender{Store: store, Incarnation: 1}, 0, 0)
+	}
+	return h.links[store]
+}
+
+func (h *idle) Logged(a Appended)                 { h.AfterLog(a.Durable) }
+func (*idle) Draft() *wire.Message                { return new(wire.Message) }
+func (h *idle) Answer(to Sender, m *wire.Message) { h.Send(to.Store, m) }
 
 func (h *idle) Send(_ uint64, m *wire.Message) {
 	if m.WaitsForLog() {
@@ -71,7 +86,7 @@ func (h *idle) sync(n int) {
 // runningGroup returns a range's only voter, before it has campaigned. Its store is
 // 1, in incarnation 1.
 func runningGroup(t *testing.T) (*Group, *idle) {
-	host, defaults, logger := &idle{}, settings.Default(), slog.New(slog.DiscardHandler)
+	host, defaults, logger := &idle{links: map[uint64]*Link{}, nextNumber: 1}, settings.Default(), slog.New(slog.DiscardHandler)
 	log, err := raftlog.Open(vfs.NewMem(), "log", raftlog.Options{SegmentBytes: 16 << 10, Logger: logger})
 	if err != nil {
 		t.Fatal(err)
