@@ -1147,3 +1147,17 @@ The two rows on storms were judged above.
 
 `TestTwoBackupsAreNeverMixed` changed in f36bbb3d, and is as strict. Since 11f0cc4c a loader takes a range that has its backup for done, so its error no longer shows a refusal.
 The test now requires that every load is refused, that there is one, and that the items are unchanged. A tester who did not write that took out each half of the guard, the phase and the backup's ID. It failed both times.
+
+## Frames
+
+These changed with [frames](frames.md), and await a second reader.
+
+| change | why |
+| --- | --- |
+| The simulator and the store's tests see a frame as the messages that it stands for, and pack what is left of those again | So every script, rule and audit applies to frames unchanged. |
+| One storm in three gives each start of a store its own number of workers | A link joins two workers. It draws no new random number. |
+| `bug_range_id_given_twice` | The random range ID in its transcript is another. |
+| `stepped.restart` gives each start a new seed | It gave a store's second restart the boot ID of its first, which `Config.Seed` forbids. |
+| `FuzzReceive` hands its batch straight to the receiver, and has frames among its seeds | Unpacking would have dropped a malformed frame. |
+| The mutants `replaced`, `fsync leader`, `fsync follower`, `R17 durable`, `gc-threshold` | Their guards moved, and each names the test that it named before. `fsync follower-by-message` has the old place. |
+| The mutant `R19 queued` | `returning_disks` is unchanged, but no longer catches it: its acknowledgement is now a number, which means nothing on the link to the next boot. `TestWhatWaitedWhileItsBootEndedIsDropped` does. |

@@ -24,6 +24,7 @@ type idle struct {
 	Host
 	Owner
 	batch             *raftlog.Batch
+	published, timers int
 	allowance, awaits int
 	leapt             time.Duration
 	sent              []*wire.Message
@@ -33,26 +34,26 @@ type idle struct {
 	nextNumber        uint64
 }
 
-func (h *idle) Now() time.Duration                    { return time.Second + h.leapt }
-func (*idle) Mono() time.Duration                     { return time.Second }
-func (*idle) Wall() int64                             { return int64(time.Hour) }
-func (*idle) Rand() *rand.Rand                        { return rand.New(rand.NewPCG(1, 1)) }
-func (*idle) SetTimer(*storeenv.Alarm, time.Duration) {}
-func (h *idle) LogBatch() *raftlog.Batch              { return h.batch }
-func (h *idle) ReplayAllowance() *int                 { return &h.allowance }
-func (h *idle) AwaitReplay(*Group)                    { h.awaits++ }
-func (*idle) Post(func())                             {}
-func (*idle) Schedule()                               {}
-func (*idle) Publish()                                {}
-func (*idle) Started()                                {}
-func (*idle) Elected()                                {}
-func (*idle) RoleChanged()                            {}
-func (*idle) Route() *seampb.Route                    { return nil }
-func (*idle) MaySendSnapshot(uint64) bool             { return true }
-func (h *idle) AfterLog(then func())                  { h.afterLog = append(h.afterLog, then) }
-func (h *idle) NextNumber() *uint64                   { return &h.nextNumber }
-func (h *idle) SendFrame(_ *Link, f *wire.Frame)      { h.frames = append(h.frames, f.CloneVT()) }
-func (h *idle) PromiseFrame(l *Link, f *wire.Frame)   { h.AfterLog(func() { h.SendFrame(l, f) }) }
+func (h *idle) Now() time.Duration                      { return time.Second + h.leapt }
+func (*idle) Mono() time.Duration                       { return time.Second }
+func (*idle) Wall() int64                               { return int64(time.Hour) }
+func (*idle) Rand() *rand.Rand                          { return rand.New(rand.NewPCG(1, 1)) }
+func (h *idle) SetTimer(*storeenv.Alarm, time.Duration) { h.timers++ }
+func (h *idle) LogBatch() *raftlog.Batch                { return h.batch }
+func (h *idle) ReplayAllowance() *int                   { return &h.allowance }
+func (h *idle) AwaitReplay(*Group)                      { h.awaits++ }
+func (*idle) Post(func())                               {}
+func (*idle) Schedule()                                 {}
+func (h *idle) Publish()                                { h.published++ }
+func (*idle) Started()                                  {}
+func (*idle) Elected()                                  {}
+func (*idle) RoleChanged()                              {}
+func (*idle) Route() *seampb.Route                      { return nil }
+func (*idle) MaySendSnapshot(uint64) bool               { return true }
+func (h *idle) AfterLog(then func())                    { h.afterLog = append(h.afterLog, then) }
+func (h *idle) NextNumber() *uint64                     { return &h.nextNumber }
+func (h *idle) SendFrame(_ *Link, f *wire.Frame)        { h.frames = append(h.frames, f.CloneVT()) }
+func (h *idle) PromiseFrame(l *Link, f *wire.Frame)     { h.AfterLog(func() { h.SendFrame(l, f) }) }
 
 // Link leads to boot 0 of a store, in incarnation 1.
 func (h *idle) Link(store, _ uint64) *Link {

@@ -65,7 +65,8 @@ func (c *stepped) restart(i int) *steppedStore {
 	if err := old.Close(); err != nil {
 		c.t.Fatal(err)
 	}
-	c.stores[i] = c.open(uint64(10+i), old.fs)
+	c.stores[i] = c.open(uint64(10+i)+c.restarts<<8, old.fs) // no two starts may have one boot ID
+	c.restarts++
 	return c.stores[i]
 }
 

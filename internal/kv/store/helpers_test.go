@@ -85,8 +85,9 @@ type stepped struct {
 	stores []*steppedStore
 	tasks  []func()
 	// tap sees each batch on its way, and may change it.
-	tap    func(*wire.Batch)
-	frames frames.Book
+	tap      func(*wire.Batch)
+	frames   frames.Book
+	restarts uint64
 	// tune changes each store's settings.
 	tune []func(*settings.Settings)
 	// halted is for each store that is opened.
@@ -169,7 +170,8 @@ func (c *stepped) close() {
 }
 
 func (c *stepped) send(b *wire.Batch) {
-	b = overTheWire(c.frames.Unpack(b))
+	b, _ = c.frames.Unpack(b) // a store that was misled may answer an append that was never sent
+	b = overTheWire(b)
 	c.tap(b)
 	b = c.frames.Pack(b)
 	for _, s := range c.stores {

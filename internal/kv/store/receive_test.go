@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"testing"
 	"time"
@@ -57,7 +58,9 @@ func FuzzReceive(f *testing.F) {
 		}
 		c := newStepped(t)
 		b.To = c.stores[to].ID()
-		c.stores[from].send(b)
+		if b = c.stores[from].env.Peers.Address(b); b != nil {
+			c.stores[to].Receive(b)
+		}
 		c.run(time.Second)
 		exercise(c)
 	})
@@ -76,6 +79,19 @@ func onceFatal(desc *seampb.Descriptor, from, to uint64) (batches []*wire.Batch)
 		write := []byte{1, 0x12, 3, 0x0a, 1, 'a'} // to a replica that holds no keys
 		m.Range, m.Introduction, m.Commit, m.EntriesTerm, m.Entries = 7, &wire.Introduction{}, 1, 9, [][]byte{write}
 	})
+
+	for _, runs := range [][]uint64{{0, math.MaxUint64}, {math.MaxUint64, 2}, {1, 99, 1, 99, 5}} {
+		batches = append(batches, &wire.Batch{Frames: []*wire.Frame{{FromWorker: 1, ToWorker: 1, Acked: runs, Committed: runs, Kept: runs}}})
+	}
+	packed := &wire.Frame{First: math.MaxUint64}
+	for _, rangeID := range []uint64{desc.Id, desc.Id, 0, 3} {
+		packed.Add(&wire.Message{Range: rangeID, From: 1, To: desc.OnStore(to).Replica, Term: 9, Index: 1, EntriesTerm: 9, Entries: [][]byte{nil, {1}}})
+	}
+	for worker := range uint32(4) {
+		for _, appends := range [][]byte{packed.Appends, packed.Appends[:len(packed.Appends)-1], bytes.Repeat([]byte{0xff, 0x7f}, 20)} {
+			batches = append(batches, &wire.Batch{Frames: []*wire.Frame{{FromWorker: worker, ToWorker: worker % 2, First: packed.First, Appends: appends}}})
+		}
+	}
 
 	offer := func(edit func(*wire.RangeState)) {
 		h := &wire.SnapshotHeader{

@@ -4,6 +4,7 @@
 package frames
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -24,52 +25,46 @@ type place struct {
 
 type extent struct{ rangeID, leader, follower, term, last uint64 }
 
-// Unpack returns a batch that has messages in place of frames, each with its Number. It must be shown every
-// batch as it is sent. It panics if two appends have one number, or an answer has one that no append had.
-func (k *Book) Unpack(b *wire.Batch) *wire.Batch {
+// Unpack returns a batch that has messages in place of frames, each with its Number. It must be shown every batch
+// as it is sent. It returns the batch as it is if two appends have one number, or an answer has one that no append had.
+func (k *Book) Unpack(b *wire.Batch) (*wire.Batch, error) {
 	if k.appends == nil {
 		k.appends, k.workers = map[place]extent{}, map[uint64]int{}
 	}
 	if k.workers[b.FromBoot] = int(b.Workers); len(b.Frames) == 0 {
-		return b
+		return b, nil
 	}
-	b = b.CloneVT()
 	var messages []*wire.Message
-	for _, f := range b.Frames {
-		for n, e := range k.each(f.Acked, place{b.ToBoot, b.FromBoot, f.ToWorker, f.FromWorker, 0}) {
-			messages = append(messages, e.ack(n))
-		}
-		link := place{b.FromBoot, b.ToBoot, f.FromWorker, f.ToWorker, 0}
-		for n, e := range k.each(f.Committed, link) {
-			messages = append(messages, e.notice(n, false))
-		}
-		for n, e := range k.each(f.Kept, link) {
-			messages = append(messages, e.notice(n, true))
-		}
-		for appends, m := f.Read(), new(wire.Message); appends.Next(m); m = new(wire.Message) {
-			link.number = m.Number
-			if had, ok := k.appends[link]; ok && had != extentOf(m) {
-				panic("two appends have one number")
-			}
-			k.appends[link], messages = extentOf(m), append(messages, m)
-		}
-	}
-	b.Frames, b.Messages = nil, append(messages, b.Messages...)
-	return b
-}
-
-func (k *Book) each(runs wire.Runs, link place) func(func(uint64, extent) bool) {
-	return func(yield func(uint64, extent) bool) {
+	var err error
+	expand := func(runs wire.Runs, link place, message func(extent, uint64) *wire.Message) {
 		for lo, hi := range runs.All {
-			for link.number = lo; link.number < hi; link.number++ {
-				if e, ok := k.appends[link]; !ok {
-					panic("a frame names an append that was never sent")
-				} else if !yield(link.number, e) {
-					return
+			for link.number = lo; link.number < hi && err == nil; link.number++ {
+				e, ok := k.appends[link]
+				if messages = append(messages, message(e, link.number)); !ok {
+					err = fmt.Errorf("a frame names append %d, which was never sent", link.number)
 				}
 			}
 		}
 	}
+	unpacked := b.CloneVT()
+	for _, f := range unpacked.Frames {
+		link := place{b.FromBoot, b.ToBoot, f.FromWorker, f.ToWorker, 0}
+		expand(f.Acked, place{b.ToBoot, b.FromBoot, f.ToWorker, f.FromWorker, 0}, extent.ack)
+		expand(f.Committed, link, extent.committed)
+		expand(f.Kept, link, extent.kept)
+		for appends, m := f.Read(), new(wire.Message); appends.Next(m); m = new(wire.Message) {
+			link.number = m.Number
+			if had, ok := k.appends[link]; ok && had != extentOf(m) {
+				err = fmt.Errorf("two appends have the number %d", m.Number)
+			}
+			k.appends[link], messages = extentOf(m), append(messages, m)
+		}
+	}
+	if err != nil {
+		return b, err
+	}
+	unpacked.Frames, unpacked.Messages = nil, append(messages, unpacked.Messages...)
+	return unpacked, nil
 }
 
 func extentOf(m *wire.Message) extent {
@@ -80,11 +75,13 @@ func (e extent) ack(number uint64) *wire.Message {
 	return &wire.Message{Kind: wire.Message_APPEND_RESPONSE, Range: e.rangeID, From: e.follower, To: e.leader, Term: e.term, Index: e.last, Number: number}
 }
 
-func (e extent) notice(number uint64, kept bool) *wire.Message {
-	m := &wire.Message{Kind: wire.Message_NOTICE, Range: e.rangeID, From: e.leader, To: e.follower, Term: e.term, Commit: e.last, Number: number}
-	if kept {
-		m.Kept = e.last
-	}
+func (e extent) committed(number uint64) *wire.Message {
+	return &wire.Message{Kind: wire.Message_NOTICE, Range: e.rangeID, From: e.leader, To: e.follower, Term: e.term, Commit: e.last, Number: number}
+}
+
+func (e extent) kept(number uint64) *wire.Message {
+	m := e.committed(number)
+	m.Kept = e.last
 	return m
 }
 
@@ -118,9 +115,9 @@ func (k *Book) Pack(b *wire.Batch) *wire.Batch {
 			next = m.Number + 1
 		case m.EqualVT(answered.ack(m.Number)):
 			f.Acked = wire.Runs(f.Acked).With(m.Number)
-		case m.EqualVT(sent.notice(m.Number, false)):
+		case m.EqualVT(sent.committed(m.Number)):
 			f.Committed = wire.Runs(f.Committed).With(m.Number)
-		case m.EqualVT(sent.notice(m.Number, true)):
+		case m.EqualVT(sent.kept(m.Number)):
 			f.Kept = wire.Runs(f.Kept).With(m.Number)
 		default:
 			return false

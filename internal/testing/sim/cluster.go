@@ -17,11 +17,13 @@ import (
 
 // Config describes a cluster. Only Settings has no default.
 type Config struct {
-	Seed     uint64
-	Nodes    int
-	Workers  int // of each store
-	Zones    int
-	Settings settings.Settings
+	Seed    uint64
+	Nodes   int
+	Workers int // of each store
+	// UnevenWorkers gives each start of a store from one to three of its own.
+	UnevenWorkers bool
+	Zones         int
+	Settings      settings.Settings
 	// Keys are all that requests may write, in order.
 	Keys []string
 	// Still keeps load and counts out of the gossip, and has no store avoided, so that nothing moves by itself.

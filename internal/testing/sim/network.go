@@ -145,7 +145,10 @@ func (p *process) Send(b *wire.Batch) {
 		c.carry(packet)
 		return
 	}
-	b = c.frames.Unpack(b)
+	b, err := c.frames.Unpack(b)
+	if err != nil {
+		c.Failf("%s: %w", p.node.Name, err)
+	}
 	if packet.Batch = b; p.store != nil {
 		if err := c.sizes.sent(b, p.store.Engine(), &c.config.Settings); err != nil {
 			c.Failf("%s: %w", p.node.Name, err)

@@ -87,6 +87,9 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		Recoverer: recoverer, Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
+	if c.config.UnevenWorkers {
+		config.Workers = 1 + int(config.Seed%3)
+	}
 	if c.config.Still {
 		config.Settings.NodeSlowFactor = 0
 	}

@@ -116,7 +116,7 @@ func randomConfig(seed uint64) Config {
 		keys[i] = fmt.Sprintf("k%02d", i)
 	}
 	return Config{
-		Seed: seed, Nodes: pick(c, 1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, maxNodes), Workers: pick(c, 1, 2, 3), Zones: pick(c, 1, 3),
+		Seed: seed, Nodes: pick(c, 1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, maxNodes), Workers: pick(c, 1, 2, 3), UnevenWorkers: seed%3 == 1, Zones: pick(c, 1, 3),
 		Settings: s, Keys: keys, Pace: pace, ReconcileShare: time.Duration(seed%2) * time.Second,
 	}
 }

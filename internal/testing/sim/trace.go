@@ -124,7 +124,7 @@ func (c *Cluster) logPacket(fate string, p Packet) {
 	if fate != "" {
 		fate = " (" + fate + ")"
 	}
-	p.Batch = c.frames.Unpack(p.Batch)
+	p.Batch, _ = c.frames.Unpack(p.Batch) // it was judged as it left
 	for _, part := range p.parts() {
 		c.logMessage(part.String() + fate)
 	}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+func (c *stepped) allHaveApplied(rangeID uint64) bool {
+	return !slices.ContainsFunc(c.stores, func(s *steppedStore) bool {
+		return c.info(s, rangeID).Applied != c.info(c.stores[0], rangeID).LastIndex
+	})
+}
+
+func TestSteadyWritesNeedNoMessages(t *testing.T) {
+	c := newStepped(t)
+	c.run(2 * time.Second)
+	const writes = 50
+	var inFrames, alone int
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			if m.Number != 0 {
+				inFrames++
+			} else if m.Control == nil {
+				alone++
+			}
+		}
+	}
+	for i := range writes {
+		c.stores[0].Submit([]*seampb.Request{put("a", fmt.Sprint(i))}, responder(func(*seampb.Response) {}))
+		c.run(time.Duration(i) * 5 * time.Millisecond)
+	}
+	if c.run(time.Second); !c.allHaveApplied(1) {
+		t.Error("the followers have not heard of the last commit")
+	}
+	if inFrames < 6*writes || alone > writes/4 { // a change of thresholds is committed in a hurry, by messages
+		t.Errorf("frames stood for %d messages, and %d went alone", inFrames, alone)
+	}
+}
+
+func TestLostNumbersAreMadeUpFor(t *testing.T) {
+	for _, lost := range []wire.Message_Kind{wire.Message_APPEND, wire.Message_APPEND_RESPONSE, wire.Message_NOTICE} {
+		t.Run(lost.String(), func(t *testing.T) {
+			c := newStepped(t)
+			c.run(2 * time.Second)
+			dropped := 0
+			c.tap = func(b *wire.Batch) {
+				before := len(b.Messages)
+				b.Messages = slices.DeleteFunc(b.Messages, func(m *wire.Message) bool { return m.Number != 0 && m.Kind == lost && dropped < 2 })
+				dropped += before - len(b.Messages)
+			}
+			c.stores[0].Submit([]*seampb.Request{put("a", "1")}, responder(func(*seampb.Response) {}))
+			if c.run(700 * time.Millisecond); dropped != 2 || !c.allHaveApplied(1) {
+				t.Errorf("%d were lost, and the replicas are %v and %v", dropped, c.info(c.stores[1], 1), c.info(c.stores[2], 1))
+			}
+		})
+	}
+}
+
+// The leader's next process gives the same numbers to other appends.
+func TestFrameIsForOneBoot(t *testing.T) {
+	c := newStepped(t)
+	c.run(2 * time.Second)
+	w := c.stores[1].workerOf(1)
+	w.PromiseFrame(w.Link(c.stores[0].ID(), 1), &wire.Frame{Acked: []uint64{1, 1}})
+	waiting := w.promises[0].Batch
+	w.promises = nil
+	c.restart(0)
+	if c.run(2 * time.Second); c.stores[1].env.Peers.Address(waiting) != nil {
+		t.Error("an acknowledgement that waited for the log sets out for the next boot")
+	}
+}
+
+func TestWhatWaitedWhileItsBootEndedIsDropped(t *testing.T) {
+	c := newStepped(t)
+	c.run(2 * time.Second)
+	old, s := c.stores[2].Store, c.stores[1]
+	c.restart(2)
+	c.run(2 * time.Second)
+	v, w := s.index.get(1).View(), s.workerOf(1)
+	m := &wire.Message{
+		Range: 1, From: v.Latest.OnStore(old.ID()).Replica, To: v.Latest.OnStore(s.ID()).Replica, Term: v.Term + 9,
+		Index: v.Applied(), LogTerm: v.Term, EntriesTerm: v.Term + 9, Entries: [][]byte{nil},
+	}
+	f := &wire.Frame{FromWorker: uint32(w.loop), ToWorker: uint32(w.loop), First: 1}
+	f.Add(m)
+	w.accept(&wire.Batch{From: old.ID(), FromBoot: old.Boot(), FromIncarnation: old.Incarnation(), Frames: []*wire.Frame{f}, Messages: []*wire.Message{m}})
+	if c.run(5 * time.Millisecond); s.index.get(1).View().Term != v.Term {
+		t.Error("it was taken")
+	}
+}
