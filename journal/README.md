@@ -51,6 +51,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [measurements](measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? |
 | [tail-latency](tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
 | [own-raft](own-raft.md) | Why does Seam implement Raft itself? |
+| [frames](frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |
 | [many-ranges](many-ranges.md) | What does a write cost among thousands of ranges, and what made its tail long there? |
 | [raft-log](raft-log.md) | Shared segment files for the logs, or Pebble? |
 | [version-layout](version-layout.md) | How are versions stored, and found? |
