@@ -21,6 +21,9 @@ const dialTimeout = 3 * time.Second
 // Endpoint is one store's presence on a port. Outside the greeting lane it talks
 // only to stores of its own cluster that its gate admits.
 type Endpoint struct {
+	// unanswered counts, by store, the hellos that Redial has sent since one was answered.
+	unanswered sync.Map
+
 	port    *Port
 	store   uint64
 	addr    string
@@ -224,10 +227,10 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 // starts another every so often, since TCP would wait a second and more to
 // repeat a lost SYN. The first to end decides.
 //
-// Attempts that TCP has connected space out the next. Their peer is more likely
-// slow than out of reach, and each further hello would make it slower.
+// An attempt that TCP has connected waits twice as long as the last for its hello, until the store answers one. That peer
+// is more likely slow or paused than out of reach. It, or a proxy before it, keeps a socket for each until it gets to them.
 func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where func(store uint64) string) (*Conn, error) {
-	const stagger, maxStaggers = 150 * time.Millisecond, 4
+	const stagger, maxDoublings = 150 * time.Millisecond, 5
 	type outcome struct {
 		conn *Conn
 		err  error
@@ -237,14 +240,19 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where fu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome)
-	var reached atomic.Int64
+	count, _ := e.unanswered.LoadOrStore(store, new(atomic.Int64))
+	unanswered := count.(*atomic.Int64)
 	for {
 		addr := where(store)
 		if addr == "" {
 			return nil, fmt.Errorf("no address is known for store %d", store)
 		}
+		next := time.NewTimer(stagger)
 		attempts.Go(func() {
-			conn, err := e.dial(ctx, lane, store, addr, func() { reached.Add(1) })
+			conn, err := e.dial(ctx, lane, store, addr, func() { next.Reset(stagger << min(unanswered.Add(1), maxDoublings)) })
+			if !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+				e.unanswered.Delete(store)
+			}
 			select {
 			case outcomes <- outcome{conn, err}:
 			case <-ctx.Done():
@@ -258,7 +266,7 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where fu
 			return first.conn, first.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(stagger * time.Duration(min(1+reached.Load(), maxStaggers))):
+		case <-next.C:
 		}
 	}
 }
