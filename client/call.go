@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/clientlogic/retry"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
@@ -94,6 +95,7 @@ var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}
 
 func (c *Client) newCall(ctx context.Context) *call {
 	k := callPool.Get().(*call)
+	prefetch.Value(&k.callState) // it last ended on another processor
 	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
 	k.asked, k.req.Admin = k.began, isAdmin(ctx)
 	return k

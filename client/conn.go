@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -49,7 +50,7 @@ type conn struct {
 	closed  *seampb.Error
 	open    bool
 	tag     uint64
-	pending map[uint64]*call
+	pending pendingCalls
 	queue   outbox
 	woken   bool   // the writer will take them
 	sender  *Batch // the last that has promised to
@@ -70,7 +71,7 @@ type outbox struct {
 }
 
 func newConn(n *node) *conn {
-	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1), pending: make(map[uint64]*call)}
+	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1)}
 	cn.ctx, cn.cancel = context.WithCancelCause(n.c.lifetime)
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
@@ -109,10 +110,10 @@ func (cn *conn) enqueue(k *call, sender *Batch) *seampb.Error {
 		return errQueueFull
 	}
 	cn.encode(requestsField, &k.req, size, sender)
-	cn.pending[k.req.Tag] = k
+	cn.pending.put(k.req.Tag, k)
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
-	cn.crowding.note(k.sent, len(cn.pending), cn.watch.roundTrip)
+	cn.crowding.note(k.sent, cn.pending.count, cn.watch.roundTrip)
 	if k.isFollowerGet() {
 		cn.track(k)
 	}
@@ -275,8 +276,11 @@ func (cn *conn) read() error {
 		cn.mu.Lock()
 		cn.heard(batch)
 		for _, resp := range batch.Responses {
-			calls = append(calls, cn.pending[resp.Tag])
-			delete(cn.pending, resp.Tag)
+			k := cn.pending.take(resp.Tag)
+			if calls = append(calls, k); k != nil {
+				prefetch.Value(&k.mu)
+				prefetch.Value(&k.callState)
+			}
 			cn.windows.of(resp.Tag).answered(resp, cn.watch.roundTrip)
 			cn.timeAnswer(resp.Tag)
 		}
@@ -356,10 +360,10 @@ func (cn *conn) failure(reason error) *seampb.Error {
 
 // takeAll runs under mu. It empties the connection and returns its calls.
 func (cn *conn) takeAll() (calls []*call) {
-	for _, k := range cn.pending {
+	for _, k := range cn.pending.all {
 		calls = append(calls, k)
 	}
-	clear(cn.pending)
+	cn.pending = pendingCalls{}
 	cn.queue = outbox{}
 	cn.windows.reset()
 	return calls

@@ -68,7 +68,7 @@ func (cn *conn) hedgeOverdue() {
 	cn.mu.Lock()
 	h, now, passed := &cn.hedges, cn.n.c.mono(), 0
 	for _, read := range h.reads {
-		k := cn.pending[read.tag]
+		k := cn.pending.get(read.tag)
 		if k != nil && read.due > now {
 			h.timer.Reset(read.due - now)
 			break
@@ -101,8 +101,7 @@ func (k *call) finishHedge(resp *seampb.Response) {
 		return
 	}
 	at.cn.mu.Lock()
-	original := at.cn.pending[at.tag]
-	delete(at.cn.pending, at.tag)
+	original := at.cn.pending.take(at.tag)
 	at.cn.mu.Unlock()
 	if original != nil {
 		original.finish(resp, nil)

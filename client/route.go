@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 var (
@@ -56,6 +57,9 @@ type choice struct {
 // choose ranks those of the call's route, and returns the one whose turn it is, if any, and the next.
 func (k *call) choose(turn int) (chosen, next choice) {
 	stores, members, choices := k.c.nodes.stores(), k.route.Range.Members, make([]choice, 0, 8)
+	for _, m := range members {
+		prefetch.Value(m)
+	}
 	var best time.Duration
 	for i := range members {
 		m := members[(i+int(k.spin>>8))%len(members)]

@@ -72,7 +72,7 @@ func (w *watch) expect() {
 func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	asked := longAgo
 	if n := len(batch.Responses); n > 0 {
-		if k := cn.pending[batch.Responses[n-1].Tag]; k != nil {
+		if k := cn.pending.get(batch.Responses[n-1].Tag); k != nil {
 			asked = k.sent
 		}
 	}
@@ -132,7 +132,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		return nil, nil, nil
 	case !w.awake:
 		return nil, nil, errIdle
-	case !w.owed && len(cn.pending) == 0:
+	case !w.owed && cn.pending.count == 0:
 		w.awake, w.slack = false, 0
 		cn.windows.reset()
 		w.timer.Reset(idleTimeout)
@@ -177,17 +177,17 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 // reap runs under mu, and removes the calls that should wait here no longer.
 func (cn *conn) reap(now time.Duration, late bool) (calls []*call) {
 	w := &cn.watch
-	if !late && now < w.due && now-w.reaped < min(time.Duration(len(cn.pending))*reapEach, maxReapGap) {
+	if !late && now < w.due && now-w.reaped < min(time.Duration(cn.pending.count)*reapEach, maxReapGap) {
 		return nil
 	}
 	w.reaped, w.due = now, now+attemptTimeout
-	for tag, k := range cn.pending {
+	for tag, k := range cn.pending.all {
 		overdue := now-k.sent > attemptTimeout<<k.overdue
 		if overdue {
 			k.overdue++
 		}
 		if overdue || k.expired(now) != nil || late && k.isMovable() {
-			delete(cn.pending, tag)
+			cn.pending.take(tag)
 			calls = append(calls, k)
 		} else {
 			w.due = min(w.due, k.deadline())

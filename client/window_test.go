@@ -59,11 +59,11 @@ func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
 
 func TestManyCallsAreLookedOverWhenOneIsDue(t *testing.T) {
 	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Second}}
-	cn := &conn{pending: map[uint64]*call{}}
+	cn := new(conn)
 	canceled, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for tag := range uint64(1000) {
-		cn.pending[tag] = &call{callState: callState{c: c, ctx: canceled, began: time.Duration(tag) * time.Second}}
+		cn.pending.put(tag*kinds, &call{callState: callState{c: c, ctx: canceled, began: time.Duration(tag) * time.Second}})
 	}
 	cn.reap(900*time.Millisecond, false)
 	if gone := cn.reap(time.Second+1, false); len(gone) != 1 {
@@ -129,7 +129,8 @@ func TestEachUnansweredAttemptGivesTheNextOneLonger(t *testing.T) {
 	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Hour}}
 	k := &call{callState: callState{c: c, ctx: t.Context()}}
 	for _, limit := range []time.Duration{attemptTimeout, 2 * attemptTimeout, 4 * attemptTimeout} {
-		cn := &conn{pending: map[uint64]*call{1: k}}
+		cn := new(conn)
+		cn.pending.put(1, k)
 		if early, late := cn.reap(k.sent+limit, false), cn.reap(k.sent+limit+time.Second, false); len(early) != 0 || len(late) != 1 {
 			t.Fatalf("%d attempts were given up on after %v, and %d a second later", len(early), limit, len(late))
 		}

@@ -173,9 +173,7 @@ func (m *monitor) show() {
 func (m *monitor) collect() *tally {
 	m.recent.reset()
 	for _, l := range m.lanes {
-		l.mu.Lock()
-		m.empty, l.tally = l.tally, m.empty
-		l.mu.Unlock()
+		m.empty = l.swapTally(m.empty)
 		m.recent.add(m.empty)
 		m.empty.reset()
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // native is a Store that uses Seam's Go client. A context for each request would
@@ -44,6 +45,7 @@ func (b batch) Send(req *Request, done func(Result)) {
 }
 
 func (req *Request) translate(r client.Result, err error) {
+	prefetch.Value(req)
 	res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
 	if r.ByFollower {
 		res.Source = Follower

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 const (
 	// laneRate is the most requests a second that one lane is given, if there
 	// are cores for more lanes. Each lane costs its own wake-ups and writes, whatever its rate.
-	laneRate = 200_000
+	laneRate = 150_000
 	// longestBurst is how many requests a lane sends at most before it flushes them.
 	longestBurst = 256
 	// nap is the shortest sleep. At high rates a lane wakes this often and sends
@@ -25,8 +24,6 @@ const (
 	nap = 400 * time.Microsecond
 	// maxOpen bounds a lane's requests in flight, and so the driver's memory.
 	maxOpen = 1 << 19
-	// mostSpare bounds the ops that a lane keeps after a stall.
-	mostSpare = 1 << 13
 )
 
 var errBacklog = errors.New("not sent, because too many earlier requests were unanswered")
@@ -41,18 +38,10 @@ type lane struct {
 	accounts  zipf.Zipf
 	named     int64 // how many request IDs it has made
 	end       time.Duration
-	slots     chan struct{} // in a closed loop, holds a token for each request in flight
+	limit     int // of the requests in flight, in a closed loop
 	sender    Sender
 	unflushed int
-	spare     []*op
-
-	_       [64]byte // the goroutines that take answers use the rest
-	pending sync.WaitGroup
-	mu      sync.Mutex
-	open    []int  // requests in flight, by the second of the run in which they began
-	count   int    // their sum
-	tally   *tally // since the monitor last collected it
-	ended   []*op  // to become spare
+	books
 }
 
 // drive runs the traffic and the archival, and reports on them.
@@ -85,7 +74,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 				l.openLoop(sending, start)
 			}
 			l.flush()
-			l.pending.Wait()
+			l.awaitFewer(1)
 		})
 	}
 	if r.Archive {
@@ -119,7 +108,8 @@ func (r *run) newLanes(end time.Duration) []*lane {
 	add := func(rate float64) *lane {
 		i := len(lanes)
 		lanes = append(lanes, &lane{
-			run: r, index: i, rate: rate, end: end, sender: r.store.Sender(i), tally: newTally(),
+			run: r, index: i, rate: rate, end: end, sender: r.store.Sender(i),
+			books:    books{tally: newTally(), noted: make(chan struct{}, 1)},
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(int(r.layout.driver())<<16+i)))),
 			accounts: zipf.New(r.Accounts, r.Skew, r.layout.seed),
 		})
@@ -127,7 +117,7 @@ func (r *run) newLanes(end time.Duration) []*lane {
 	}
 	for i := range n {
 		if l := add(r.Rate / float64(n)); r.Rate == 0 {
-			l.slots = make(chan struct{}, (r.Concurrency+i)/n)
+			l.limit = (r.Concurrency + i) / n
 		}
 	}
 	if r.HotRate > 0 {
@@ -165,88 +155,27 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 	}
 }
 
-// closedLoop sends a request whenever one has ended.
+// closedLoop sends a request for each that has ended.
 func (l *lane) closedLoop(ctx context.Context) {
-	for ctx.Err() == nil {
-		if len(l.slots) == cap(l.slots) {
-			l.flush()
+	for ; ctx.Err() == nil; l.flush() {
+		for range l.awaitFewer(l.limit) {
+			now := l.now()
+			if now >= l.end {
+				return
+			}
+			o := l.newOp()
+			for !l.choose(o) {
+			}
+			l.send(o, now)
 		}
-		l.slots <- struct{}{}
-		now := l.now()
-		if now >= l.end {
-			return
-		}
-		o := l.newOp()
-		for !l.choose(o) {
-		}
-		l.send(o, now)
 	}
-}
-
-// admit counts a request as in flight until finish, even if it must not be sent.
-func (l *lane) admit(o *op) (now time.Duration, err error) {
-	l.pending.Add(1)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now = l.now() // under the lock, so that settle cannot overlook the request
-	o.second = int64(now / time.Second)
-	for int(o.second) >= len(l.open) {
-		l.open = append(l.open, 0)
-	}
-	if len(l.spare) == 0 {
-		l.spare, l.ended = l.ended, l.spare
-	}
-	l.open[o.second]++
-	l.count++
-	l.tally.record(sendLag, now-o.due)
-	if l.count > maxOpen || now-o.due > l.Timeout {
-		return now, errBacklog
-	}
-	return now, nil
-}
-
-// finish measures a request. One that failed counts as taking the whole timeout.
-func (l *lane) finish(o *op, err error) {
-	now := l.now()
-	took := now - o.due
-	if err != nil {
-		l.failures.add(err)
-		took = max(took, l.Timeout)
-	}
-	l.mu.Lock()
-	l.open[o.second]--
-	l.count--
-	l.tally.record(o.class, took)
-	if o.popular && o.class != followerRead {
-		l.tally.record(popularWrite+o.class-write, took)
-	}
-	if err != nil {
-		l.tally.failed[o.class]++
-	} else if now <= l.end {
-		l.tally.served++
-	}
-	if err == nil && o.class == followerRead {
-		l.tally.answers[o.source]++
-	}
-	if len(l.ended) < mostSpare {
-		l.ended = append(l.ended, o)
-	}
-	l.mu.Unlock()
-	if l.slots != nil {
-		<-l.slots
-	}
-	l.pending.Done()
 }
 
 // settle lets the oracle audit and forget what no request can refer to any more.
 func (r *run) settle(lanes []*lane) {
 	oldest := r.now()
 	for _, l := range lanes {
-		l.mu.Lock()
-		if second := slices.IndexFunc(l.open, func(n int) bool { return n > 0 }); second >= 0 {
-			oldest = min(oldest, time.Duration(second)*time.Second)
-		}
-		l.mu.Unlock()
+		oldest = l.oldestOpen(oldest)
 	}
 	r.oracle.Settle(oldest-1, r.timeline.forget(oldest-r.MaxAge), r.judgeKey)
 }

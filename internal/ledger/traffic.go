@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/ledger/oracle"
 )
 
@@ -32,19 +33,24 @@ const (
 
 // op is one request of the traffic, from its choice to its verdict. Its lane then uses it again.
 type op struct {
+	flight
+	valueText, expectText [valueRoom]byte
+}
+
+// flight is the part of an op that every request uses.
+type flight struct {
 	Request
 	progress
 	lane  *lane
 	ended func(Result) // judge, bound once
 
-	keyText               [keyRoom]byte
-	valueText, expectText [valueRoom]byte
+	keyText [keyRoom]byte
 }
 
 type progress struct {
 	class  class
 	due    time.Duration
-	second int64 // when it began, for lane.open
+	second int32 // when it began, for books.open
 	source Source
 
 	key     oracle.Key
@@ -55,19 +61,6 @@ type progress struct {
 	read  oracle.Read
 	write oracle.Write
 	span  oracle.SpanRead
-}
-
-// newOp returns the op that ended last, which may still be in a cache.
-func (l *lane) newOp() *op {
-	if len(l.spare) == 0 {
-		o := &op{lane: l}
-		o.ended = o.judge
-		return o
-	}
-	o := l.spare[len(l.spare)-1]
-	l.spare = l.spare[:len(l.spare)-1]
-	o.Request, o.progress = Request{answered: o.answered}, progress{}
-	return o
 }
 
 // choose draws the next request of the whole run, and reports whether it falls
@@ -167,6 +160,7 @@ func (l *lane) send(o *op, due time.Duration) {
 func (l *lane) flush() {
 	l.sender.Flush()
 	l.unflushed = 0
+	l.inFlight()
 }
 
 // requestID returns a new one, which is as long as a UUID.
@@ -235,6 +229,7 @@ func (o *op) scan() {
 
 // judge takes a result. That comes before finish, which lets history be forgotten.
 func (o *op) judge(res Result) {
+	prefetch.Value(&o.flight)
 	l := o.lane
 	if o.Kind != Get {
 		l.judge(o.Key, o.wrote(res))

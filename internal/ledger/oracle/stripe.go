@@ -1,6 +1,10 @@
 package oracle
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
+)
 
 const (
 	stripeCount = 512
@@ -16,7 +20,7 @@ type stripe struct {
 	mu     sync.Mutex
 	issued int64 // the last value given to a put
 	cells  [Families][]uint32
-	slabs  []*[slabSize]history
+	slabs  [][]history // slices, as the check of a pointer to an array would be a miss of its own
 	free   []uint32
 }
 
@@ -29,7 +33,9 @@ func (s *stripe) find(k Key) (*history, int64) {
 	case i >= len(cells):
 		return nil, 0
 	case cells[i]&isSlot != 0:
-		return s.slot(cells[i] &^ isSlot), 0
+		h := s.slot(cells[i] &^ isSlot)
+		prefetch.Value(h)
+		return h, 0
 	}
 	return nil, int64(cells[i])
 }
@@ -52,7 +58,7 @@ func (s *stripe) activate(k Key) *history {
 		for i := range slabSize {
 			s.free = append(s.free, uint32(len(s.slabs)*slabSize+i))
 		}
-		s.slabs = append(s.slabs, new([slabSize]history))
+		s.slabs = append(s.slabs, make([]history, slabSize))
 	}
 	slot := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]

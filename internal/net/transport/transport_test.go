@@ -129,6 +129,15 @@ func TestPeerThatIsSlowToAnswerGetsFewHellos(t *testing.T) {
 	if n, took := hellos.Load(), time.Since(began); n > int64(took/(250*time.Millisecond)) {
 		t.Errorf("it was sent %d hellos in %v", n, took)
 	}
+	before := hellos.Load()
+	for range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		a.Redial(ctx, Lane_STORE, 2, a.AddrOf)
+		cancel()
+	}
+	if n := hellos.Load() - before; n > 2 {
+		t.Errorf("two later dials of a second each sent it %d more", n)
+	}
 }
 
 func TestBlackHoledConnectionIsReplaced(t *testing.T) {
