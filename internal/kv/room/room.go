@@ -29,6 +29,7 @@ type Room struct {
 	request   seampb.Request
 	read      seampb.Read
 	reply     Reply
+	claim     claim
 	write     seampb.Write
 	mutation  seampb.Mutation
 	condition seampb.Condition
@@ -39,11 +40,14 @@ type Room struct {
 	bytes [512]byte
 }
 
-// A Reply is a response to a read, with memory for what that may point to.
+// A Reply is a response to a read, with memory for its item.
 type Reply struct {
-	Response  seampb.Response
-	Item      seampb.Item
-	Claim     seampb.Claim
+	Response seampb.Response
+	Item     seampb.Item
+}
+
+type claim struct {
+	seampb.Claim
 	witnesses [8]uint64
 }
 
@@ -51,16 +55,24 @@ var rooms = sync.Pool{New: func() any { return new(Room) }}
 
 // Reply returns an empty reply in the place of any earlier one. Without a room, it is new.
 func (r *Room) Reply() *Reply {
-	var reply *Reply
 	if r == nil {
-		reply = new(Reply)
-	} else {
-		reply = &r.reply
-		*reply = Reply{}
-		reply.Item.Value = r.bytes[r.used:r.used]
+		return new(Reply)
 	}
-	reply.Claim.Witnesses = reply.witnesses[:0]
-	return reply
+	r.reply = Reply{}
+	r.reply.Item.Value = r.bytes[r.used:r.used]
+	return &r.reply
+}
+
+// Claim is Reply for the claim that it may have.
+func (r *Room) Claim() *seampb.Claim {
+	var c *claim
+	if r == nil {
+		c = new(claim)
+	} else {
+		c, r.claim = &r.claim, claim{}
+	}
+	c.Witnesses = c.witnesses[:0]
+	return &c.Claim
 }
 
 // Release wipes the room, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
@@ -70,6 +82,9 @@ func (r *Room) Release() {
 }
 
 func (r *Room) wipe() {
+	if r.read.Witnessed {
+		r.claim = claim{}
+	}
 	if r.request.Read != nil {
 		r.read, r.reply = seampb.Read{}, Reply{}
 	}

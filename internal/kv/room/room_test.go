@@ -85,8 +85,11 @@ func TestReleasedRoomHoldsNothing(t *testing.T) {
 		got, _ := Decode(encode(r))
 		if r.Read != nil {
 			reply := got.Room.Reply()
-			reply.Item.Value, reply.Claim.Witnesses = append(reply.Item.Value, "secret"...), append(reply.Claim.Witnesses, 1)
-			reply.Response.Item = &reply.Item
+			reply.Response.Item, reply.Item.Value = &reply.Item, append(reply.Item.Value, "secret"...)
+		}
+		if r.Read.GetWitnessed() {
+			claim := got.Room.Claim()
+			claim.Witnesses = append(claim.Witnesses, 1)
 		}
 		got.Room.wipe()
 		if !reflect.ValueOf(got.Room).Elem().IsZero() {

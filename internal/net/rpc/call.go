@@ -141,6 +141,14 @@ func (call *Call) runUnary(request []byte) {
 	call.Reply(call.method.unary(call.method.impl, call.context(), decode, call.method.interceptor))
 }
 
+// Go leaves the rest of a call that was started inline to a goroutine, and replies with what that returns.
+func (call *Call) Go(rest func(context.Context) (any, error)) {
+	call.c.mu.Lock()
+	call.holdWhileRunning(goroutineBytes)
+	call.c.mu.Unlock()
+	go func() { call.Reply(rest(call.context())) }()
+}
+
 // messageSize returns the size of the first message with its prefix, which is all
 // that is known while the prefix is incomplete.
 func messageSize(in []byte) (int, *status.Status) {

@@ -116,6 +116,12 @@ func TestErrors(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := startCluster(t), t.Context()
 	c := dial(t, cluster.Endpoints()[0])
+	// Until a node has a fresh copy of the pins, one might cover the revision, and so it serves the read (R38).
+	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(10 * time.Millisecond) {
+		if _, err := c.Get(ctx, "k", clientv3.WithRev(1), clientv3.WithSerializable()); errors.Is(err, rpctypes.ErrCompacted) {
+			break
+		}
+	}
 	for name, test := range map[string]struct {
 		op   clientv3.Op
 		want error

@@ -1,10 +1,10 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/rpc"
@@ -48,38 +48,50 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 	if len(request) > inlineBytes {
 		return false
 	}
-	switch method {
+	switch request = bytes.Clone(request); method {
 	case "Range":
 		r := new(pb.RangeRequest)
-		if proto.Unmarshal(request, r) == nil && checkRange(r) == nil && isOneKey(r.Key, r.RangeEnd) {
+		if decodeRange(request, r) && checkRange(r) == nil && isOneKey(r.Key, r.RangeEnd) {
 			var when [3]client.ReadOption
 			in.s.getStep(r, in.s.consistency(when[:0], r)).start(call, in.Batch)
 			return true
 		}
 	case "Put":
 		r := new(pb.PutRequest)
-		if proto.Unmarshal(request, r) == nil && checkPut(r) == nil && isPlain(r) && reserveUnread(call, previous(r.Key, r.PrevKv)) {
+		if decodePut(request, r) && checkPut(r) == nil && reserveUnread(call, previous(r.Key, r.PrevKv)) {
 			in.s.putStep(r).start(call, in.Batch)
 			return true
 		}
 	case "DeleteRange":
 		r := new(pb.DeleteRangeRequest)
-		if proto.Unmarshal(request, r) == nil && len(r.Key) > 0 && isOneKey(r.Key, r.RangeEnd) && reserveUnread(call, previous(r.Key, r.PrevKv)) {
+		if decodeDelete(request, r) && len(r.Key) > 0 && isOneKey(r.Key, r.RangeEnd) && reserveUnread(call, previous(r.Key, r.PrevKv)) {
 			in.s.deleteStep(r).start(call, in.Batch)
 			return true
 		}
 	case "Txn":
-		r, t := new(pb.TxnRequest), &txn{budget: in.s.budget}
-		if proto.Unmarshal(request, r) != nil || t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges || t.parts > inlineParts {
-			break
-		}
-		if t.writes && t.ranges > 0 { // it may have to run twice
-			break
-		}
-		if st, err := in.s.txnStep(t, r); err == nil && st.bytes <= inlineBytes && (!t.writes || reserveUnread(call, returnedBy(r))) {
-			st.start(call, in.Batch)
-			return true
-		}
+		r := new(pb.TxnRequest)
+		return decodeTxn(request, r) && in.startTxn(call, r)
 	}
 	return false
+}
+
+func (in inline) startTxn(call *rpc.Call, r *pb.TxnRequest) bool {
+	s, t := in.s, &txn{budget: in.s.budget}
+	if t.survey(r, maxTxnOps) != nil || t.key == nil || t.several || t.past != nil || t.ranges > inlineRanges {
+		return false
+	}
+	st, err := s.txnStep(t, r)
+	if err != nil || st.bytes > inlineBytes || t.writes && !reserveUnread(call, returnedBy(r)) {
+		return false
+	}
+	respond := st.respond
+	in.Go(call, st.op, func(result client.Result, err error) {
+		resp, err := respond(call, result, err)
+		if read := t.uncoveredRead(r, resp, err); read != nil {
+			call.Go(func(ctx context.Context) (any, error) { return s.cover(ctx, t.afresh(), r, read) })
+		} else {
+			call.Reply(resp, err)
+		}
+	})
+	return true
 }

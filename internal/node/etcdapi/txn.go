@@ -38,7 +38,6 @@ type txn struct {
 	writes     bool
 	needsValue bool // the response depends on the previous value
 	compares   bool // so it is never answered from the past
-	parts      int  // compares and operations, at any depth
 	ranges     int
 	stale      int // how many of the ranges are serializable
 	// past holds the answers to the ranges that name a revision. History does not
@@ -72,21 +71,30 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 			return nil, err
 		}
 	}
+	resp, err := s.runTxn(ctx, t, r)
+	if read := t.uncoveredRead(r, resp, err); read != nil {
+		return s.cover(ctx, t, r, read)
+	}
+	return resp, err
+}
+
+// uncoveredRead returns a Range of a Txn that might have written, if that only read after all.
+func (t *txn) uncoveredRead(r *pb.TxnRequest, resp *pb.TxnResponse, err error) *pb.RangeRequest {
+	if err != nil || !t.writes {
+		return nil
+	}
+	read, _ := currentRead(r, resp)
+	return read
+}
+
+// cover follows an uncovered read, since etcd's STM goes on to read other keys at its revision. Nothing
+// has changed, so the Txn can run again, once one of its ranges is past every acknowledged write.
+func (s *kvServer) cover(ctx context.Context, t txn, r *pb.TxnRequest, read *pb.RangeRequest) (*pb.TxnResponse, error) {
 	for {
-		resp, err := s.runTxn(ctx, t, r)
-		if err != nil || !t.writes {
-			return resp, err
-		}
-		read, wrote := currentRead(r, resp)
-		if wrote || read == nil {
-			return resp, nil
-		}
 		span := spanOf(read.Key, nil)
 		if len(read.Key) > client.MaxKeySize { // the start of a span need not be a key
 			span = spanOf(read.Key, read.RangeEnd)
 		}
-		// It only read after all, and etcd's STM goes on to read other keys at its revision. Nothing
-		// has changed, so it can run again, once one of its ranges is past every acknowledged write.
 		if at, err := s.c.CoveringInstant(ctx, span); err != nil {
 			return nil, statusOf(ctx, err)
 		} else if !client.Provisional(at) {
@@ -96,7 +104,17 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		if resp, err := s.readTxn(ctx, r); !errors.Is(err, errComesToAWrite) {
 			return resp, err
 		}
+		resp, err := s.runTxn(ctx, t, r)
+		if read = t.uncoveredRead(r, resp, err); read == nil {
+			return resp, err
+		}
 	}
+}
+
+// afresh returns the survey of a transaction that has written nothing, as it was before that ran.
+func (t txn) afresh() txn {
+	t.bytes, t.header, t.before, t.state = 0, nil, nil, nil
+	return t
 }
 
 // currentRead returns a Range that a Txn has read as of its own revision, if any, and whether it came to a write.
@@ -219,7 +237,6 @@ func (t *txn) survey(r *pb.TxnRequest, budget int) error {
 	if budget -= max(len(r.GetCompare()), len(r.GetSuccess()), len(r.GetFailure())); budget < 0 {
 		return rpctypes.ErrGRPCTooManyOps
 	}
-	t.parts += len(r.GetCompare()) + len(r.GetSuccess()) + len(r.GetFailure())
 	for _, c := range r.GetCompare() {
 		if err := t.name(c.GetKey(), c.GetRangeEnd()); err != nil {
 			return err

@@ -50,8 +50,6 @@ type Reading struct {
 	Call     Call
 	Response *seampb.Response
 	View     *lifecycle.View
-	// Claim is empty, and may be added to the response.
-	Claim *seampb.Claim
 	// Fetch takes the place of the response if the read would wait for the disk.
 	Fetch  Fetch
 	pinned *mvcc.View
@@ -90,7 +88,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	}
 	reply := c.Room.Reply()
 	reply.Response.Timestamp, reply.Response.ByFollower = at, read.Mode != seampb.Read_CURRENT && !v.Serving
-	reading = Reading{Call: c, Response: &reply.Response, View: v, Claim: &reply.Claim}
+	reading = Reading{Call: c, View: v, Response: &reply.Response}
 	if !c.Fetched {
 		r.count(v, read, at, now)
 	}
