@@ -155,6 +155,8 @@ const (
 	Read_DIGEST Read_Shape = 4
 	// No data: only the timestamp, and how far the range reaches.
 	Read_BOUNDS Read_Shape = 5
+	// A page of what has changed from key up to end. Its mode is AT, and it ignores limit.
+	Read_CHANGES Read_Shape = 6
 )
 
 // Enum value maps for Read_Shape.
@@ -166,14 +168,16 @@ var (
 		3: "COUNT",
 		4: "DIGEST",
 		5: "BOUNDS",
+		6: "CHANGES",
 	}
 	Read_Shape_value = map[string]int32{
-		"GET":    0,
-		"SCAN":   1,
-		"KEYS":   2,
-		"COUNT":  3,
-		"DIGEST": 4,
-		"BOUNDS": 5,
+		"GET":     0,
+		"SCAN":    1,
+		"KEYS":    2,
+		"COUNT":   3,
+		"DIGEST":  4,
+		"BOUNDS":  5,
+		"CHANGES": 6,
 	}
 )
 
@@ -1304,7 +1308,8 @@ type Read struct {
 	NotBefore int64 `protobuf:"fixed64,81,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	// Has a current read of data answer as of timestamp, and say whether what it covers has been
 	// written to since. If not, the answer is current too. The timestamp is judged as for AT.
-	IfUnchanged   bool `protobuf:"varint,82,opt,name=if_unchanged,json=ifUnchanged,proto3" json:"if_unchanged,omitempty"`
+	IfUnchanged   bool          `protobuf:"varint,82,opt,name=if_unchanged,json=ifUnchanged,proto3" json:"if_unchanged,omitempty"`
+	Changes       *ChangesQuery `protobuf:"bytes,300,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,6 +1461,13 @@ func (x *Read) GetIfUnchanged() bool {
 		return x.IfUnchanged
 	}
 	return false
+}
+
+func (x *Read) GetChanges() *ChangesQuery {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 // Fix is one step in finding a timestamp that describes several ranges as they all
@@ -1689,7 +1701,9 @@ type Response struct {
 	// That of the store which answered, if the request named another.
 	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to a write that asks.
-	Request       *RequestStatus `protobuf:"bytes,100,opt,name=request,proto3" json:"request,omitempty"`
+	Request *RequestStatus `protobuf:"bytes,100,opt,name=request,proto3" json:"request,omitempty"`
+	// The answer to a read of CHANGES.
+	Changes       *Changes `protobuf:"bytes,300,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1902,6 +1916,13 @@ func (x *Response) GetIncarnation() uint64 {
 func (x *Response) GetRequest() *RequestStatus {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *Response) GetChanges() *Changes {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -3102,7 +3123,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x18api/seampb/changes.proto\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -3176,7 +3197,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\xea\x04\n" +
+	"\x06_floor\"\xa9\x05\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3195,12 +3216,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05fresh\x18P \x01(\bR\x05fresh\x12\x1d\n" +
 	"\n" +
 	"not_before\x18Q \x01(\x10R\tnotBefore\x12!\n" +
-	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\"'\n" +
+	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\x120\n" +
+	"\achanges\x18\xac\x02 \x01(\v2\x15.seam.v1.ChangesQueryR\achanges\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +
 	"\n" +
-	"\x06RECENT\x10\x02\"G\n" +
+	"\x06RECENT\x10\x02\"T\n" +
 	"\x05Shape\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\b\n" +
@@ -3209,7 +3231,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x06DIGEST\x10\x04\x12\n" +
 	"\n" +
-	"\x06BOUNDS\x10\x05\"\xc3\x01\n" +
+	"\x06BOUNDS\x10\x05\x12\v\n" +
+	"\aCHANGES\x10\x06\"\xc3\x01\n" +
 	"\x03Fix\x12%\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x11.seam.v1.Fix.StepR\x04step\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x12\n" +
@@ -3237,7 +3260,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aRESTORE\x10\x82\x01\x12\x10\n" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05HOLDS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\xdc\x06\n" +
+	"\x04KEEP\x10\x05\"\x89\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3267,7 +3290,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12+\n" +
 	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
-	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequestJ\x04\bH\x10I\"\x9e\x01\n" +
+	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
+	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bH\x10I\"\x9e\x01\n" +
 	"\rRequestStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\";\n" +
@@ -3460,14 +3484,16 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Load)(nil),             // 36: seam.v1.Load
 	(*TxnCommand)(nil),       // 37: seam.v1.TxnCommand
 	(*Condition)(nil),        // 38: seam.v1.Condition
-	(*SystemOp)(nil),         // 39: seam.v1.SystemOp
-	(*RestoreStep)(nil),      // 40: seam.v1.RestoreStep
-	(*Item)(nil),             // 41: seam.v1.Item
-	(*SystemRecord)(nil),     // 42: seam.v1.SystemRecord
-	(*RestoreStatus)(nil),    // 43: seam.v1.RestoreStatus
-	(*TxnReply)(nil),         // 44: seam.v1.TxnReply
-	(*Hold)(nil),             // 45: seam.v1.Hold
-	(*TxnResult)(nil),        // 46: seam.v1.TxnResult
+	(*ChangesQuery)(nil),     // 39: seam.v1.ChangesQuery
+	(*SystemOp)(nil),         // 40: seam.v1.SystemOp
+	(*RestoreStep)(nil),      // 41: seam.v1.RestoreStep
+	(*Item)(nil),             // 42: seam.v1.Item
+	(*SystemRecord)(nil),     // 43: seam.v1.SystemRecord
+	(*RestoreStatus)(nil),    // 44: seam.v1.RestoreStatus
+	(*TxnReply)(nil),         // 45: seam.v1.TxnReply
+	(*Hold)(nil),             // 46: seam.v1.Hold
+	(*TxnResult)(nil),        // 47: seam.v1.TxnResult
+	(*Changes)(nil),          // 48: seam.v1.Changes
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3491,44 +3517,46 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	1,  // 18: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
 	2,  // 19: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
 	17, // 20: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	3,  // 21: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 22: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	39, // 23: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	40, // 24: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
-	21, // 25: seam.v1.Response.error:type_name -> seam.v1.Error
-	41, // 26: seam.v1.Response.item:type_name -> seam.v1.Item
-	41, // 27: seam.v1.Response.items:type_name -> seam.v1.Item
-	25, // 28: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	42, // 29: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	43, // 30: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
-	11, // 31: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	44, // 32: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	45, // 33: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	46, // 34: seam.v1.Response.result:type_name -> seam.v1.TxnResult
-	20, // 35: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	5,  // 36: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 37: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	24, // 38: seam.v1.Error.route:type_name -> seam.v1.Route
-	23, // 39: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 40: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 41: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 42: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	24, // 43: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 44: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 45: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 46: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 47: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 48: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 49: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 50: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 51: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 52: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 53: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	52, // [52:54] is the sub-list for method output_type
-	50, // [50:52] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	39, // 21: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
+	3,  // 22: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 23: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	40, // 24: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	41, // 25: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
+	21, // 26: seam.v1.Response.error:type_name -> seam.v1.Error
+	42, // 27: seam.v1.Response.item:type_name -> seam.v1.Item
+	42, // 28: seam.v1.Response.items:type_name -> seam.v1.Item
+	25, // 29: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	43, // 30: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	44, // 31: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
+	11, // 32: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	45, // 33: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
+	46, // 34: seam.v1.Response.holds:type_name -> seam.v1.Hold
+	47, // 35: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	20, // 36: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	48, // 37: seam.v1.Response.changes:type_name -> seam.v1.Changes
+	5,  // 38: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 39: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	24, // 40: seam.v1.Error.route:type_name -> seam.v1.Route
+	23, // 41: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 42: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 43: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 44: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	24, // 45: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 46: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 47: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 48: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 49: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 50: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 51: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 52: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 53: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 54: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 55: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	54, // [54:56] is the sub-list for method output_type
+	52, // [52:54] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3536,6 +3564,7 @@ func file_api_seampb_kv_proto_init() {
 	if File_api_seampb_kv_proto != nil {
 		return
 	}
+	file_api_seampb_changes_proto_init()
 	file_api_seampb_item_proto_init()
 	file_api_seampb_legs_proto_init()
 	file_api_seampb_restore_proto_init()

@@ -97,7 +97,9 @@ type RequestRecord struct {
 	// The record's age counts from here.
 	Timestamp int64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The answer that a repeat gets. Its first byte names its format.
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Among Changes: when the request committed, or 0 if the record vouches for no write.
+	Committed     int64 `protobuf:"fixed64,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *RequestRecord) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *RequestRecord) GetCommitted() int64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
 }
 
 // Load stores versions and records with the timestamps that they have. The range takes
@@ -497,12 +506,13 @@ var File_api_seampb_restore_proto protoreflect.FileDescriptor
 
 const file_api_seampb_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/restore.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"c\n" +
+	"\x18api/seampb/restore.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\x81\x01\n" +
 	"\rRequestRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"{\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1c\n" +
+	"\tcommitted\x18\x05 \x01(\x10R\tcommitted\"{\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12)\n" +
 	"\bversions\x18\x02 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +

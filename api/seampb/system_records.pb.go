@@ -481,6 +481,345 @@ func (x *Pin) GetBy() string {
 	return ""
 }
 
+// BackupJobs is the record "backups".
+type BackupJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []*BackupJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupJobs) Reset() {
+	*x = BackupJobs{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupJobs) ProtoMessage() {}
+
+func (x *BackupJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
+func (*BackupJobs) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BackupJobs) GetJobs() []*BackupJob {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// BackupJob is what is wanted of one place, and how far the nodes have got.
+type BackupJob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// It goes on adding what changes.
+	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Nanoseconds after progressed for which its pin lasts.
+	Pin int64 `protobuf:"varint,3,opt,name=pin,proto3" json:"pin,omitempty"`
+	// It works until latest and latest_full have reached these.
+	Wanted     int64 `protobuf:"fixed64,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	WantedFull int64 `protobuf:"fixed64,5,opt,name=wanted_full,json=wantedFull,proto3" json:"wanted_full,omitempty"`
+	// The times of its newest manifest and of its newest full one, or 0. The sizes are before compression.
+	Latest      int64 `protobuf:"fixed64,6,opt,name=latest,proto3" json:"latest,omitempty"`
+	LatestFull  int64 `protobuf:"fixed64,7,opt,name=latest_full,json=latestFull,proto3" json:"latest_full,omitempty"`
+	LatestBytes int64 `protobuf:"varint,8,opt,name=latest_bytes,json=latestBytes,proto3" json:"latest_bytes,omitempty"`
+	FullBytes   int64 `protobuf:"varint,9,opt,name=full_bytes,json=fullBytes,proto3" json:"full_bytes,omitempty"`
+	// The time from which changes can be added, and the file of the manifest that ends there. If it is 0, the next backup is full.
+	Since  int64  `protobuf:"fixed64,10,opt,name=since,proto3" json:"since,omitempty"`
+	Parent string `protobuf:"bytes,11,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The manifests of changes since the last full one began.
+	ChainLength uint32 `protobuf:"varint,12,opt,name=chain_length,json=chainLength,proto3" json:"chain_length,omitempty"`
+	ChainBytes  int64  `protobuf:"varint,13,opt,name=chain_bytes,json=chainBytes,proto3" json:"chain_bytes,omitempty"`
+	// What is under way. A full backup is written beside the changes that follow it.
+	Full    *BackupRound `protobuf:"bytes,14,opt,name=full,proto3" json:"full,omitempty"`
+	Changes *BackupRound `protobuf:"bytes,15,opt,name=changes,proto3" json:"changes,omitempty"`
+	// When it was last asked for something, or got on with it.
+	Progressed int64 `protobuf:"fixed64,16,opt,name=progressed,proto3" json:"progressed,omitempty"`
+	// The address of the node that runs it. Each owner has a random epoch, and sets a random beat about once a second.
+	Owner string `protobuf:"bytes,17,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch uint64 `protobuf:"fixed64,18,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Beat  uint64 `protobuf:"fixed64,19,opt,name=beat,proto3" json:"beat,omitempty"`
+	// How often it has changed owners since its last manifest.
+	Takeovers uint32 `protobuf:"varint,20,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// Why its last attempt failed. Unless it has failed for good, it tries again.
+	Error         string `protobuf:"bytes,21,opt,name=error,proto3" json:"error,omitempty"`
+	Failed        bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupJob) Reset() {
+	*x = BackupJob{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupJob) ProtoMessage() {}
+
+func (x *BackupJob) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
+func (*BackupJob) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BackupJob) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *BackupJob) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *BackupJob) GetPin() int64 {
+	if x != nil {
+		return x.Pin
+	}
+	return 0
+}
+
+func (x *BackupJob) GetWanted() int64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *BackupJob) GetWantedFull() int64 {
+	if x != nil {
+		return x.WantedFull
+	}
+	return 0
+}
+
+func (x *BackupJob) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *BackupJob) GetLatestFull() int64 {
+	if x != nil {
+		return x.LatestFull
+	}
+	return 0
+}
+
+func (x *BackupJob) GetLatestBytes() int64 {
+	if x != nil {
+		return x.LatestBytes
+	}
+	return 0
+}
+
+func (x *BackupJob) GetFullBytes() int64 {
+	if x != nil {
+		return x.FullBytes
+	}
+	return 0
+}
+
+func (x *BackupJob) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *BackupJob) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *BackupJob) GetChainLength() uint32 {
+	if x != nil {
+		return x.ChainLength
+	}
+	return 0
+}
+
+func (x *BackupJob) GetChainBytes() int64 {
+	if x != nil {
+		return x.ChainBytes
+	}
+	return 0
+}
+
+func (x *BackupJob) GetFull() *BackupRound {
+	if x != nil {
+		return x.Full
+	}
+	return nil
+}
+
+func (x *BackupJob) GetChanges() *BackupRound {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *BackupJob) GetProgressed() int64 {
+	if x != nil {
+		return x.Progressed
+	}
+	return 0
+}
+
+func (x *BackupJob) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *BackupJob) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *BackupJob) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *BackupJob) GetTakeovers() uint32 {
+	if x != nil {
+		return x.Takeovers
+	}
+	return 0
+}
+
+func (x *BackupJob) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *BackupJob) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+// BackupRound is a manifest that is being written.
+type BackupRound struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp int64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Its pieces of work, whose number grows as large ones are divided.
+	Done          uint32 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	Total         uint32 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Bytes         int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRound) Reset() {
+	*x = BackupRound{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRound) ProtoMessage() {}
+
+func (x *BackupRound) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRound.ProtoReflect.Descriptor instead.
+func (*BackupRound) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BackupRound) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *BackupRound) GetDone() uint32 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *BackupRound) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *BackupRound) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // AuditEntry is a record under "audit/".
 type AuditEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +838,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +850,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +863,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -580,7 +919,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +931,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +944,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Actor) GetName() string {
@@ -634,7 +973,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +985,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +998,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -689,15 +1028,16 @@ type SystemStatus struct {
 	Settings []string               `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
 	Pins     []*Pin                 `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	// The node cannot read the system keyspace just now, and so collects no newer history.
-	Stale         bool      `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
-	Policies      []*Policy `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
+	Stale         bool         `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Backups       []*BackupJob `protobuf:"bytes,300,rep,name=backups,proto3" json:"backups,omitempty"`
+	Policies      []*Policy    `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +1049,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +1062,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -744,6 +1084,13 @@ func (x *SystemStatus) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *SystemStatus) GetBackups() []*BackupJob {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 func (x *SystemStatus) GetPolicies() []*Policy {
@@ -768,7 +1115,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +1127,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1182,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1194,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1265,45 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
 	"\acreated\x18\x03 \x01(\x10R\acreated\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x10R\aexpires\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\x88\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"4\n" +
+	"\n" +
+	"BackupJobs\x12&\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\"\xf1\x04\n" +
+	"\tBackupJob\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
+	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
+	"\x03pin\x18\x03 \x01(\x03R\x03pin\x12\x16\n" +
+	"\x06wanted\x18\x04 \x01(\x10R\x06wanted\x12\x1f\n" +
+	"\vwanted_full\x18\x05 \x01(\x10R\n" +
+	"wantedFull\x12\x16\n" +
+	"\x06latest\x18\x06 \x01(\x10R\x06latest\x12\x1f\n" +
+	"\vlatest_full\x18\a \x01(\x10R\n" +
+	"latestFull\x12!\n" +
+	"\flatest_bytes\x18\b \x01(\x03R\vlatestBytes\x12\x1d\n" +
+	"\n" +
+	"full_bytes\x18\t \x01(\x03R\tfullBytes\x12\x14\n" +
+	"\x05since\x18\n" +
+	" \x01(\x10R\x05since\x12\x16\n" +
+	"\x06parent\x18\v \x01(\tR\x06parent\x12!\n" +
+	"\fchain_length\x18\f \x01(\rR\vchainLength\x12\x1f\n" +
+	"\vchain_bytes\x18\r \x01(\x03R\n" +
+	"chainBytes\x12(\n" +
+	"\x04full\x18\x0e \x01(\v2\x14.seam.v1.BackupRoundR\x04full\x12.\n" +
+	"\achanges\x18\x0f \x01(\v2\x14.seam.v1.BackupRoundR\achanges\x12\x1e\n" +
+	"\n" +
+	"progressed\x18\x10 \x01(\x10R\n" +
+	"progressed\x12\x14\n" +
+	"\x05owner\x18\x11 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05epoch\x18\x12 \x01(\x06R\x05epoch\x12\x12\n" +
+	"\x04beat\x18\x13 \x01(\x06R\x04beat\x12\x1c\n" +
+	"\ttakeovers\x18\x14 \x01(\rR\ttakeovers\x12\x14\n" +
+	"\x05error\x18\x15 \x01(\tR\x05error\x12\x16\n" +
+	"\x06failed\x18\x16 \x01(\bR\x06failed\"k\n" +
+	"\vBackupRound\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\rR\x05total\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\x88\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x0e\n" +
@@ -934,11 +1319,12 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\x90\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xbf\x01\n" +
 	"\fSystemStatus\x12\x1a\n" +
 	"\bsettings\x18\x01 \x03(\tR\bsettings\x12 \n" +
 	"\x04pins\x18\x02 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\x12,\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12-\n" +
+	"\abackups\x18\xac\x02 \x03(\v2\x12.seam.v1.BackupJobR\abackups\x12,\n" +
 	"\bpolicies\x18\x98\x02 \x03(\v2\x0f.seam.v1.PolicyR\bpoliciesB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
@@ -953,7 +1339,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 	return file_api_seampb_system_records_proto_rawDescData
 }
 
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(*SystemRecord)(nil),      // 0: seam.v1.SystemRecord
 	(*SystemOp)(nil),          // 1: seam.v1.SystemOp
@@ -963,26 +1349,33 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*Policy)(nil),            // 5: seam.v1.Policy
 	(*Pins)(nil),              // 6: seam.v1.Pins
 	(*Pin)(nil),               // 7: seam.v1.Pin
-	(*AuditEntry)(nil),        // 8: seam.v1.AuditEntry
-	(*Actor)(nil),             // 9: seam.v1.Actor
-	(*SpanDelete)(nil),        // 10: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 11: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 12: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 13: seam.v1.SystemUpdate.Trim
+	(*BackupJobs)(nil),        // 8: seam.v1.BackupJobs
+	(*BackupJob)(nil),         // 9: seam.v1.BackupJob
+	(*BackupRound)(nil),       // 10: seam.v1.BackupRound
+	(*AuditEntry)(nil),        // 11: seam.v1.AuditEntry
+	(*Actor)(nil),             // 12: seam.v1.Actor
+	(*SpanDelete)(nil),        // 13: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 14: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 15: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 16: seam.v1.SystemUpdate.Trim
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	2,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	12, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	13, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	15, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	16, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	5,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
 	7,  // 4: seam.v1.Pins.pins:type_name -> seam.v1.Pin
-	7,  // 5: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	5,  // 6: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 5: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
+	10, // 6: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	10, // 7: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	7,  // 8: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	9,  // 9: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	5,  // 10: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -990,14 +1383,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

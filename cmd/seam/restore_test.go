@@ -21,6 +21,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
 	"github.com/seamkv/seam/internal/ops/restore"
@@ -146,7 +147,7 @@ func writeBackup(t *testing.T, spans, each int, value string) (dir string) {
 	dir = t.TempDir()
 	bucket, err := backup.Open(dir)
 	must(t, err)
-	m := &backup.Manifest{Number: 1, Cluster: "old"}
+	m := &backup.Manifest{Cluster: "old " + value[:1], Timestamp: 9}
 	m.Spans, err = backup.WriteFile(t.Context(), bucket, "data", func(w *backup.Writer) error {
 		bounds := make([][]byte, spans+1)
 		for i := 1; i < spans; i++ {
@@ -205,14 +206,14 @@ func TestLoadThatAnotherRestoreHasOvertakenSucceedsAndChangesNothing(t *testing.
 	s.ok("del", "000/000007")
 	bucket, err := backup.Open(dir)
 	must(t, err)
-	m, err := backup.ReadManifest(t.Context(), bucket)
+	image, err := backup.Find(t.Context(), bucket, 0)
 	must(t, err)
 	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
 	must(t, err)
 	defer db.Close()
-	slower := restore.Loader{Bucket: bucket, Backup: m.ID(), Send: db.AskLeader}
-	must(t, slower.Load(t.Context(), m.Spans[0], 0))
-	if slower.Backup++; slower.Load(t.Context(), m.Spans[0], 0) == nil {
+	slower := restore.Loader{Image: image, Backup: image.Outline().ID(), Send: db.AskLeader}
+	must(t, slower.Load(t.Context(), keys.Span{}))
+	if slower.Backup++; slower.Load(t.Context(), keys.Span{}) == nil {
 		t.Error("another backup's load succeeded")
 	}
 	s.prints("9\n", "scan", "", "", "--count")

@@ -187,7 +187,7 @@ func TestSalvageGoesWithoutNoDiskThatItsPlanHad(t *testing.T) {
 	must(t, errors.Join(newest.Restore(latest), newest.ForgetSyncCounter(), newest.Start(t.Context())))
 	s.salvage(dir)
 	s.salvage(dir, "--yes")
-	must(t, os.Remove(filepath.Join(dir, "manifest-000001"))) // as if it had been interrupted
+	must(t, os.Remove(filepath.Join(dir, "manifest-salvage"))) // as if it had been interrupted
 	newest.Kill()
 	refuses()
 	must(t, errors.Join(newest.ForgetSyncCounter(), newest.Start(t.Context())))

@@ -17,11 +17,18 @@ import (
 // are keys and values.
 func dataCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *session, *client.Client, [][]byte) error) *cobra.Command {
 	return keyCommand(cmd, timeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
-		if err := c.Connect(ctx); err != nil {
-			return errors.New(admin.Plain(strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")))
+		if err := connect(ctx, c); err != nil {
+			return err
 		}
 		return run(ctx, s, c, args)
 	})
+}
+
+func connect(ctx context.Context, c *client.Client) error {
+	if err := c.Connect(ctx); err != nil {
+		return errors.New(admin.Plain(strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")))
+	}
+	return nil
 }
 
 // keyCommand gives a command its arguments as bytes, and a client that has yet to reach a node.

@@ -89,6 +89,7 @@ type systemJSON struct {
 	Settings []settingJSON `json:"settings,omitempty"`
 	Policies []policyJSON  `json:"policies,omitempty"`
 	Pins     []pinJSON     `json:"pins,omitempty"`
+	Backups  []backupJSON  `json:"backups,omitempty"`
 	// HistoryBytes is about how much of all the live nodes' replicas is old versions.
 	HistoryBytes int64 `json:"history_bytes"`
 	// SystemStale is set if the node that answered cannot read the settings and pins just now.
@@ -97,6 +98,9 @@ type systemJSON struct {
 
 func describeSystem(r *seampb.StatusResponse) systemJSON {
 	s := systemJSON{Settings: notableSettings(r), Policies: describePolicies(r.System.GetPolicies()), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
+	for _, j := range r.System.GetBackups() {
+		s.Backups = append(s.Backups, describeBackup(j))
+	}
 	for _, n := range r.Nodes {
 		s.HistoryBytes += n.HistoryBytes
 	}
@@ -109,6 +113,9 @@ func (s systemJSON) writeSystem(w io.Writer) {
 	}
 	if len(s.Policies) > 0 {
 		fmt.Fprintf(w, "Policies apply to %s, which \"seam policy list\" shows.\n", plural(len(s.Policies), "span"))
+	}
+	for _, b := range s.Backups {
+		b.writeStatus(w)
 	}
 	if len(s.Pins) > 0 {
 		oldest := s.Pins[0]

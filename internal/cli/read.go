@@ -58,14 +58,19 @@ func (m *moment) Set(text string) error {
 	return nil
 }
 
-func (m *moment) options(c *client.Client) []client.ReadOption {
-	switch {
-	case m.text == "":
-		return nil
-	case m.timestamp != 0:
-		return []client.ReadOption{client.At(m.timestamp)}
+// resolve returns the timestamp, or 0 for the present.
+func (m *moment) resolve(now int64) int64 {
+	if m.text == "" || m.timestamp != 0 {
+		return m.timestamp
 	}
-	return []client.ReadOption{client.At(max(1, c.Now()+int64(m.offset)))}
+	return max(1, now+int64(m.offset))
+}
+
+func (m *moment) options(c *client.Client) []client.ReadOption {
+	if m.text == "" {
+		return nil
+	}
+	return []client.ReadOption{client.At(m.resolve(c.Now()))}
 }
 
 func newGet() *cobra.Command {

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,7 +16,9 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/ops/rows"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
 )
 
 // restoreJSON is the result of "seam restore".
@@ -35,38 +39,86 @@ type openJSON struct {
 }
 
 func newRestore() *cobra.Command {
-	var from string
-	var oldIsGone bool
-	cmd := leaderCommand(&cobra.Command{
+	var (
+		from, prefix, as string
+		at               moment
+		oldIsGone        bool
+	)
+	cmd := &cobra.Command{
 		Use:   "restore",
-		Short: "Load the files of a salvage into a new, empty cluster",
-		Long: `Load the files that "seam salvage" wrote into a cluster that is initialized and empty.
-It may have any number of nodes. Each must see the folder at the same path.
+		Short: "Load a backup or a salvage into a new cluster, or one prefix into a live one",
+		Long: `Load a backup, or the files of "seam salvage", into a cluster that is initialized and empty.
+It may have any number of nodes. Each must see the folder at the same path, or have
+credentials for S3. The files are checked first, and the cluster is closed while it loads.
+After a salvage it serves only administrators until "seam open". If the command is
+interrupted, run it again.
 
-The files are checked first. The cluster is closed to clients while it loads, and
-then serves only administrators until "seam open". If the command is interrupted,
-run it again. See docs/salvage.md.`,
-		Example: "  seam restore --from /mnt/shared/salvage",
-	}, 0, func(ctx context.Context, s *session, send restore.Send, _ [][]byte) error {
-		from, err := backup.Locate(from)
+With --prefix this command reads the files itself, and writes that prefix's keys to a live
+cluster where they have no value. It restores no request IDs, and is not atomic: balances
+that come back without their counterparts leave a ledger unbalanced. See docs/backup.md.`,
+		Example: `  seam restore --from /mnt/shared/ledger
+  seam restore --from s3://backups/ledger --at 2030-01-02T15:04:05Z
+  seam restore --from s3://backups/ledger --prefix jrnl/d2/ --at -10m`,
+	}
+	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
+		from, err := place.Parse(from)
 		if err != nil {
 			return invalid(fmt.Errorf("--from: %w", err))
 		}
-		loaders, err := s.admin.FindLoaders(ctx, from)
-		if err != nil {
+		f, timestamp := cmd.Flags(), at.resolve(time.Now().UnixNano())
+		if !f.Changed("prefix") && f.Changed("as") {
+			return invalid(errors.New("--as needs --prefix"))
+		} else if !f.Changed("prefix") {
+			return s.restore(ctx, c, from, timestamp, oldIsGone)
+		} else if !f.Changed("as") {
+			as = prefix
+		}
+		old, err := bytesOf(cmd, prefix)
+		renamed, errAs := bytesOf(cmd, as)
+		if err := errors.Join(err, errAs); err != nil {
 			return err
+		} else if len(old) == 0 || len(renamed) == 0 {
+			return invalid(errors.New("a prefix must not be empty"))
 		}
-		if err := restore.CheckApart(loaders.Manifest.Salvage, loaders.Addresses, loaders.Authorities); err != nil && !oldIsGone {
-			return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
-		}
-		return s.restore(ctx, send, loaders)
+		return s.restorePrefix(ctx, c, from, timestamp, old, renamed)
 	})
-	cmd.Flags().StringVar(&from, "from", "", "the `DIR` with the files")
+	f := cmd.Flags()
+	f.StringVar(&from, "from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
+	f.Var(&at, "at", "the time to restore, if not the latest: a timestamp, a time ago such as -10m, or an RFC 3339 time")
+	f.StringVar(&prefix, "prefix", "", "restore only the absent keys that begin with `P`, into a live cluster")
+	f.StringVar(&as, "as", "", "put `Q` in the place of that prefix, to compare old and new")
 	// --old-nodes-are-gone spares clients a new configuration. It is off by default, since old nodes that came back could
 	// serve them old data. Give it once every old disk is destroyed or ended. No gain was measured (journal/restore.md).
-	cmd.Flags().BoolVar(&oldIsGone, "old-nodes-are-gone", false, "allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from"), cmd.Flags().MarkHidden("escaped")))
+	f.BoolVar(&oldIsGone, "old-nodes-are-gone", false, "after a salvage: allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))
 	return cmd
+}
+
+func (s *session) restorePrefix(ctx context.Context, c *client.Client, from string, at int64, prefix, as []byte) error {
+	var image *backup.Image
+	var count *backup.Count
+	bucket, err := place.Open(from)
+	if err == nil {
+		image, err = backup.Find(ctx, bucket, at)
+	}
+	if err == nil {
+		count, err = image.Verify(ctx, keys.Prefix(prefix))
+	}
+	if err != nil {
+		return fmt.Errorf("cannot restore from %s: %w", from, err)
+	} else if count.Keys == 0 {
+		return exitError{exitNo, fmt.Errorf(`at that time no key began with %q: if they had been deleted, give an earlier --at`, prefix)}
+	} else if err := connect(ctx, c); err != nil {
+		return err
+	}
+	return s.fill(c, false, func(f *rows.Filler) error {
+		return image.Scan(ctx, keys.Prefix(prefix), func(chunk *backup.Chunk) (err error) {
+			for i := 0; i < len(chunk.Versions) && err == nil; i++ {
+				err = f.Put(ctx, slices.Concat(as, chunk.Versions[i].Key[len(prefix):]), chunk.Versions[i].Value)
+			}
+			return err
+		})
+	})
 }
 
 // leaderCommand is a command that talks to the ranges' leaders, and outwaits their changes.
@@ -76,17 +128,37 @@ func leaderCommand(cmd *cobra.Command, timeout time.Duration, run func(context.C
 		if _, err := s.admin.Status(ctx); err != nil {
 			return err
 		}
-		return run(ctx, s, func(ctx context.Context, req *seampb.Request) (*seampb.Response, error) {
-			ctx, cancel := context.WithTimeout(ctx, admin.RestorePatience)
-			defer cancel()
-			return c.AskLeader(ctx, req)
-		}, args)
+		return run(ctx, s, toLeaders(c), args)
 	})
 }
 
-func (s *session) restore(ctx context.Context, send restore.Send, loaders *admin.Loaders) error {
+func toLeaders(c *client.Client) restore.Send {
+	return func(ctx context.Context, req *seampb.Request) (*seampb.Response, error) {
+		ctx, cancel := context.WithTimeout(ctx, admin.RestorePatience)
+		defer cancel()
+		return c.AskLeader(ctx, req)
+	}
+}
+
+func (s *session) restore(ctx context.Context, c *client.Client, from string, at int64, oldIsGone bool) error {
+	send := toLeaders(c)
+	loaders, err := s.admin.FindLoaders(ctx, from, at)
+	if err != nil {
+		return err
+	}
+	// A place that is still being written has a later time by now than the one that an interrupted run chose.
+	if begun, err := send.Begun(ctx, loaders.Manifest); err != nil {
+		return err
+	} else if at == 0 && begun != 0 {
+		if loaders, err = s.admin.FindLoaders(ctx, from, begun); err != nil {
+			return err
+		}
+	}
+	if err := restore.CheckApart(loaders.Manifest.Salvage, loaders.Addresses, loaders.Authorities); err != nil && !oldIsGone {
+		return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
+	}
 	m, steps := loaders.Manifest, s.steps()
-	err := restore.Run(ctx, restore.Config{
+	count, err := restore.Run(ctx, restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
 		Now: time.Now().UnixNano(),
 	})
@@ -96,15 +168,14 @@ func (s *session) restore(ctx context.Context, send restore.Send, loaders *admin
 	} else if err != nil {
 		return err
 	}
-	result := restoreJSON{Cluster: loaders.Cluster, FromCluster: m.Cluster, Timestamp: stamp(m.Latest())}
-	for _, span := range m.Spans {
-		result.Keys, result.RequestRecords, result.Bytes = result.Keys+span.Versions, result.RequestRecords+span.Records, result.Bytes+span.PlainBytes()
+	result := restoreJSON{
+		Cluster: loaders.Cluster, FromCluster: m.Cluster, Timestamp: stamp(cmp.Or(m.Timestamp, m.Latest())), Keys: count.Keys, RequestRecords: count.Records, Bytes: count.Bytes,
 	}
 	if result.openJSON, err = describeOpening(ctx, send); err != nil {
 		return err
 	}
-	return s.print(result, "Restored %s and %s (%s) from cluster %s.\n%s", plural(result.Keys, "key"), plural(result.RequestRecords, "request ID"),
-		humanize.IBytes(uint64(result.Bytes)), m.Cluster, result.advice())
+	return s.print(result, "Restored %s and %s (%s) from cluster %s, as of %s.\n%s", plural(result.Keys, "key"), plural(result.RequestRecords, "request ID"),
+		humanize.IBytes(uint64(result.Bytes)), m.Cluster, clockTime(int64(result.Timestamp)), result.advice())
 }
 
 // steps shows a long command's progress: as a bar on a terminal, and otherwise as a line now and then.
@@ -117,11 +188,20 @@ type steps struct {
 func (s *session) steps() *steps { return &steps{s, s.progress(""), time.Now()} }
 
 func (p *steps) update(step string, done, total int) {
-	const lineEvery = 10 * time.Second
 	p.bar.what = step
-	if p.bar.update(done, total-done); p.bar.w == nil && time.Since(p.printed) >= lineEvery {
+	if p.bar.update(done, total-done); p.bar.w == nil {
+		p.say(fmt.Sprintf("%s: %d/%d", step, done, total))
+	}
+}
+
+// say is for progress whose end is not known.
+func (p *steps) say(text string) {
+	const lineEvery = 10 * time.Second
+	if p.bar.w != nil {
+		fmt.Fprintf(p.bar.w, "\r%s\x1b[K", text)
+	} else if time.Since(p.printed) >= lineEvery {
 		p.printed = time.Now()
-		fmt.Fprintf(p.s.err, "%s: %d/%d\n", step, done, total)
+		fmt.Fprintln(p.s.err, text)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
 )
 
 func newSalvage() *cobra.Command {
@@ -34,7 +35,7 @@ that all the nodes share. If the command is interrupted, run it again.
 See docs/salvage.md.`,
 		Example: "  seam salvage --to /mnt/shared/salvage\n  seam salvage --to /mnt/shared/salvage --yes --json > report.json",
 	}, 0, func(ctx context.Context, s *session, _ []string) error {
-		to, err := backup.Locate(to)
+		to, err := place.Parse(to)
 		if err != nil {
 			return invalid(fmt.Errorf("--to: %w", err))
 		}
@@ -64,7 +65,7 @@ See docs/salvage.md.`,
 		}
 		return s.printSalvage(report, to)
 	})
-	cmd.Flags().StringVar(&to, "to", "", "the `DIR` for the files, which every node must see at this path")
+	cmd.Flags().StringVar(&to, "to", "", "the `DIR` for the files, which every node must see at this path, or s3://BUCKET/PREFIX")
 	// --yes lets a script salvage. It is off by default, as a cluster that has ended never serves again. Give it only
 	// after reading the plan. No gain was measured (journal/salvage.md).
 	cmd.Flags().BoolVar(&yes, "yes", false, "end the cluster without asking")
@@ -131,5 +132,5 @@ func (s *session) printSalvage(report salvageJSON, to string) error {
 	if !s.json {
 		report.write(s.out)
 	}
-	return s.print(report, "The cluster has ended. Keep its folders, found a new cluster, and run: seam restore --from '%s'", strings.ReplaceAll(to, "'", `'\''`))
+	return s.print(report, "The cluster has ended. Keep its folders, found a new cluster, and run: seam restore --from %s", shellQuote(to))
 }

@@ -71,8 +71,9 @@ func (n *Node) serveClients() error {
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
-	restore.RegisterRestoreServer(n.server.ForAdmins(), restoreService{n: n})
+	restore.RegisterRestoreServer(n.server.ForAdmins(), &restoreService{n: n})
 	n.serveSystem()
+	n.serveBackups()
 	n.wg.Go(func() {
 		defer close(n.allTaken)
 		n.server.Serve(n.port)

@@ -27,6 +27,7 @@ import (
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/node/backupapi"
 	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/node/systemapi"
@@ -54,6 +55,7 @@ type Node struct {
 	server    *server.Server
 	client    *client.Client // behind both APIs, relayed reads and transactions
 	system    *systemapi.Service
+	backups   *backupapi.Service
 	surveyor  *admin.Client // behind the console
 	web       *preauth.Listener
 	http      *http.Server

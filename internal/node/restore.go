@@ -4,29 +4,87 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
+)
+
+const (
+	// imageKept is how long a node keeps the manifests that it has read for a restore.
+	imageKept = 10 * time.Minute
+	// A load is sent again for loadPatience, since all of its part would be otherwise.
+	loadPatience, loadPause = 30 * time.Second, 100 * time.Millisecond
 )
 
 // restoreService is the node's part in "seam restore": it reads the files, and sends their data to the ranges.
 type restoreService struct {
 	restore.UnimplementedRestoreServer
 	n *Node
+	// loaders has a func() (restore.Loader, error) for each run of the command.
+	loaders sync.Map
+}
+
+func (s *restoreService) Ping(_ context.Context, req *restore.Request) (*restore.Response, error) {
+	if s.n.clusterID() != req.Cluster {
+		return nil, status.Errorf(codes.Unavailable, "the node is not running in cluster %s", req.Cluster)
+	}
+	return &restore.Response{}, nil
+}
+
+func (s *restoreService) loader(req *restore.Request) (restore.Loader, error) {
+	find, known := s.loaders.LoadOrStore(req.Run, sync.OnceValues(func() (l restore.Loader, _ error) {
+		bucket, err := place.Open(req.From)
+		if err != nil {
+			return l, err
+		}
+		if l.Image, err = backup.Find(s.n.ctx, bucket, req.At); err == nil {
+			l.Backup, l.Send = l.Outline().ID(), s.send
+		}
+		return l, err
+	}))
+	if run := req.Run; !known {
+		time.AfterFunc(imageKept, func() { s.loaders.Delete(run) })
+	}
+	switch l, err := find.(func() (restore.Loader, error))(); {
+	case req.Backup == 0:
+		return l, err
+	case err != nil:
+		return l, fmt.Errorf("%w; every node must see the same files there", err)
+	case l.Backup != req.Backup:
+		return l, errors.New("another node sees another backup there")
+	default:
+		return l, nil
+	}
+}
+
+func (s *restoreService) send(ctx context.Context, req *seampb.Request) (*seampb.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadPatience)
+	defer cancel()
+	for {
+		if resp, err := s.n.client.AskLeader(ctx, req); !errors.Is(err, client.ErrOverloaded) || !sleep.For(ctx, loadPause) {
+			return resp, err
+		}
+	}
 }
 
 // with runs fn on the files that a request names, and says by the code whether another try could help.
-func (s restoreService) with(req *restore.Request, fn func(restore.Loader) error) error {
-	if in := s.n.instance.Load(); in == nil || in.members().ClusterID() != req.Cluster {
-		return status.Errorf(codes.Unavailable, "the node is not running in cluster %s", req.Cluster)
+func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func(restore.Loader, keys.Span) error) error {
+	if _, err := s.Ping(ctx, req); err != nil {
+		return err
 	}
-	bucket, err := backup.Open(req.From)
+	l, err := s.loader(req)
 	if err == nil {
-		err = fn(restore.Loader{Bucket: bucket, Backup: req.Backup, Send: s.n.client.AskLeader})
+		err = fn(l, keys.Span{Start: req.Start, End: req.End})
 	}
 	switch {
 	case err == nil:
@@ -38,34 +96,29 @@ func (s restoreService) with(req *restore.Request, fn func(restore.Loader) error
 	return status.Errorf(codes.FailedPrecondition, "cannot restore from %s: %v", req.From, err)
 }
 
-func (s restoreService) Describe(ctx context.Context, req *restore.Request) (*restore.Description, error) {
+func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*restore.Description, error) {
 	d := new(restore.Description)
 	if s.n.certs != nil {
 		d.Authorities = s.n.certs.Authorities()
 	}
-	return d, s.with(req, func(l restore.Loader) error {
-		switch m, err := backup.ReadManifest(ctx, l.Bucket); {
-		case req.Backup == 0:
-			d.Manifest = m
-			return err
-		case err != nil:
-			return fmt.Errorf("%w; every node must see the same files there", err)
-		case m.ID() != req.Backup:
-			return errors.New("another node sees another backup there")
+	return d, s.with(ctx, req, func(l restore.Loader, _ keys.Span) error {
+		if req.Backup == 0 {
+			d.Manifest = l.Outline()
 		}
 		return nil
 	})
 }
 
-func (s restoreService) Verify(ctx context.Context, req *restore.Request) (*restore.Response, error) {
-	if req.Span == nil {
-		return nil, status.Error(codes.InvalidArgument, "the request names no span")
-	}
-	return &restore.Response{}, s.with(req, func(l restore.Loader) error { return l.Verify(ctx, req.Span) })
+func (s *restoreService) Verify(ctx context.Context, req *restore.Request) (count *backup.Count, _ error) {
+	err := s.with(ctx, req, func(l restore.Loader, span keys.Span) (err error) {
+		count, err = l.Verify(ctx, span)
+		return err
+	})
+	return count, err
 }
 
-func (s restoreService) Load(ctx context.Context, req *restore.Request) (*restore.Response, error) {
-	return &restore.Response{}, s.with(req, func(l restore.Loader) error { return l.Load(ctx, req.Span, int(req.Chunk)) })
+func (s *restoreService) Load(ctx context.Context, req *restore.Request) (*restore.Response, error) {
+	return &restore.Response{}, s.with(ctx, req, func(l restore.Loader, span keys.Span) error { return l.Load(ctx, span) })
 }
 
 func (n *Node) closedForRestore() bool {

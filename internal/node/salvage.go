@@ -17,6 +17,7 @@ import (
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
 )
 
 // salvageService is the node's part in "seam salvage". It needs no peer, and answers even while clients are refused.
@@ -61,7 +62,7 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 }
 
 func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*salvage.ProbeResponse, error) {
-	bucket, err := backup.Open(req.To)
+	bucket, err := place.Open(req.To)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*
 }
 
 func (salvageService) Enroll(ctx context.Context, req *salvage.EnrollRequest) (*salvage.EnrollResponse, error) {
-	bucket, err := backup.Open(req.To)
+	bucket, err := place.Open(req.To)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +136,7 @@ func (s salvageService) Examine(stream salvageStream) error {
 
 func (s salvageService) Export(stream salvageStream) error {
 	return s.read(stream, func(d salvage.Disk, ctx context.Context, req *salvage.Request) (*salvage.Response, error) {
-		bucket, err := backup.Open(req.To)
+		bucket, err := place.Open(req.To)
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +158,7 @@ func (s salvageService) read(stream salvageStream, read func(salvage.Disk, conte
 func (salvageService) Finish(stream salvageStream) error {
 	req := new(salvage.FinishRequest)
 	return answer(stream, req, func(ctx context.Context) (*salvage.Response, error) {
-		bucket, err := backup.Open(req.To)
+		bucket, err := place.Open(req.To)
 		if err != nil {
 			return nil, err
 		}

@@ -68,7 +68,7 @@ func (n *Node) systemStatus() *seampb.SystemStatus {
 		return nil
 	}
 	c := in.store.System()
-	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Stale: n.system.PollFailed() && in.store.SystemStale()}
+	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Backups: c.Backups, Stale: n.system.PollFailed() && in.store.SystemStale()}
 }
 
 func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
@@ -82,5 +82,6 @@ func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 	s.gauge("oldest_pin_age_seconds", "How far back the oldest pin keeps history.", oldest.Seconds())
 	s.gauge("history_bytes", "About how much of what the replicas store is old versions, which pins keep from being collected.", float64(stats.HistoryBytes))
 	s.flag("system_stale", "Whether the node cannot read the cluster's settings and pins, and so collects no newer history.", st.GetStale())
+	s.backups(n, st.GetBackups())
 	s.counter("audit_entries_dropped_total", "Entries of the audit trail that came faster than they could be written.", n.system.Dropped())
 }

@@ -26,6 +26,7 @@ type Settings struct {
 	NodeMemory     int64 // node.memory
 	SnapshotBudget int64 // snapshot.max-staged-bytes
 	SnapshotRate   int64 // snapshot.rate, bytes a second sent by one store
+	BackupRate     int64 // backup.rate, bytes a second read by one node
 
 	// given is what Given returns, joined so that Settings can be compared.
 	given string
@@ -51,5 +52,6 @@ func Default() Settings {
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,
 		SnapshotRate:    128 << 20,
+		BackupRate:      32 << 20,
 	}
 }

@@ -4,7 +4,10 @@ package eval
 // founded. So a missing record proves nothing there, until all those would have been forgotten anyway (R32).
 
 // InDoubt reports whether every request ID that has no record is answered with "outcome unknown".
-func (s *State) InDoubt() bool { return s.Doubt > s.RequestThreshold }
+func (s *State) InDoubt() bool { return s.Recall().InDoubt() }
+
+// InDoubt is that of the State.
+func (r Recall) InDoubt() bool { return r.Doubt > r.RequestThreshold }
 
 // RaiseDoubt notes that the records of requests from before a time may be lost.
 func (s *State) RaiseDoubt(before int64) {

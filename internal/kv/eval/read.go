@@ -2,6 +2,7 @@ package eval
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -57,11 +58,13 @@ func gather(v *mvcc.View, at int64, read *seampb.Read, out *seampb.Response) err
 	return nil
 }
 
+// roomFor returns the bytes at which a response takes no more.
+func roomFor(read *seampb.Read) int {
+	return int(min(cmp.Or(read.MaxBytes, maxScanBytes), maxScanBytes))
+}
+
 func list(v *mvcc.View, at int64, read *seampb.Read, out *seampb.Response) error {
-	room := maxScanBytes
-	if read.MaxBytes > 0 {
-		room = int(min(read.MaxBytes, maxScanBytes))
-	}
+	room := roomFor(read)
 	var kept itemArena
 	out.Items = slices.Grow(out.Items, min(int(read.Limit), 128))
 	return v.Scan(at, func(item *seampb.Item) bool {

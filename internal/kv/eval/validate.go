@@ -130,6 +130,8 @@ func validateRead(r *seampb.Read) *seampb.Error {
 	switch {
 	case r.Mode < seampb.Read_CURRENT || r.Mode > seampb.Read_RECENT:
 		return invalid("unknown mode of read %d", r.Mode)
+	case r.Shape == seampb.Read_CHANGES || r.Changes != nil:
+		return validateChanges(r)
 	case r.Shape < seampb.Read_GET || r.Shape > seampb.Read_BOUNDS:
 		return invalid("unknown shape of read %d", r.Shape)
 	case (r.Mode == seampb.Read_AT || r.IfUnchanged) && r.Timestamp < 0:

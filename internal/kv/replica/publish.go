@@ -22,7 +22,7 @@ func (r *Replica) restrict() {
 	r.announce(r.View(), true)
 }
 
-// restrictHistory is restrict for a higher GC threshold alone.
+// restrictHistory is restrict for higher thresholds alone.
 func (r *Replica) restrictHistory() {
 	r.gate.RestrictHistory(r.newView())
 	r.announce(r.View(), true)
@@ -41,10 +41,10 @@ func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
 func (r *Replica) publishApplied(v *lifecycle.View) {
 	d := &r.machine.Data
 	switch {
-	case d.GCThreshold != v.GCThreshold:
+	case d.GCThreshold != v.GCThreshold, d.Recall() != v.Recall:
 		r.restrictHistory()
 	case r.changed, v.LoggedMemberChanges > 0, v.State != r.gate.State(), v.RangeState != r.machine.State, v.Serving != r.raft.Serving(),
-		v.Holds != d.Holds.View(), v.Decisions != d.Holds.Decisions(), v.InDoubt != d.InDoubt(), !v.Tombstones.Same(d.Tombstones):
+		v.Holds != d.Holds.View(), v.Decisions != d.Holds.Decisions(), !v.Tombstones.Same(d.Tombstones):
 		r.publish()
 	default:
 		v.Advance(r.progress())
@@ -74,7 +74,7 @@ func (r *Replica) newView() *lifecycle.View {
 		GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
 		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
-		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(), InDoubt: r.machine.Data.InDoubt(),
+		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(), Recall: r.machine.Data.Recall(),
 	}
 	v.Advance(r.progress())
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()

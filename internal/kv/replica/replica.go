@@ -164,7 +164,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info.OldDisks, info.Unrecorded, info.NoCopy = r.raft.OldDisks(), v.Unrecorded, r.checker.NoCopy()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
-	info.InDoubt = v.InDoubt
+	info.InDoubt = v.Recall.InDoubt()
 	info.Complete = cmp.Or(v.Holds.Unstored(), v.Closed()) // R28
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)

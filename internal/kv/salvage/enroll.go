@@ -23,7 +23,7 @@ func (d *EnrollRequest_Disk) id() string {
 
 // Enroll names the destination's disks that a request lacks. If there are none, it adds the request's.
 func Enroll(ctx context.Context, req *EnrollRequest, to backup.Bucket) (*EnrollResponse, error) {
-	names, err := to.List(ctx)
+	names, err := to.List(ctx, enrolledPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func Enroll(ctx context.Context, req *EnrollRequest, to backup.Bucket) (*EnrollR
 	for _, name := range names {
 		id, escaped, found := strings.Cut(name, "@")
 		addr, err := url.QueryUnescape(escaped)
-		if !found || err != nil || !strings.HasPrefix(id, enrolledPrefix) || present[id] {
+		if !found || err != nil || present[id] {
 			continue
 		}
 		if !req.Only {

@@ -73,7 +73,7 @@ func systemOf(source *Source, survivors []*Survivor) (records []*seampb.SystemRe
 
 // Finishing returns the request that writes the manifest.
 func (r *Result) Finishing(cluster string, about *backup.Salvage) *FinishRequest {
-	m := &backup.Manifest{Number: 1, Cluster: cluster, Salvage: about, System: r.System}
+	m := &backup.Manifest{Cluster: cluster, Salvage: about, System: r.System}
 	for _, s := range r.Sources {
 		if s.Support == Support_NONE {
 			m.Spans = append(m.Spans, &backup.Span{Start: s.Start, End: s.End, Doubtful: true})

@@ -32,6 +32,7 @@ type Copy struct {
 	Policies Policies
 	Pins     []*seampb.Pin
 	Horizon  int64
+	Backups  []*seampb.BackupJob
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
 	AskedAt, FreshUntil int64
 }
@@ -42,11 +43,13 @@ func Decode(r Records) (*Copy, error) {
 		settings seampb.ClusterSettings
 		policies seampb.Policies
 		pins     seampb.Pins
+		backups  seampb.BackupJobs
 	)
-	if err := errors.Join(settings.UnmarshalVT(r.Get(SettingsKey)), policies.UnmarshalVT(r.Get(PoliciesKey)), pins.UnmarshalVT(r.Get(PinsKey))); err != nil {
+	if err := errors.Join(settings.UnmarshalVT(r.Get(SettingsKey)), policies.UnmarshalVT(r.Get(PoliciesKey)), pins.UnmarshalVT(r.Get(PinsKey)),
+		backups.UnmarshalVT(r.Get(BackupsKey))); err != nil {
 		return nil, err
 	}
-	return &Copy{Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon}, nil
+	return &Copy{Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon, Backups: backups.Jobs}, nil
 }
 
 // Fresh takes the cluster's clock, and whether the store is sure of it.

@@ -22,6 +22,7 @@ var (
 	errRangeOp  = errors.New("changing a range needs an admin certificate")
 	// A hold names its home, which may be any key.
 	errHolds     = errors.New("the certificate is limited to some keys, and so may not list holds")
+	errRecords   = errors.New("reading the records of request IDs needs an admin certificate")
 	errStep      = errors.New("only a node may send the steps of a transaction")
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read, a transaction and a range's operation")
 )
@@ -33,6 +34,8 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 	switch op := req.RangeOp; {
 	case req.Write.GetLoad() != nil && !inside:
 		return errRangeOp
+	case req.Read.GetChanges().GetRecords() && !inside:
+		return errRecords
 	case changesRange(op) && g.Role != certs.Admin:
 		return errRangeOp
 	case req.Txn != nil && (op != nil || req.Read != nil || req.Write != nil):

@@ -42,3 +42,13 @@ func (s *Server) ForAdmins() grpc.ServiceRegistrar {
 		return handler(ctx, req)
 	})
 }
+
+// ForNodes is ForAdmins for calls that only another node may make.
+func (s *Server) ForNodes() grpc.ServiceRegistrar {
+	return s.rpc.Through(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if s.cfg.Certs != nil && certs.GrantIn(ctx).Role != certs.Node {
+			return nil, status.Error(codes.PermissionDenied, "only a node may ask for this")
+		}
+		return handler(ctx, req)
+	})
+}

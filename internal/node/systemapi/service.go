@@ -43,6 +43,7 @@ type Store interface {
 	Nodes() int
 	Cluster() *placement.Cluster
 	Settings() *settings.Settings
+	System() *system.Copy
 	SystemPoll() *seampb.SystemOp
 	AdoptSystem(records system.Records, askedAt int64) error
 }
@@ -147,7 +148,7 @@ func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
 	entry := s.entry(s.cfg.Actor(ctx), ch.action, ch.detail)
 	key := fmt.Sprintf("%s%016x", Admin, ch.nonce)
 	for update := (*seampb.SystemUpdate)(nil); ; {
-		c, err := s.ask(ctx, update, system.SettingsKey, system.PoliciesKey, system.PinsKey, key)
+		c, err := s.ask(ctx, update, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, key)
 		if err != nil {
 			return nil, err
 		}

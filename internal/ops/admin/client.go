@@ -65,7 +65,8 @@ func (c *Client) Close() {
 	c.conns = nil
 }
 
-func (c *Client) conn(addr string) (*grpc.ClientConn, error) {
+// Conn returns the connection to a node.
+func (c *Client) Conn(addr string) (*grpc.ClientConn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conns == nil {
@@ -108,7 +109,7 @@ func Code(err error) codes.Code {
 
 // call runs fn on a connection to addr, and names addr in its error.
 func call[T any](c *Client, addr string, fn func(*grpc.ClientConn) (T, error)) (result T, err error) {
-	conn, err := c.conn(addr)
+	conn, err := c.Conn(addr)
 	if err != nil {
 		return result, err
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,17 +11,19 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 const (
-	// loadsAtOnce is how many chunks one node works on.
+	// loadsAtOnce is how many parts one node works on.
 	loadsAtOnce = 8
-	// A node has loadWithin for one piece of work, and the cluster has RestorePatience.
-	loadWithin      = 30 * time.Second
+	// RestorePatience is how long the cluster may fail to get on with some piece of work.
 	RestorePatience = 2 * time.Minute
+	// A node that is at work is asked this often whether it is still there.
+	pingEvery = time.Second
 	// spreadPatience is how long ranges may fail to get more even before they are loaded where they are.
 	spreadPatience = 4 * time.Second
 	restorePause   = 200 * time.Millisecond
@@ -36,43 +39,46 @@ type Loaders struct {
 
 	client *Client
 	// lifetime bounds the wait for a node that has failed.
-	lifetime context.Context
-	from     string
-	backup   uint64
+	lifetime    context.Context
+	from        string
+	at          int64
+	backup, run uint64
 	// idle has a node's address once for each more piece of work that it can take.
 	idle chan string
 }
 
-// FindLoaders reads a backup's manifest, and requires that every node which answers sees the same one.
-func (c *Client) FindLoaders(ctx context.Context, from string) (*Loaders, error) {
+// FindLoaders outlines what a place holds for a time, or for its latest if that is 0. Every node that answers must see the same.
+func (c *Client) FindLoaders(ctx context.Context, from string, at int64) (*Loaders, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, idle: make(chan string, loadsAtOnce*len(status.Nodes))}
-	d, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*restore.Description, error) {
-		return restore.NewRestoreClient(conn).Describe(ctx, l.request(nil, 0))
-	})
-	if err != nil {
-		return nil, err
-	}
-	l.Manifest, l.backup, l.Authorities = d.Manifest, d.Manifest.ID(), d.Authorities
-	var g errgroup.Group
+	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, at: at, run: rand.Uint64(), idle: make(chan string, loadsAtOnce*len(status.Nodes))}
+	var live []string
 	for _, n := range status.Nodes {
 		if n.Addr == "" || n.State == seampb.NodeStatus_GONE {
 			continue
 		}
 		if l.Addresses = append(l.Addresses, n.Addr); n.State == seampb.NodeStatus_LIVE {
-			g.Go(func() error {
-				if err := l.probe(n.Addr); !MayPass(err) {
-					return err
-				}
-				return nil
-			})
+			live = append(live, n.Addr)
 		}
 	}
 	for i := range l.Parallel() {
 		l.idle <- l.Addresses[i%len(l.Addresses)]
+	}
+	d, err := onSomeNode(ctx, l, restore.RestoreClient.Describe, keys.Span{})
+	if err != nil {
+		return nil, err
+	}
+	l.Manifest, l.at, l.backup, l.Authorities = d.Manifest, d.Manifest.Timestamp, d.Manifest.ID(), d.Authorities
+	var g errgroup.Group
+	for _, addr := range live {
+		g.Go(func() error {
+			if _, err := onNode(ctx, l, addr, restore.RestoreClient.Describe, keys.Span{}); !MayPass(err) {
+				return err
+			}
+			return nil
+		})
 	}
 	return l, g.Wait()
 }
@@ -80,15 +86,11 @@ func (c *Client) FindLoaders(ctx context.Context, from string) (*Loaders, error)
 // Parallel is how much work keeps all the nodes busy.
 func (l *Loaders) Parallel() int { return loadsAtOnce * len(l.Addresses) }
 
-func (l *Loaders) request(s *backup.Span, chunk int) *restore.Request {
-	return &restore.Request{Cluster: l.Cluster, From: l.from, Backup: l.backup, Span: s, Chunk: uint32(chunk)}
-}
-
-func (l *Loaders) probe(addr string) error {
-	ctx, cancel := context.WithTimeout(l.lifetime, anyWithin)
+func (l *Loaders) ping(ctx context.Context, addr string) error {
+	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
-	_, err := call(l.client, addr, func(conn *grpc.ClientConn) (*restore.Description, error) {
-		return restore.NewRestoreClient(conn).Describe(ctx, l.request(nil, 0))
+	_, err := call(l.client, addr, func(conn *grpc.ClientConn) (*restore.Response, error) {
+		return restore.NewRestoreClient(conn).Ping(ctx, &restore.Request{Cluster: l.Cluster})
 	})
 	return err
 }
@@ -99,52 +101,72 @@ func MayPass(err error) bool {
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.ResourceExhausted
 }
 
-// Verify has some node check a span's part of its file.
-func (l *Loaders) Verify(ctx context.Context, s *backup.Span) error {
-	return l.onSomeNode(ctx, restore.RestoreClient.Verify, l.request(s, 0))
+// Verify has some node check a span's files.
+func (l *Loaders) Verify(ctx context.Context, span keys.Span) (*backup.Count, error) {
+	return onSomeNode(ctx, l, restore.RestoreClient.Verify, span)
 }
 
-// Load has some node load a chunk.
-func (l *Loaders) Load(ctx context.Context, s *backup.Span, chunk int) error {
-	return l.onSomeNode(ctx, restore.RestoreClient.Load, l.request(s, chunk))
+// Load has some node load a span.
+func (l *Loaders) Load(ctx context.Context, span keys.Span) error {
+	_, err := onSomeNode(ctx, l, restore.RestoreClient.Load, span)
+	return err
 }
 
-type loaderMethod = func(restore.RestoreClient, context.Context, *restore.Request, ...grpc.CallOption) (*restore.Response, error)
+type loaderMethod[T any] = func(restore.RestoreClient, context.Context, *restore.Request, ...grpc.CallOption) (T, error)
 
-func (l *Loaders) onSomeNode(ctx context.Context, method loaderMethod, req *restore.Request) error {
-	return persist(ctx, func(ctx context.Context) error {
+func onSomeNode[T any](ctx context.Context, l *Loaders, method loaderMethod[T], span keys.Span) (result T, _ error) {
+	err := persist(ctx, func(ctx context.Context) (err error) {
 		select {
 		case <-ctx.Done():
-			return &Error{"the cluster", codes.Unavailable, "no node answers"}
+			return ctx.Err()
+		case <-time.After(RestorePatience):
+			if _, err := l.client.Status(ctx); err != nil {
+				return fmt.Errorf("no node answers: %v", err)
+			}
+			return &Error{"the cluster", codes.Unavailable, "no node is free"}
 		case addr := <-l.idle:
-			ctx, cancel := context.WithTimeout(ctx, loadWithin)
-			defer cancel()
-			_, err := call(l.client, addr, func(conn *grpc.ClientConn) (*restore.Response, error) {
-				return method(restore.NewRestoreClient(conn), ctx, req)
-			})
+			result, err = onNode(ctx, l, addr, method, span)
 			go l.release(addr, MayPass(err))
 			return err
 		}
 	})
+	return result, err
+}
+
+// onNode waits for as long as the node answers pings.
+func onNode[T any](ctx context.Context, l *Loaders, addr string, method loaderMethod[T], span keys.Span) (T, error) {
+	working, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for sleep.For(working, pingEvery) {
+			if err := l.ping(working, addr); MayPass(err) {
+				stop(err)
+			}
+		}
+	}()
+	req := &restore.Request{Cluster: l.Cluster, From: l.from, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End}
+	result, err := call(l.client, addr, func(conn *grpc.ClientConn) (T, error) { return method(restore.NewRestoreClient(conn), working, req) })
+	if err != nil && working.Err() != nil {
+		err = context.Cause(working)
+	}
+	return result, err
 }
 
 // release gives a node that has failed no more work until it answers.
 func (l *Loaders) release(addr string, failed bool) {
 	for failed && sleep.For(l.lifetime, restorePause) {
-		failed = MayPass(l.probe(addr))
+		failed = MayPass(l.ping(l.lifetime, addr))
 	}
 	l.idle <- addr
 }
 
-// persist repeats fn through failures that may pass.
+// persist repeats fn through failures that may pass, for RestorePatience from the first.
 func persist(ctx context.Context, fn func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, RestorePatience)
-	defer cancel()
-	for {
-		if err := fn(ctx); !MayPass(err) || !sleep.For(ctx, restorePause) {
-			return err
-		}
+	err := fn(ctx)
+	for first := time.Now(); MayPass(err) && time.Since(first) < RestorePatience && sleep.For(ctx, restorePause); {
+		err = fn(ctx)
 	}
+	return err
 }
 
 // Prepare gives the cluster the backup's settings, and waits while its empty ranges spread, which is cheaper than moving full ones.
@@ -168,6 +190,8 @@ func (l *Loaders) Prepare(ctx context.Context) error {
 }
 
 func (l *Loaders) importSystem(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, RestorePatience)
+	defer cancel()
 	if len(l.Manifest.System) > 0 {
 		_, err = System(ctx, l.client, seampb.SystemClient.Import, &seampb.ImportRequest{Nonce: l.backup, Records: l.Manifest.System})
 	}

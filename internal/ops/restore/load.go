@@ -16,23 +16,18 @@ const loadBytes = 256 << 10
 
 // Loader is Files for a process that can reach the bucket.
 type Loader struct {
-	Bucket backup.Bucket
-	// Backup is the manifest's ID.
+	*backup.Image
+	// Backup is the ID of the image's outline.
 	Backup uint64
 	Send   Send
 }
 
-// Verify checks a span's part of its file.
-func (l Loader) Verify(ctx context.Context, s *backup.Span) error {
-	return backup.Verify(ctx, l.Bucket, s)
+// Load returns once the ranges have committed a span.
+func (l Loader) Load(ctx context.Context, span keys.Span) error {
+	return l.Scan(ctx, span, func(c *backup.Chunk) error { return l.loadChunk(ctx, c) })
 }
 
-// Load returns once the ranges have committed a chunk.
-func (l Loader) Load(ctx context.Context, s *backup.Span, chunk int) error {
-	c, err := backup.ReadChunk(ctx, l.Bucket, s, chunk)
-	if err != nil {
-		return err
-	}
+func (l Loader) loadChunk(ctx context.Context, c *backup.Chunk) error {
 	if err := sendAll(ctx, l.Send, c.Versions, func(v []*seampb.Item) *seampb.Load { return &seampb.Load{Backup: l.Backup, Versions: v} }); err != nil {
 		return err
 	}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 // Send takes a request to the leader of its key's range, and retries as a client does. It may change the request.
@@ -62,6 +64,19 @@ func (send Send) walk(ctx context.Context, span keys.Span, kind seampb.RangeOp_K
 // Look describes a span's ranges, in order.
 func (send Send) Look(ctx context.Context, span keys.Span) ([]*seampb.RestoreStatus, error) {
 	return send.walk(ctx, span, seampb.RangeOp_RESTORE, nil, nil)
+}
+
+// Begun returns the time that an unfinished restore is loading, if that is an earlier one of an outline's cluster, or else 0.
+func (send Send) Begun(ctx context.Context, outline *backup.Manifest) (int64, error) {
+	ranges, err := send.Look(ctx, keys.Span{})
+	if err != nil || ranges[0].Phase() < seampb.Restoration_LOADING || !slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase().Closed() }) {
+		return 0, err
+	}
+	const longestOutage = int64(30 * 24 * time.Hour) // another cluster's ID gives a random time
+	if at := backup.TimeIn(ranges[0].Restoration.Backup, outline.Cluster); max(outline.Timestamp-longestOutage, 0) < at && at < outline.Timestamp {
+		return at, nil
+	}
+	return 0, nil
 }
 
 // enter returns once all of a span's ranges have reached a phase.

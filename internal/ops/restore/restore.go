@@ -6,6 +6,7 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,21 +32,25 @@ var (
 // clocksMayDiffer is the most that the caller's clock may move the cluster's.
 const clocksMayDiffer = time.Minute
 
+// maxPartBytes bounds the work that is lost with a node. Smaller parts would read the same changes more often.
+const maxPartBytes = 64 << 20
+
 // Files reads a backup, here or on a node.
 type Files interface {
-	Verify(context.Context, *backup.Span) error
-	Load(ctx context.Context, s *backup.Span, chunk int) error
+	Verify(context.Context, keys.Span) (*backup.Count, error)
+	Load(context.Context, keys.Span) error
 }
 
 // Config is what a restore works with. The last four are optional.
 type Config struct {
+	// Manifest is the outline of what is restored.
 	Manifest *backup.Manifest
 	Send     Send
 	Files    Files
 	// Now is the caller's clock. History must begin after the writes that were lost, and only clocks
 	// can say when those were. So this is a second opinion on the cluster's.
 	Now int64
-	// Parallel is how many spans are worked on at once.
+	// Parallel is how many parts are worked on at once.
 	Parallel int
 	// Prepare runs once the ranges are split, and before they are loaded.
 	Prepare func(context.Context) error
@@ -58,27 +63,55 @@ type run struct {
 	id uint64
 }
 
-// Run returns with the cluster open or, if the files are a salvage's, serving administrators.
-func Run(ctx context.Context, cfg Config) error {
+// Run returns with the cluster open or, if the files are a salvage's, serving administrators. It counts what that holds.
+func Run(ctx context.Context, cfg Config) (*backup.Count, error) {
 	r := run{cfg, cfg.Manifest.ID()}
 	ranges, err := r.Send.Look(ctx, keys.Span{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.judge(ctx, ranges); err != nil {
-		return err
+		return nil, err
 	}
 	if ahead := time.Duration(r.Now - ranges[0].Now); ahead > clocksMayDiffer {
-		return fmt.Errorf("this machine's clock is %v ahead of the cluster's: set the wrong one", ahead.Round(time.Second))
+		return nil, fmt.Errorf("this machine's clock is %v ahead of the cluster's: set the wrong one", ahead.Round(time.Second))
+	}
+	count, err := r.verify(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if spans := unloaded(r.Manifest.Spans, ranges); len(spans) > 0 {
-		for _, step := range []func(context.Context, []*backup.Span) error{r.verify, r.begin, r.split, r.load} {
+		for _, step := range []func(context.Context, []*backup.Span) error{r.begin, r.split, r.load} {
 			if err := step(ctx, spans); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return r.finish(ctx)
+	return count, r.finish(ctx)
+}
+
+// A part is neighboring spans that one node works on.
+type part []*backup.Span
+
+func (p part) bounds() keys.Span { return keys.Span{Start: p[0].Start, End: p[len(p)-1].End} }
+
+func (p part) bytes() (n int64) {
+	for _, s := range p {
+		n += s.PlainBytes()
+	}
+	return n
+}
+
+// divide makes parts enough to keep every node busy.
+func (r run) divide(spans []*backup.Span) (parts []part) {
+	enough, size := min(part(spans).bytes()/int64(2*max(r.Parallel, 1)), maxPartBytes), int64(0)
+	for i, s := range spans {
+		if size += s.PlainBytes(); i == 0 || size > enough || !bytes.Equal(s.Start, spans[i-1].End) {
+			parts, size = append(parts, nil), s.PlainBytes()
+		}
+		parts[len(parts)-1] = append(parts[len(parts)-1], s)
+	}
+	return parts
 }
 
 // judge refuses a cluster that cannot take the backup. It reopens what an earlier run had closed in vain.
@@ -128,11 +161,17 @@ func unloaded(spans []*backup.Span, ranges []*seampb.RestoreStatus) (left []*bac
 }
 
 // verify comes first, so that bad files leave the cluster fit for good ones.
-func (r run) verify(ctx context.Context, spans []*backup.Span) error {
-	count := r.counter("checking the files", chunksIn(spans))
-	return inParallel(ctx, r.Parallel, spans, func(ctx context.Context, s *backup.Span) error {
-		defer count(len(s.Chunks))
-		return r.Files.Verify(ctx, s)
+func (r run) verify(ctx context.Context) (*backup.Count, error) {
+	var mu sync.Mutex
+	total, parts := new(backup.Count), r.divide(r.Manifest.Spans)
+	count := r.counter("checking the files", len(parts))
+	return total, inParallel(ctx, r.Parallel, parts, func(ctx context.Context, p part) error {
+		defer count(1)
+		n, err := r.Files.Verify(ctx, p.bounds())
+		mu.Lock()
+		defer mu.Unlock()
+		total.Keys, total.Records, total.Bytes = total.Keys+n.GetKeys(), total.Records+n.GetRecords(), total.Bytes+n.GetBytes()
+		return err
 	})
 }
 
@@ -169,21 +208,18 @@ func (r run) split(ctx context.Context, _ []*backup.Span) error {
 }
 
 func (r run) load(ctx context.Context, spans []*backup.Span) error {
-	count := r.counter("loading", chunksIn(spans))
-	return inParallel(ctx, r.Parallel, spans, func(ctx context.Context, s *backup.Span) error {
-		first, err := r.Send.ask(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: s.Start})
-		for i := 0; err == nil && i < len(s.Chunks); i++ {
-			if first.Phase() < seampb.Restoration_LOADED { // or an earlier run had loaded the whole span
-				err = r.Files.Load(ctx, s, i)
-			}
-			count(1)
-		}
-		if err != nil {
+	parts := r.divide(spans)
+	count := r.counter("loading", len(parts))
+	return inParallel(ctx, r.Parallel, parts, func(ctx context.Context, p part) error {
+		defer count(1)
+		if err := r.Files.Load(ctx, p.bounds()); err != nil {
 			return err
 		}
-		return r.Send.enter(ctx, s.Bounds(), &seampb.RestoreStep{
-			Phase: seampb.Restoration_LOADED, Backup: r.id, Doubtful: s.Doubtful, Doubt: s.Doubt,
-			RequestThreshold: s.RequestThreshold, CallThreshold: s.CallThreshold, DatedThreshold: s.DatedThreshold,
+		return inParallel(ctx, min(r.Parallel, len(p)), p, func(ctx context.Context, s *backup.Span) error {
+			return r.Send.enter(ctx, s.Bounds(), &seampb.RestoreStep{
+				Phase: seampb.Restoration_LOADED, Backup: r.id, Doubtful: s.Doubtful, Doubt: s.Doubt,
+				RequestThreshold: s.RequestThreshold, CallThreshold: s.CallThreshold, DatedThreshold: s.DatedThreshold,
+			})
 		})
 	})
 }
@@ -204,13 +240,6 @@ func (r run) finish(ctx context.Context) error {
 		return err
 	}
 	return r.Send.Open(ctx, r.Parallel)
-}
-
-func chunksIn(spans []*backup.Span) (n int) {
-	for _, s := range spans {
-		n += len(s.Chunks)
-	}
-	return n
 }
 
 // counter begins a step, and returns what adds to its progress.

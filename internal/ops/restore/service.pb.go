@@ -29,10 +29,14 @@ type Request struct {
 	// A node of any other cluster answers UNAVAILABLE.
 	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	From    string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// The manifest's ID. Describe then only requires that it finds the same.
-	Backup        uint64       `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
-	Span          *backup.Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	Chunk         uint32       `protobuf:"varint,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The time to restore, or 0 for the latest.
+	At int64 `protobuf:"fixed64,6,opt,name=at,proto3" json:"at,omitempty"`
+	// The outline's ID, once that is known. A node that finds another refuses.
+	Backup uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Random, for each run of the command. A node reads the manifests once for it.
+	Run           uint64 `protobuf:"fixed64,7,opt,name=run,proto3" json:"run,omitempty"`
+	Start         []byte `protobuf:"bytes,8,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +85,13 @@ func (x *Request) GetFrom() string {
 	return ""
 }
 
+func (x *Request) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 func (x *Request) GetBackup() uint64 {
 	if x != nil {
 		return x.Backup
@@ -88,23 +99,31 @@ func (x *Request) GetBackup() uint64 {
 	return 0
 }
 
-func (x *Request) GetSpan() *backup.Span {
+func (x *Request) GetRun() uint64 {
 	if x != nil {
-		return x.Span
-	}
-	return nil
-}
-
-func (x *Request) GetChunk() uint32 {
-	if x != nil {
-		return x.Chunk
+		return x.Run
 	}
 	return 0
 }
 
+func (x *Request) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Request) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type Description struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Manifest *backup.Manifest       `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The outline, unless the request had its ID.
+	Manifest *backup.Manifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// Those that the node trusts, in the manifest's form.
 	Authorities   [][]byte `protobuf:"bytes,2,rep,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -195,21 +214,24 @@ var File_internal_ops_restore_service_proto protoreflect.FileDescriptor
 
 const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a$internal/storage/backup/backup.proto\"\x8f\x01\n" +
+	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a$internal/storage/backup/backup.proto\"\xa5\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\x12\x16\n" +
-	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12(\n" +
-	"\x04span\x18\x04 \x01(\v2\x14.seam.backup.v1.SpanR\x04span\x12\x14\n" +
-	"\x05chunk\x18\x05 \x01(\rR\x05chunk\"e\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02at\x18\x06 \x01(\x10R\x02at\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12\x10\n" +
+	"\x03run\x18\a \x01(\x06R\x03run\x12\x14\n" +
+	"\x05start\x18\b \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"e\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\"\n" +
 	"\n" +
-	"\bResponse2\xc9\x01\n" +
-	"\aRestore\x12B\n" +
-	"\bDescribe\x12\x18.seam.restore.v1.Request\x1a\x1c.seam.restore.v1.Description\x12=\n" +
-	"\x06Verify\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12;\n" +
+	"\bResponse2\x82\x02\n" +
+	"\aRestore\x12;\n" +
+	"\x04Ping\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12B\n" +
+	"\bDescribe\x12\x18.seam.restore.v1.Request\x1a\x1c.seam.restore.v1.Description\x129\n" +
+	"\x06Verify\x12\x18.seam.restore.v1.Request\x1a\x15.seam.backup.v1.Count\x12;\n" +
 	"\x04Load\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.ResponseB-Z+github.com/seamkv/seam/internal/ops/restoreb\x06proto3"
 
 var (
@@ -229,23 +251,24 @@ var file_internal_ops_restore_service_proto_goTypes = []any{
 	(*Request)(nil),         // 0: seam.restore.v1.Request
 	(*Description)(nil),     // 1: seam.restore.v1.Description
 	(*Response)(nil),        // 2: seam.restore.v1.Response
-	(*backup.Span)(nil),     // 3: seam.backup.v1.Span
-	(*backup.Manifest)(nil), // 4: seam.backup.v1.Manifest
+	(*backup.Manifest)(nil), // 3: seam.backup.v1.Manifest
+	(*backup.Count)(nil),    // 4: seam.backup.v1.Count
 }
 var file_internal_ops_restore_service_proto_depIdxs = []int32{
-	3, // 0: seam.restore.v1.Request.span:type_name -> seam.backup.v1.Span
-	4, // 1: seam.restore.v1.Description.manifest:type_name -> seam.backup.v1.Manifest
+	3, // 0: seam.restore.v1.Description.manifest:type_name -> seam.backup.v1.Manifest
+	0, // 1: seam.restore.v1.Restore.Ping:input_type -> seam.restore.v1.Request
 	0, // 2: seam.restore.v1.Restore.Describe:input_type -> seam.restore.v1.Request
 	0, // 3: seam.restore.v1.Restore.Verify:input_type -> seam.restore.v1.Request
 	0, // 4: seam.restore.v1.Restore.Load:input_type -> seam.restore.v1.Request
-	1, // 5: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
-	2, // 6: seam.restore.v1.Restore.Verify:output_type -> seam.restore.v1.Response
-	2, // 7: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 5: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
+	1, // 6: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
+	4, // 7: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
+	2, // 8: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_ops_restore_service_proto_init() }

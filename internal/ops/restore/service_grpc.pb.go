@@ -10,6 +10,7 @@ package restore
 
 import (
 	context "context"
+	backup "github.com/seamkv/seam/internal/storage/backup"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -21,6 +22,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Restore_Ping_FullMethodName     = "/seam.restore.v1.Restore/Ping"
 	Restore_Describe_FullMethodName = "/seam.restore.v1.Restore/Describe"
 	Restore_Verify_FullMethodName   = "/seam.restore.v1.Restore/Verify"
 	Restore_Load_FullMethodName     = "/seam.restore.v1.Restore/Load"
@@ -32,10 +34,12 @@ const (
 //
 // Each call is safe to repeat, on any node. Trouble with the files is FAILED_PRECONDITION.
 type RestoreClient interface {
+	// Ping answers at once. The others may take minutes, if there are many changes to read.
+	Ping(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	Describe(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Description, error)
-	// Verify checks a span's part of its file.
-	Verify(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
-	// Load returns once the ranges have committed one chunk of a span.
+	// Verify checks all that a Load of some keys reads.
+	Verify(ctx context.Context, in *Request, opts ...grpc.CallOption) (*backup.Count, error)
+	// Load returns once the ranges have committed some keys.
 	Load(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 }
 
@@ -45,6 +49,16 @@ type restoreClient struct {
 
 func NewRestoreClient(cc grpc.ClientConnInterface) RestoreClient {
 	return &restoreClient{cc}
+}
+
+func (c *restoreClient) Ping(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, Restore_Ping_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *restoreClient) Describe(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Description, error) {
@@ -57,9 +71,9 @@ func (c *restoreClient) Describe(ctx context.Context, in *Request, opts ...grpc.
 	return out, nil
 }
 
-func (c *restoreClient) Verify(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error) {
+func (c *restoreClient) Verify(ctx context.Context, in *Request, opts ...grpc.CallOption) (*backup.Count, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Response)
+	out := new(backup.Count)
 	err := c.cc.Invoke(ctx, Restore_Verify_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -83,10 +97,12 @@ func (c *restoreClient) Load(ctx context.Context, in *Request, opts ...grpc.Call
 //
 // Each call is safe to repeat, on any node. Trouble with the files is FAILED_PRECONDITION.
 type RestoreServer interface {
+	// Ping answers at once. The others may take minutes, if there are many changes to read.
+	Ping(context.Context, *Request) (*Response, error)
 	Describe(context.Context, *Request) (*Description, error)
-	// Verify checks a span's part of its file.
-	Verify(context.Context, *Request) (*Response, error)
-	// Load returns once the ranges have committed one chunk of a span.
+	// Verify checks all that a Load of some keys reads.
+	Verify(context.Context, *Request) (*backup.Count, error)
+	// Load returns once the ranges have committed some keys.
 	Load(context.Context, *Request) (*Response, error)
 	mustEmbedUnimplementedRestoreServer()
 }
@@ -98,10 +114,13 @@ type RestoreServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRestoreServer struct{}
 
+func (UnimplementedRestoreServer) Ping(context.Context, *Request) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
 func (UnimplementedRestoreServer) Describe(context.Context, *Request) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
 }
-func (UnimplementedRestoreServer) Verify(context.Context, *Request) (*Response, error) {
+func (UnimplementedRestoreServer) Verify(context.Context, *Request) (*backup.Count, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
 }
 func (UnimplementedRestoreServer) Load(context.Context, *Request) (*Response, error) {
@@ -126,6 +145,24 @@ func RegisterRestoreServer(s grpc.ServiceRegistrar, srv RestoreServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Restore_ServiceDesc, srv)
+}
+
+func _Restore_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Request)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).Ping(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_Ping_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).Ping(ctx, req.(*Request))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Restore_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -189,6 +226,10 @@ var Restore_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "seam.restore.v1.Restore",
 	HandlerType: (*RestoreServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Ping",
+			Handler:    _Restore_Ping_Handler,
+		},
 		{
 			MethodName: "Describe",
 			Handler:    _Restore_Describe_Handler,

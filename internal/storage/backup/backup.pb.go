@@ -27,15 +27,17 @@ const (
 // Manifest names all the data of one backup.
 type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the backups in one place, from 1.
-	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// It holds the changes later than since and no later than timestamp or, if since is 0, the
+	// whole state at timestamp. Both are 0 in a salvage's.
+	Timestamp int64 `protobuf:"fixed64,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Since     int64 `protobuf:"fixed64,7,opt,name=since,proto3" json:"since,omitempty"`
 	// The ID of the cluster that the data comes from.
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// They tile the keys, in order.
 	Spans []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Set if the files were written by a salvage.
 	Salvage *Salvage `protobuf:"bytes,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
-	// The cluster's settings, pins and audit trail, unless the first range was lost.
+	// The cluster's settings, policies and audit trail, unless the first range was lost.
 	System        []*seampb.SystemRecord `protobuf:"bytes,5,rep,name=system,proto3" json:"system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -71,9 +73,16 @@ func (*Manifest) Descriptor() ([]byte, []int) {
 	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Manifest) GetNumber() uint64 {
+func (x *Manifest) GetTimestamp() int64 {
 	if x != nil {
-		return x.Number
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Manifest) GetSince() int64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -177,6 +186,8 @@ type Span struct {
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The time whose state this is.
 	Timestamp int64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// If it is not 0, the span holds only the changes after this.
+	Since int64 `protobuf:"fixed64,13,opt,name=since,proto3" json:"since,omitempty"`
 	// Acknowledged writes, and their request records, may be missing.
 	Doubtful bool `protobuf:"varint,4,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// How far back the span remembers request IDs: see eval.State.
@@ -186,10 +197,12 @@ type Span struct {
 	// What is left of an earlier salvage's doubt.
 	Doubt int64 `protobuf:"fixed64,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The rest is filled in by a Writer. A span that holds nothing needs none of it.
-	File          string    `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
-	Chunks        []*Extent `protobuf:"bytes,10,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	Versions      uint64    `protobuf:"varint,11,opt,name=versions,proto3" json:"versions,omitempty"`
-	Records       uint64    `protobuf:"varint,12,opt,name=records,proto3" json:"records,omitempty"`
+	File     string    `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
+	Chunks   []*Extent `protobuf:"bytes,10,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Versions uint64    `protobuf:"varint,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	Records  uint64    `protobuf:"varint,12,opt,name=records,proto3" json:"records,omitempty"`
+	// In an outline, which no file holds: about how much a restore reads for the span.
+	Bytes         int64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +254,13 @@ func (x *Span) GetEnd() []byte {
 func (x *Span) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Span) GetSince() int64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -308,6 +328,13 @@ func (x *Span) GetRecords() uint64 {
 	return 0
 }
 
+func (x *Span) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Extent is where a chunk lies in its file.
 type Extent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +343,10 @@ type Extent struct {
 	// Of those bytes.
 	Sha256 []byte `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// The length after decompression.
-	PlainLength   uint32 `protobuf:"varint,4,opt,name=plain_length,json=plainLength,proto3" json:"plain_length,omitempty"`
+	PlainLength uint32 `protobuf:"varint,4,opt,name=plain_length,json=plainLength,proto3" json:"plain_length,omitempty"`
+	// The least and the greatest key of its entries.
+	First         []byte `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`
+	Last          []byte `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,10 +409,25 @@ func (x *Extent) GetPlainLength() uint32 {
 	return 0
 }
 
+func (x *Extent) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Extent) GetLast() []byte {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 // Chunk is a few megabytes of a span.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each key that has a value, in order, also from one chunk to the next.
+	// In order, also from one chunk to the next. A state has one for each key that has a value.
+	// Changes are as seam.v1.Changes has them.
 	Versions []*seampb.Item `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// In any order.
 	Records       []*seampb.RequestRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
@@ -479,25 +524,88 @@ func (x *Index) GetSpans() []*Span {
 	return nil
 }
 
+// Count is what a restore of some keys loads.
+type Count struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          uint64                 `protobuf:"varint,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Count) Reset() {
+	*x = Count{}
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Count) ProtoMessage() {}
+
+func (x *Count) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Count.ProtoReflect.Descriptor instead.
+func (*Count) Descriptor() ([]byte, []int) {
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Count) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *Count) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *Count) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_internal_storage_backup_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\n" +
-	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xca\x01\n" +
-	"\bManifest\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
+	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xec\x01\n" +
+	"\bManifest\x12\x1c\n" +
+	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\x12\x14\n" +
+	"\x05since\x18\a \x01(\x10R\x05since\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12*\n" +
 	"\x05spans\x18\x03 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\x121\n" +
 	"\asalvage\x18\x04 \x01(\v2\x17.seam.backup.v1.SalvageR\asalvage\x12-\n" +
-	"\x06system\x18\x05 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\"a\n" +
+	"\x06system\x18\x05 \x03(\v2\x15.seam.v1.SystemRecordR\x06systemJ\x04\b\x01\x10\x02\"a\n" +
 	"\aSalvage\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12 \n" +
-	"\vauthorities\x18\x03 \x03(\fR\vauthorities\"\xf5\x02\n" +
+	"\vauthorities\x18\x03 \x03(\fR\vauthorities\"\xa1\x03\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x1a\n" +
+	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x14\n" +
+	"\x05since\x18\r \x01(\x10R\x05since\x12\x1a\n" +
 	"\bdoubtful\x18\x04 \x01(\bR\bdoubtful\x12+\n" +
 	"\x11request_threshold\x18\x05 \x01(\x10R\x10requestThreshold\x12%\n" +
 	"\x0ecall_threshold\x18\x06 \x01(\x10R\rcallThreshold\x12'\n" +
@@ -507,17 +615,24 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\x06chunks\x18\n" +
 	" \x03(\v2\x16.seam.backup.v1.ExtentR\x06chunks\x12\x1a\n" +
 	"\bversions\x18\v \x01(\x04R\bversions\x12\x18\n" +
-	"\arecords\x18\f \x01(\x04R\arecords\"s\n" +
+	"\arecords\x18\f \x01(\x04R\arecords\x12\x14\n" +
+	"\x05bytes\x18\x0e \x01(\x03R\x05bytes\"\x9d\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12!\n" +
-	"\fplain_length\x18\x04 \x01(\rR\vplainLength\"d\n" +
+	"\fplain_length\x18\x04 \x01(\rR\vplainLength\x12\x14\n" +
+	"\x05first\x18\x05 \x01(\fR\x05first\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\fR\x04last\"d\n" +
 	"\x05Chunk\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\"3\n" +
 	"\x05Index\x12*\n" +
-	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spansB0Z.github.com/seamkv/seam/internal/storage/backupb\x06proto3"
+	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"K\n" +
+	"\x05Count\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\x04R\x04keys\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytesB0Z.github.com/seamkv/seam/internal/storage/backupb\x06proto3"
 
 var (
 	file_internal_storage_backup_backup_proto_rawDescOnce sync.Once
@@ -531,7 +646,7 @@ func file_internal_storage_backup_backup_proto_rawDescGZIP() []byte {
 	return file_internal_storage_backup_backup_proto_rawDescData
 }
 
-var file_internal_storage_backup_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_storage_backup_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_storage_backup_backup_proto_goTypes = []any{
 	(*Manifest)(nil),             // 0: seam.backup.v1.Manifest
 	(*Salvage)(nil),              // 1: seam.backup.v1.Salvage
@@ -539,17 +654,18 @@ var file_internal_storage_backup_backup_proto_goTypes = []any{
 	(*Extent)(nil),               // 3: seam.backup.v1.Extent
 	(*Chunk)(nil),                // 4: seam.backup.v1.Chunk
 	(*Index)(nil),                // 5: seam.backup.v1.Index
-	(*seampb.SystemRecord)(nil),  // 6: seam.v1.SystemRecord
-	(*seampb.Item)(nil),          // 7: seam.v1.Item
-	(*seampb.RequestRecord)(nil), // 8: seam.v1.RequestRecord
+	(*Count)(nil),                // 6: seam.backup.v1.Count
+	(*seampb.SystemRecord)(nil),  // 7: seam.v1.SystemRecord
+	(*seampb.Item)(nil),          // 8: seam.v1.Item
+	(*seampb.RequestRecord)(nil), // 9: seam.v1.RequestRecord
 }
 var file_internal_storage_backup_backup_proto_depIdxs = []int32{
 	2, // 0: seam.backup.v1.Manifest.spans:type_name -> seam.backup.v1.Span
 	1, // 1: seam.backup.v1.Manifest.salvage:type_name -> seam.backup.v1.Salvage
-	6, // 2: seam.backup.v1.Manifest.system:type_name -> seam.v1.SystemRecord
+	7, // 2: seam.backup.v1.Manifest.system:type_name -> seam.v1.SystemRecord
 	3, // 3: seam.backup.v1.Span.chunks:type_name -> seam.backup.v1.Extent
-	7, // 4: seam.backup.v1.Chunk.versions:type_name -> seam.v1.Item
-	8, // 5: seam.backup.v1.Chunk.records:type_name -> seam.v1.RequestRecord
+	8, // 4: seam.backup.v1.Chunk.versions:type_name -> seam.v1.Item
+	9, // 5: seam.backup.v1.Chunk.records:type_name -> seam.v1.RequestRecord
 	2, // 6: seam.backup.v1.Index.spans:type_name -> seam.backup.v1.Span
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
@@ -569,7 +685,7 @@ func file_internal_storage_backup_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_backup_backup_proto_rawDesc), len(file_internal_storage_backup_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,7 +44,7 @@ func writeSample(t *testing.T, b Bucket, value string) {
 	})
 	must(t, err)
 	spans = append(spans, &Span{Start: []byte("x")})
-	must(t, WriteManifest(t.Context(), b, &Manifest{Number: 1, Cluster: "old", Spans: spans, Salvage: &Salvage{Report: []byte("{}")}}))
+	must(t, WriteManifest(t.Context(), b, &Manifest{Cluster: "old", Spans: spans, Salvage: &Salvage{Report: []byte("{}")}}))
 }
 
 const sample = `old {}
@@ -104,7 +104,7 @@ func TestAnyChangeToAFileIsFound(t *testing.T) {
 	b := folder{vfs.Default, dir}
 	writeSample(t, b, "one")
 	writeSample(t, folder{vfs.Default, other}, "two")
-	for _, name := range []string{"data", "manifest-000001"} {
+	for _, name := range []string{"data", "manifest-salvage"} {
 		path := filepath.Join(dir, name)
 		sound, err := os.ReadFile(path)
 		must(t, err)
@@ -149,7 +149,7 @@ func TestNothingIsReplacedOrLeftHalfWritten(t *testing.T) {
 		if _, err := WriteFile(t.Context(), b, "data", func(*Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {
 			t.Fatal(err)
 		}
-		if err := WriteManifest(t.Context(), b, &Manifest{Number: 1, Cluster: "new", Spans: []*Span{{}}}); !errors.Is(err, fs.ErrExist) {
+		if err := WriteManifest(t.Context(), b, &Manifest{Cluster: "new", Spans: []*Span{{}}, Salvage: &Salvage{}}); !errors.Is(err, fs.ErrExist) {
 			t.Fatal(err)
 		}
 		if _, err := WriteFile(t.Context(), b, "failed", func(*Writer) error { return fs.ErrClosed }); !errors.Is(err, fs.ErrClosed) {
@@ -158,7 +158,7 @@ func TestNothingIsReplacedOrLeftHalfWritten(t *testing.T) {
 		if _, err := ReadIndex(t.Context(), b, "failed"); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatal(err)
 		}
-		if names, _ := b.List(t.Context()); len(names) != 2 {
+		if names, _ := b.List(t.Context(), ""); len(names) != 2 {
 			t.Fatal(names)
 		}
 		wantSample(t, b)
@@ -216,7 +216,7 @@ func TestWhatCouldNotBeRestoredIsNotWritten(t *testing.T) {
 		"none": nil, "gap": {{End: a}, {Start: b}}, "overlap": {{End: b}, {Start: a}}, "no start": {{Start: a}}, "no end": {{End: a}},
 		"twice": {{}, {}}, "elsewhere": {{File: "../data"}},
 	} {
-		if WriteManifest(t.Context(), InMemory(), &Manifest{Number: 1, Cluster: "old", Spans: spans}) == nil {
+		if WriteManifest(t.Context(), InMemory(), &Manifest{Cluster: "old", Spans: spans, Salvage: &Salvage{}}) == nil {
 			t.Error(name)
 		}
 	}

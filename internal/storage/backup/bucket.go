@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,32 +23,16 @@ type Bucket interface {
 	ReadAt(ctx context.Context, name string, p []byte, offset int64) error
 	Size(ctx context.Context, name string) (int64, error)
 	Delete(ctx context.Context, name string) error
-	// List returns the names of the files, in any order.
-	List(ctx context.Context) ([]string, error)
+	// List returns the names that begin with a prefix, in any order.
+	List(ctx context.Context, prefix string) ([]string, error)
 }
 
-// Open returns the bucket at a location, which is a folder's absolute path. It touches nothing yet.
-func Open(location string) (Bucket, error) {
-	if scheme, _, ok := strings.Cut(location, "://"); ok {
-		return nil, fmt.Errorf("%s:// is not supported: name a folder that every node can reach", scheme)
+// Open returns the bucket in a folder, by its absolute path. It touches nothing yet.
+func Open(dir string) (Bucket, error) {
+	if !filepath.IsAbs(dir) {
+		return nil, fmt.Errorf("%q is no absolute path", dir)
 	}
-	if !filepath.IsAbs(location) {
-		return nil, fmt.Errorf("%q is no absolute path", location)
-	}
-	return folder{vfs.Default, filepath.Clean(location)}, nil
-}
-
-// Locate turns what a user typed into a location that means the same to every process.
-func Locate(typed string) (string, error) {
-	switch typed = strings.TrimPrefix(typed, "file://"); {
-	case typed == "":
-		return "", errors.New("the folder's name is empty")
-	case strings.HasPrefix(typed, "~"):
-		return "", fmt.Errorf("the shell has not expanded %q: write the whole path", typed)
-	case strings.Contains(typed, "://"):
-		return typed, nil
-	}
-	return filepath.Abs(typed)
+	return folder{vfs.Default, filepath.Clean(dir)}, nil
 }
 
 // InMemory returns an empty bucket that uses no disk.
@@ -61,6 +46,9 @@ type folder struct {
 // partialSuffix ends the name of a file that is being written. One is left behind if its writer is killed.
 const partialSuffix = ".partial"
 
+// writeOutBytes has a file go to its disk as it grows. A node's log may share that, and would wait behind one large sync.
+const writeOutBytes = 512 << 10
+
 func (f folder) path(name string) string { return f.disk.PathJoin(f.dir, name) }
 
 func (f folder) Create(_ context.Context, name string, write func(io.Writer) error) error {
@@ -72,13 +60,17 @@ func (f folder) Create(_ context.Context, name string, write func(io.Writer) err
 	if err != nil {
 		return err
 	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeOutBytes})
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = f.disk.Link(partial, f.path(name)) // unlike a rename, it replaces nothing
 	}
-	return errors.Join(err, f.disk.Remove(partial), f.sync(f.dir))
+	if err = errors.Join(err, f.disk.Remove(partial)); err != nil {
+		return err
+	}
+	return f.sync(f.dir)
 }
 
 // make creates a folder and those above it, durably.
@@ -126,4 +118,7 @@ func (f folder) Size(_ context.Context, name string) (int64, error) {
 
 func (f folder) Delete(_ context.Context, name string) error { return f.disk.Remove(f.path(name)) }
 
-func (f folder) List(context.Context) ([]string, error) { return f.disk.List(f.dir) }
+func (f folder) List(_ context.Context, prefix string) ([]string, error) {
+	names, err := f.disk.List(f.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
+}

@@ -13,7 +13,9 @@ var errNoSpan = errors.New("no span has begun")
 // checker holds a span's entries to the format, as they are written and as they are read.
 type checker struct {
 	span *Span
-	last []byte
+	// These are of the last version.
+	last     []byte
+	modified int64
 }
 
 func (c *checker) chunk(chunk *Chunk) error {
@@ -34,15 +36,16 @@ func (c *checker) version(v *seampb.Item) error {
 	if err := c.within(v.Key); err != nil {
 		return err
 	}
-	switch {
-	case !v.Loadable():
+	ofChanges := c.span.Since != 0
+	switch order := bytes.Compare(v.Key, c.last); {
+	case !v.Loadable() && !(ofChanges && v.Deleted()):
 		return fmt.Errorf("the version of %q is none that a write could leave", v.Key)
-	case v.Modified > c.span.Timestamp:
-		return fmt.Errorf("the version of %q is later than its span", v.Key)
-	case bytes.Compare(v.Key, c.last) <= 0:
+	case v.Modified > c.span.Timestamp || v.Modified <= c.span.Since:
+		return fmt.Errorf("the version of %q is not of its span's time", v.Key)
+	case order < 0, order == 0 && !(ofChanges && v.Modified < c.modified):
 		return fmt.Errorf("the key %q follows %q", v.Key, c.last)
 	}
-	c.last = append(c.last[:0], v.Key...)
+	c.last, c.modified = append(c.last[:0], v.Key...), v.Modified
 	return nil
 }
 

@@ -5,6 +5,7 @@
 // None changes once it has its name. A manifest is written last, and has the checksum of
 // every chunk of data, so no byte is believed that its writer did not mean.
 //
+// A place holds one salvage, or one cluster's timeline of full backups and of the changes between them.
 // With a bucket in memory, nothing here uses a clock, a goroutine or randomness that shows.
 package backup
 

@@ -15,24 +15,12 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-const (
-	manifestPattern  = "manifest-%06d"
-	maxManifestBytes = 1 << 30
-)
+const maxManifestBytes = 1 << 30
 
-// noManifest is the error for a place without one.
-type noManifest struct{ files int }
+// Name returns the one that the manifest has in its place.
+func (m *Manifest) Name() Name { return Name{m.Since, m.Timestamp} }
 
-func (noManifest) Unwrap() error { return fs.ErrNotExist }
-
-func (e noManifest) Error() string {
-	if e.files == 0 {
-		return "it holds no files"
-	}
-	return "it has no manifest: it is no backup, or the command that writes it has not finished"
-}
-
-// WriteManifest completes a backup. It puts the spans in order. If the number is taken, the error wraps fs.ErrExist.
+// WriteManifest completes a backup. It puts the spans in order. If its name is taken, the error wraps fs.ErrExist.
 func WriteManifest(ctx context.Context, b Bucket, m *Manifest) error {
 	slices.SortFunc(m.Spans, func(x, y *Span) int { return bytes.Compare(x.Start, y.Start) })
 	if err := m.validate(); err != nil {
@@ -42,38 +30,33 @@ func WriteManifest(ctx context.Context, b Bucket, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	return b.Create(ctx, fmt.Sprintf(manifestPattern, m.Number), func(w io.Writer) error {
+	return b.Create(ctx, m.Name().File(), func(w io.Writer) error {
 		_, err := w.Write(encoded)
 		return err
 	})
 }
 
-// ReadManifest returns the manifest with the highest number. If there is none, the error wraps fs.ErrNotExist.
+// ReadManifest returns a place's latest. If there is none, the error wraps fs.ErrNotExist.
 func ReadManifest(ctx context.Context, b Bucket) (*Manifest, error) {
-	names, err := b.List(ctx)
+	t, err := ReadTimeline(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	var latest uint64
-	for _, name := range names {
-		var n uint64
-		if _, err := fmt.Sscanf(name, "manifest-%d", &n); err == nil && name == fmt.Sprintf(manifestPattern, n) {
-			latest = max(latest, n)
-		}
-	}
-	if latest == 0 {
-		return nil, noManifest{len(names)}
-	}
-	return readManifest(ctx, b, latest)
+	return ReadNamed(ctx, b, t.Latest())
 }
 
-func readManifest(ctx context.Context, b Bucket, number uint64) (*Manifest, error) {
-	name := fmt.Sprintf(manifestPattern, number)
+func readAll(ctx context.Context, b Bucket, name string) ([]byte, error) {
 	size, err := b.Size(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := read(ctx, b, name, 0, min(size, maxManifestBytes))
+	return read(ctx, b, name, 0, min(size, maxManifestBytes))
+}
+
+// ReadNamed returns one manifest.
+func ReadNamed(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
+	name := n.File()
+	encoded, err := readAll(ctx, b, name)
 	if err != nil {
 		return nil, err
 	}
@@ -81,8 +64,8 @@ func readManifest(ctx context.Context, b Bucket, number uint64) (*Manifest, erro
 	if err := decode(name, manifestMagic, encoded, m); err != nil {
 		return nil, err
 	}
-	if m.Number != number {
-		return nil, damaged(name, "it was written as number %d", m.Number)
+	if m.Name() != n {
+		return nil, damaged(name, "it was written as %s", m.Name().File())
 	}
 	if err := m.validate(); err != nil {
 		return nil, damaged(name, "%v", err)
@@ -91,13 +74,16 @@ func readManifest(ctx context.Context, b Bucket, number uint64) (*Manifest, erro
 }
 
 func (m *Manifest) validate() error {
-	if m.Number == 0 || m.Cluster == "" || len(m.Spans) == 0 {
-		return errors.New("a manifest needs a number, a cluster and spans")
+	if m.Cluster == "" || len(m.Spans) == 0 || m.Salvage == nil && m.Timestamp <= m.Since {
+		return errors.New("a manifest needs a cluster, a time and spans")
 	}
 	var next []byte
 	for i, s := range m.Spans {
 		if last := i == len(m.Spans)-1; !bytes.Equal(s.Start, next) || last != (len(s.End) == 0) {
 			return fmt.Errorf("the spans do not tile the keys at %v", s.Bounds())
+		}
+		if m.Salvage == nil && (Name{s.Since, s.Timestamp}) != m.Name() {
+			return fmt.Errorf("the span %v is of another time than its manifest", s.Bounds())
 		}
 		if err := s.validate(); err != nil {
 			return err
@@ -124,11 +110,22 @@ func plainName(name string) bool {
 	return fs.ValidPath(name) && name != "." && !strings.ContainsAny(name, `/\`)
 }
 
-// ID tells the backup from any other. It is never 0.
+// ID tells what an outline restores from anything else, whichever files hold that. It is never 0.
 func (m *Manifest) ID() uint64 {
+	if m.Salvage == nil {
+		return hashOf([]byte(m.Cluster)) ^ uint64(m.Timestamp)
+	}
 	encoded, _ := m.MarshalVT() // generated code has no way to fail
-	sum := sha256.Sum256(encoded)
-	return binary.BigEndian.Uint64(sum[:]) | 1
+	return hashOf(encoded)
+}
+
+// TimeIn undoes ID for one of a cluster's backups.
+func TimeIn(id uint64, cluster string) int64 { return int64(id ^ hashOf([]byte(cluster))) }
+
+// hashOf has the one bit set that no timestamp has.
+func hashOf(b []byte) uint64 {
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:]) | 1<<63
 }
 
 // Latest returns a time that no version and no threshold is after.
@@ -155,5 +152,5 @@ func (s *Span) PlainBytes() (n int64) {
 	for _, e := range s.Chunks {
 		n += int64(e.PlainLength)
 	}
-	return n
+	return n + s.Bytes
 }

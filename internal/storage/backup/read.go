@@ -24,7 +24,7 @@ func ReadSpan(ctx context.Context, b Bucket, s *Span, fn func(*Chunk) error) err
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		chunk, err := ReadChunk(ctx, b, s, i)
+		chunk, err := readChunk(ctx, b, s, i)
 		if err != nil {
 			return err
 		}
@@ -53,13 +53,8 @@ func Verify(ctx context.Context, b Bucket, s *Span) error {
 
 func discard(*Chunk) error { return nil }
 
-// ReadChunk returns one of a span's chunks, if it has the checksum that the span names.
-func ReadChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
-	if i >= len(s.GetChunks()) {
-		return nil, errors.New("the span has no such chunk")
-	} else if err := s.validate(); err != nil {
-		return nil, err
-	}
+// readChunk returns one of a span's chunks, if it has the checksum that the span names.
+func readChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
 	file, e := s.File, s.Chunks[i]
 	compressed, err := read(ctx, b, file, int64(e.Offset), int64(e.Length))
 	if err != nil {

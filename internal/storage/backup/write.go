@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -19,6 +20,8 @@ const (
 	// A chunk ends with the entry that takes it to chunkBytes, so none reaches maxChunkBytes.
 	chunkBytes    = 2 << 20
 	maxChunkBytes = 64 << 20
+	// Changes are spread thinly over the keys, and a restore reads a whole chunk for any of them.
+	changesChunkBytes = 256 << 10
 
 	// These are the numbers of Chunk's fields.
 	versionsField, recordsField = 1, 2
@@ -36,6 +39,8 @@ type Writer struct {
 	check             checker
 	offset            uint64
 	plain, compressed []byte
+	// These are the least and the greatest key in plain.
+	first, last []byte
 }
 
 // WriteFile creates a data file with the spans that fill gives it, and returns them as a manifest needs them.
@@ -61,12 +66,13 @@ func WriteFile(ctx context.Context, b Bucket, name string, fill func(*Writer) er
 	return w.index.Spans, nil
 }
 
-// Begin ends any span before, and starts one.
-func (w *Writer) Begin(s *Span) {
+// Begin ends any span before, and starts one. It returns the file's own, whose thresholds may still be raised and whose end lowered.
+func (w *Writer) Begin(s *Span) *Span {
 	w.flush()
 	s = s.CloneVT()
 	s.File, s.Chunks, s.Versions, s.Records = w.file, nil, 0, 0
 	w.index.Spans, w.check = append(w.index.Spans, s), checker{span: s}
+	return s
 }
 
 // Put adds a version to the span. Versions must come in the order of their keys.
@@ -84,9 +90,23 @@ func (w *Writer) PutRecord(r mvcc.Record) error {
 	if r.ID.Kind != mvcc.NamedRecord {
 		w.admit(errors.New("only the records of request IDs belong in a backup"))
 	}
-	if w.admit(w.check.record(&record)) {
+	return w.putRecord(&record)
+}
+
+func (w *Writer) putRecord(r *seampb.RequestRecord) error {
+	if w.admit(w.check.record(r)) {
 		w.check.span.Records++
-		w.append(recordsField, &record)
+		w.append(recordsField, r)
+	}
+	return w.err
+}
+
+func (w *Writer) putPage(page *seampb.Changes) error {
+	for _, v := range page.Versions {
+		_ = w.Put(v) // the error is kept
+	}
+	for _, r := range page.Records {
+		_ = w.putRecord(r)
 	}
 	return w.err
 }
@@ -100,16 +120,26 @@ func (w *Writer) admit(err error) bool {
 }
 
 type entry interface {
+	GetKey() []byte
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
 func (w *Writer) append(field protowire.Number, e entry) {
-	size := e.SizeVT()
+	key, size, full := e.GetKey(), e.SizeVT(), chunkBytes
+	if w.check.span.Since != 0 {
+		full = changesChunkBytes
+	}
+	if len(w.plain) == 0 || bytes.Compare(key, w.first) < 0 {
+		w.first = append(w.first[:0], key...)
+	}
+	if len(w.plain) == 0 || bytes.Compare(key, w.last) > 0 {
+		w.last = append(w.last[:0], key...)
+	}
 	w.plain = protowire.AppendVarint(protowire.AppendTag(w.plain, field, protowire.BytesType), uint64(size))
 	w.plain = append(w.plain, make([]byte, size)...)
 	_, err := e.MarshalToSizedBufferVT(w.plain)
-	if w.admit(err) && len(w.plain) >= chunkBytes {
+	if w.admit(err) && len(w.plain) >= full {
 		w.flush()
 	}
 }
@@ -120,7 +150,9 @@ func (w *Writer) flush() {
 	}
 	w.compressed = w.compressor.EncodeAll(w.plain, w.compressed[:0])
 	sum, s := sha256.Sum256(w.compressed), w.check.span
-	s.Chunks = append(s.Chunks, &Extent{Offset: w.offset, Length: uint32(len(w.compressed)), Sha256: sum[:], PlainLength: uint32(len(w.plain))})
+	s.Chunks = append(s.Chunks, &Extent{
+		Offset: w.offset, Length: uint32(len(w.compressed)), Sha256: sum[:], PlainLength: uint32(len(w.plain)), First: bytes.Clone(w.first), Last: bytes.Clone(w.last),
+	})
 	n, err := w.out.Write(w.compressed)
 	w.offset, w.plain = w.offset+uint64(n), w.plain[:0]
 	w.admit(err)

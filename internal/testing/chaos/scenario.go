@@ -92,6 +92,9 @@ var Scenarios = []Scenario{
 	{"salvage-old-disks", Manual, oneSize(salvageScript(twoOldDisks)), "the same with two old copies"},
 	{"salvage-twice", Manual, oneSize(salvageScript(twoOfFive, twoOfFive)), "the restored cluster loses a majority too"},
 
+	// Backups.
+	{"backup", Quick, backupScript, "a backup follows payments and archival while its owners fail; a restore equals a scan, and no repeat pays twice"},
+
 	// Threads that are held between two statements.
 	{"threads-gate", Manual, oneSize(threadsScript(gateAim)), "a storm that delays reads between their check and their data"},
 	{"threads-engine", Manual, oneSize(threadsScript(engineAim)), "a storm that delays the engine's cache, buffers and tables"},

@@ -108,6 +108,9 @@ type Log struct {
 
 // Cluster is a simulated cluster and its clients. It is for one goroutine.
 type Cluster struct {
+	// follower is set if a backup follows the storms.
+	follower *follower
+
 	// corrupted is set once replicas have been given a reason to disagree.
 	corrupted bool
 	// badDisk is the node whose disk the storms damage, if any.

@@ -11,7 +11,7 @@ const FirstMixedSeed = 6_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -34,6 +34,8 @@ func mixOf(seed uint64) mix {
 		return mix{pins: true, transactions: seed%2 == 1}
 	case seed/1e9 == FirstPolicySeed/1e9:
 		return policyMixes[seed%uint64(len(policyMixes))]
+	case seed/1e9 == FirstBackupSeed/1e9:
+		return mix{backup: true, transactions: seed%4 != 0, cold: seed%5 == 4}
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -45,7 +47,7 @@ func mixOf(seed uint64) mix {
 // configure changes a random configuration.
 func (m mix) configure(config Config) Config {
 	config.Transactions, config.Damage, config.Mistakes = m.transactions, m.damage, m.mistakes
-	if config.Pins = m.pins; m.damage || m.mistakes || m.pins {
+	if config.Pins = m.pins; m.damage || m.mistakes || m.pins || m.backup {
 		// One bad disk must not be a majority. Only news from outside can stop
 		// an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)

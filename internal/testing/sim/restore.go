@@ -47,7 +47,11 @@ func (c *Cluster) asAdmin() restore.Send {
 
 // restoreFrom is one run of "seam restore".
 func restoreFrom(bucket backup.Bucket, m *backup.Manifest, send restore.Send) error {
-	return restore.Run(context.Background(), restore.Config{Manifest: m, Send: send, Files: restore.Loader{Bucket: bucket, Backup: m.ID(), Send: send}})
+	image, err := backup.Find(context.Background(), bucket, m.Timestamp)
+	if err == nil {
+		_, err = restore.Run(context.Background(), restore.Config{Manifest: m, Send: send, Files: restore.Loader{Image: image, Backup: m.ID(), Send: send}})
+	}
+	return err
 }
 
 // restore loads the files into a new cluster while its nodes and the command fail, and opens it. The caller must check Err, and call Close.

@@ -24,7 +24,7 @@ type madeUpFiles struct {
 
 // makeUpFiles returns a salvage of the keys k00 to k99, as of a time. Every other span is doubtful.
 func makeUpFiles(t *testing.T, spans int, at int64) madeUpFiles {
-	f := madeUpFiles{backup.InMemory(), &backup.Manifest{Number: 1, Cluster: "old", Salvage: &backup.Salvage{}}, map[string]*seampb.Item{}}
+	f := madeUpFiles{backup.InMemory(), &backup.Manifest{Cluster: "old", Salvage: &backup.Salvage{}}, map[string]*seampb.Item{}}
 	each := 100 / spans
 	bound := func(i int) []byte {
 		if i%100 == 0 {
@@ -138,12 +138,16 @@ func TestDeletedKeysHideNothingThatIsRestored(t *testing.T) {
 
 func TestTwoBackupsAreNeverMixed(t *testing.T) {
 	c, f, other := emptyCluster(t), makeUpFiles(t, 2, epoch-1), makeUpFiles(t, 2, epoch-2)
-	stale := restore.Loader{Bucket: other.bucket, Backup: other.manifest.ID(), Send: c.asAdmin()}
-	err := c.restoreWith(f, func(r *seampb.Request) bool { return r.Write != nil }, func() {
+	image, err := backup.Find(t.Context(), other.bucket, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stale := restore.Loader{Image: image, Backup: other.manifest.ID(), Send: c.asAdmin()}
+	err = c.restoreWith(f, func(r *seampb.Request) bool { return r.Write != nil }, func() {
 		if err := c.restoreWith(other, nil, nil); !errors.Is(err, restore.ErrOtherBackup) {
 			t.Error("another restore got", err)
 		}
-		if stale.Load(t.Context(), other.manifest.Spans[0], 0) == nil {
+		if stale.Load(t.Context(), other.manifest.Spans[0].Bounds()) == nil {
 			t.Error("another backup was loaded")
 		}
 		if err := c.asAdmin().Open(t.Context(), 1); !errors.Is(err, restore.ErrUnfinished) {
@@ -164,7 +168,7 @@ func TestTwoBackupsAreNeverMixed(t *testing.T) {
 		}
 		return resp, err
 	}
-	if err := stale.Load(t.Context(), other.manifest.Spans[0], 0); err != nil || refused == 0 {
+	if err := stale.Load(t.Context(), other.manifest.Spans[0].Bounds()); err != nil || refused == 0 {
 		t.Errorf("%d loads were refused, and the loader got %v", refused, err)
 	}
 	c.requireItems(f.items)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
@@ -41,6 +42,9 @@ func Run(seed uint64, log Log) Result {
 	c.config.Pace = rough
 	c.Logf("%d nodes of %d workers, %+v, %+v", config.Nodes, config.Workers, config.Settings, rough)
 	backups := make(map[*identity]*disk.Disk)
+	if mix.backup {
+		c.follower = &follower{c: c, bucket: backup.InMemory()}
+	}
 	for storms := pick(c, 1, 1, 2); storms > 0 && c.err == nil; storms-- {
 		c.Pace = rough
 		s := newStorm(c, backups)
@@ -48,6 +52,9 @@ func Run(seed uint64, log Log) Result {
 			s.addBadDisk()
 		}
 		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
+	}
+	if c.err == nil && mix.backup {
+		c.follower.restore()
 	}
 	if c.err == nil && mix.policies && !config.Damage && c.chance(0.5) {
 		c.endureTwo()
@@ -64,7 +71,7 @@ func Run(seed uint64, log Log) Result {
 
 func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	defer c.catch()
-	if c.config.Pins { // history is kept for ten seconds at least
+	if c.config.Pins || c.follower != nil { // history is kept for ten seconds at least
 		length += 20 * time.Second
 	}
 	w := newWorkload(c)
@@ -78,7 +85,11 @@ func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	}
 	s.after(s.gap, s.blow)
 	s.after(time.Duration(c.rnd.Int64N(int64(length))), s.rehearse)
-	c.RunFor(length)
+	if c.follower != nil {
+		c.follower.follow(w, c.now+length)
+	} else {
+		c.RunFor(length)
+	}
 	w.stopped = true
 	if c.Judge(); c.err == nil {
 		s.end()

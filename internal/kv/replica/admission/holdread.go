@@ -32,6 +32,9 @@ func legOf(read *seampb.Read) *seampb.Leg {
 func avoidHolds(v *lifecycle.View, c *Call, at, now int64) (int64, bool) {
 	read := c.Request.Read
 	doubt := v.Holds.Doubt(legOf(read))
+	if read.Changes.GetRecords() {
+		doubt = v.Holds.Unstored()
+	}
 	switch {
 	case doubt == 0, read.Describe:
 		return at, true

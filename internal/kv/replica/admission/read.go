@@ -100,6 +100,8 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 		if read.Describe {
 			reading.Response.Replica = r.owner.Info(v)
 		}
+	case read.Shape == seampb.Read_CHANGES:
+		reading.pinned, err = r.env.Engine.PinChanges(eval.SpanOf(read).Intersect(v.Span), v.Tombstones, eval.PeriodOf(read))
 	default:
 		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span), v.Tombstones)
 	}
@@ -116,7 +118,7 @@ func (r *Reader) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.
 		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
-	case at < v.GCThreshold, !read.Confirmed && at < min(v.Closed(), now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
+	case read.Oldest() < v.GCThreshold, !read.Confirmed && at < min(v.Closed(), now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
 	case at > max(v.Closed(), now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
@@ -208,6 +210,9 @@ func (g *Reading) Finish() error {
 		return nil
 	}
 	defer g.pinned.Close()
+	if read := g.Call.Request.Read; read.Shape == seampb.Read_CHANGES {
+		return eval.Changes(g.pinned, g.View.Recall, read, g.Response)
+	}
 	return eval.Scan(g.pinned, g.View.Span, g.Response.Timestamp, g.Call.Request.Read, g.Response)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -36,8 +37,8 @@ type View struct {
 	Trusted bool
 	// Serving is set on a leader that has applied an entry of its own term.
 	Serving bool
-	// InDoubt is that of the range's data (R32).
-	InDoubt bool
+	// Recall is that of the range's data (R32).
+	Recall eval.Recall
 	// FrozenDurably is set once the freeze would survive a power cut.
 	FrozenDurably bool
 	// Unrecorded is set on a voter whose range has yet to record its incarnation (R19).

@@ -1,0 +1,39 @@
+package seampb
+
+import "slices"
+
+// To returns a place's job, or nil.
+func (all *BackupJobs) To(place string) *BackupJob {
+	if i := slices.IndexFunc(all.GetJobs(), func(j *BackupJob) bool { return j.To == place }); i >= 0 {
+		return all.Jobs[i]
+	}
+	return nil
+}
+
+// Active reports whether the job needs an owner.
+func (j *BackupJob) Active() bool {
+	return !j.Failed && (j.Follow || j.Wanted > j.Latest || j.WantedFull > j.LatestFull || j.Full != nil)
+}
+
+// BreakChain makes the job's next backup a full one.
+func (j *BackupJob) BreakChain() { j.Since, j.Parent, j.Changes = 0, "", nil }
+
+// Finish takes a round whose manifest is durable under a name.
+func (j *BackupJob) Finish(round *BackupRound, manifest string) {
+	if round == j.Changes {
+		j.Since, j.Changes, j.ChainLength, j.ChainBytes = round.Timestamp, nil, j.ChainLength+1, j.ChainBytes+round.Bytes
+	} else if j.Full, j.LatestFull, j.FullBytes = nil, round.Timestamp, round.Bytes; j.Since == 0 {
+		j.Since, j.ChainLength, j.ChainBytes = round.Timestamp, 0, 0
+	}
+	if j.Full == nil { // or the error may be that one's
+		j.Error = ""
+	}
+	if j.Latest, j.Takeovers = max(j.Latest, round.Timestamp), 0; j.Since == round.Timestamp {
+		j.Parent, j.LatestBytes = manifest, round.Bytes
+	}
+}
+
+// Rounds returns those that are under way.
+func (j *BackupJob) Rounds() []*BackupRound {
+	return slices.DeleteFunc([]*BackupRound{j.Full, j.Changes}, func(r *BackupRound) bool { return r == nil })
+}

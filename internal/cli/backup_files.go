@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
+)
+
+// placeCommand is a command that reads a backup's files itself, and so needs no cluster.
+func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup.Bucket, backup.Timeline) error) *cobra.Command {
+	s := new(session)
+	s.addFlags(cmd, 0)
+	for _, unused := range []string{"endpoints", "certs", "insecure", "timeout"} {
+		cobra.CheckErr(cmd.Flags().MarkHidden(unused))
+	}
+	cmd.Args = usageArgs
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s.out, s.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		name, err := place.Parse(args[0])
+		if err != nil {
+			return invalid(err)
+		}
+		var timeline backup.Timeline
+		bucket, err := place.Open(name)
+		if err == nil {
+			timeline, err = backup.ReadTimeline(cmd.Context(), bucket)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot read %s: %w", name, err)
+		}
+		return s.explain(cmd.Context(), run(cmd.Context(), s, bucket, timeline))
+	}
+	return cmd
+}
+
+// stretchJSON is some times that can all be restored.
+type stretchJSON struct {
+	From stamp `json:"from"`
+	To   stamp `json:"to"`
+	// Full has the times of its full backups.
+	Full []stamp `json:"full"`
+}
+
+func newBackupList() *cobra.Command {
+	return placeCommand(&cobra.Command{
+		Use:   "list PLACE",
+		Short: "List the times that a place can restore",
+	}, func(_ context.Context, s *session, _ backup.Bucket, timeline backup.Timeline) error {
+		list := []stretchJSON{}
+		if timeline.Latest() == (backup.Name{}) {
+			return s.print(list, "This is a salvage, which has no one time.")
+		}
+		for _, stretch := range timeline.Stretches() {
+			entry := stretchJSON{From: stamp(stretch.From), To: stamp(stretch.To)}
+			for _, n := range timeline {
+				if n.Full() && stretch.From <= n.Timestamp && n.Timestamp <= stretch.To {
+					entry.Full = append(entry.Full, stamp(n.Timestamp))
+				}
+			}
+			list = append(list, entry)
+		}
+		if s.json {
+			return printJSON(s.out, list)
+		}
+		t := newTable(s.out, "FROM", "TO", "FROM TIMESTAMP", "TO TIMESTAMP", "FULL BACKUPS")
+		for _, e := range list {
+			t.row(clockTime(int64(e.From)), clockTime(int64(e.To)), e.From, e.To, len(e.Full))
+		}
+		return t.Flush()
+	})
+}
+
+func newBackupVerify() *cobra.Command {
+	return placeCommand(&cobra.Command{
+		Use:   "verify PLACE",
+		Short: "Check every byte of a place's backups",
+	}, func(ctx context.Context, s *session, bucket backup.Bucket, timeline backup.Timeline) error {
+		all, err := backup.ListManifests(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		for _, n := range all {
+			if _, linked := timeline.Ending(n.Since); !linked && !n.Full() && !slices.ContainsFunc(all, func(o backup.Name) bool { return o.Timestamp == n.Since }) {
+				return fmt.Errorf("the manifest that ends at %d is missing, so %s cannot be restored", n.Since, n.File())
+			}
+		}
+		steps := s.steps()
+		defer steps.bar.clear()
+		for i, n := range timeline {
+			steps.update("checking", i, len(timeline))
+			if err := backup.Check(ctx, bucket, n); err != nil {
+				return err
+			}
+		}
+		steps.bar.clear()
+		result := map[string]any{"ok": true, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
+		return s.print(result, "Checked %s, with all their data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
+	})
+}
+
+func newBackupPrune() *cobra.Command {
+	var before moment
+	cmd := placeCommand(&cobra.Command{
+		Use:   "prune PLACE",
+		Short: "Delete the files that only older times need",
+		Long: `Delete the files that only a restore of a time before --before could need. The latest time
+always stays, and so does the full backup on which the oldest kept time rests. That is
+checked first. It is safe while a backup is being written.`,
+		Example: "  seam backup prune s3://backups/ledger --before -168h",
+	}, func(ctx context.Context, s *session, bucket backup.Bucket, _ backup.Timeline) error {
+		deleted, err := backup.Prune(ctx, bucket, before.resolve(time.Now().UnixNano()))
+		if err != nil {
+			return err
+		}
+		left, err := backup.ReadTimeline(ctx, bucket)
+		if err != nil {
+			return errors.Join(errors.New("the files were pruned"), err)
+		}
+		from := left[0].Timestamp
+		return s.print(map[string]any{"deleted": deleted, "from": stamp(from)}, "Deleted %s. The oldest time left is %d (%s).", plural(deleted, "file"), from, clockTime(from))
+	})
+	cmd.Flags().Var(&before, "before", "a timestamp, a time ago such as -168h, or an RFC 3339 time")
+	cobra.CheckErr(cmd.MarkFlagRequired("before"))
+	return cmd
+}

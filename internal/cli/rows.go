@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/ops/rows"
+)
+
+// filledJSON is the result of "seam import" and "seam restore --prefix".
+type filledJSON struct {
+	Written uint64 `json:"written"`
+	// Kept counts the rows whose keys had a value already.
+	Kept uint64 `json:"kept"`
+}
+
+// fill writes the rows that some source puts, and prints what became of them.
+func (s *session) fill(c *client.Client, overwrite bool, source func(*rows.Filler) error) error {
+	f, steps := &rows.Filler{Client: c, Overwrite: overwrite}, s.steps()
+	f.Progress = func() { steps.say(plural(f.Written+f.Kept, "row") + " so far") }
+	err := source(f)
+	err = cmp.Or(f.Flush(), err)
+	if steps.bar.clear(); err != nil && f.Written > 0 {
+		return fmt.Errorf("%w; %s had been written, and it is safe to run the command again", err, plural(f.Written, "key"))
+	} else if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Wrote %s.", plural(f.Written, "key"))
+	if f.Kept > 0 {
+		text += fmt.Sprintf(" Left %s that had a value already.", plural(f.Kept, "key"))
+	}
+	return s.printApplied(filledJSON{f.Written, f.Kept}, "%s", text)
+}
+
+func newImport() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Write the keys in a file of JSON lines",
+		Long: `Write the rows of a file, or of standard input if FILE is -. Each line is one object:
+
+  {"key":"acct/17","value":"250"}
+
+Give bytes that are not text as "key_base64" or "value_base64". Keys that have a value
+keep it, unless --overwrite is given. The rows are ordinary writes, and not atomic together.
+
+A bad row is named by its line. A file is checked before any of it is written. A pipe
+is written up to its first bad row.`,
+		Example: "  seam import accounts.jsonl\n  gunzip -c accounts.jsonl.gz | seam import -",
+	}
+	// --overwrite is off by default, for the reasons at rows.Filler (journal/backups.md).
+	overwrite := cmd.Flags().Bool("overwrite", false, "replace the values of keys that have one")
+	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
+		escaped, _ := cmd.Flags().GetBool("escaped")
+		name, in := cmd.Flags().Arg(0), os.Stdin
+		if name != "-" {
+			file, err := os.Open(name)
+			if err != nil {
+				return invalid(err)
+			}
+			defer file.Close()
+			in = file
+		}
+		if err := checkRows(in, escaped); err != nil {
+			return invalid(fmt.Errorf("%s: %w; nothing was written", in.Name(), err))
+		} else if err := connect(ctx, c); err != nil {
+			return err
+		}
+		return s.fill(c, *overwrite, func(f *rows.Filler) error {
+			err := rows.Read(in, escaped, func(key, value []byte) error { return f.Put(ctx, key, value) })
+			if _, bad := errors.AsType[rows.BadRow](err); bad {
+				return invalid(fmt.Errorf("%s: %w", in.Name(), err))
+			}
+			return err
+		})
+	})
+	cmd.Flags().Lookup("escaped").Usage = `read \xNN in the rows as a byte, as "seam scan --json" writes it`
+	cmd.ValidArgsFunction = nil
+	return cmd
+}
+
+// checkRows reads a file through and goes back, unless it is a pipe or a terminal.
+func checkRows(in *os.File, escaped bool) error {
+	start, err := in.Seek(0, io.SeekCurrent)
+	if err != nil || isTerminal(in) {
+		return nil
+	}
+	if err := rows.Read(in, escaped, func(_, _ []byte) error { return nil }); err != nil {
+		return err
+	}
+	_, err = in.Seek(start, io.SeekStart)
+	return err
+}
+
+func newExport() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export START END",
+		Short: "Print the keys from START up to END as JSON lines, as one snapshot",
+		Long: `Print the keys from START up to but not including END, as "seam import" reads them. An
+empty START or END is that end of the keyspace. They are one snapshot, which has every
+write that was acknowledged before the command began. It holds no request IDs.
+
+An export that may take longer than history.keep needs a pin.`,
+		Example: "  seam export --prefix acct/ > accounts.jsonl\n  seam export '' '' --at $(seam pin create export --ttl 2h) | gzip > all.jsonl.gz",
+	}
+	at := addAtFlag(cmd)
+	var bounds spanArgs
+	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		span, out := bounds.span(args), bufio.NewWriterSize(s.out, 256<<10)
+		for item, err := range c.Iterate(ctx, span.Start, span.End, append(at.options(c), client.Snapshot())...) {
+			if errors.Is(err, client.ErrTooOld) {
+				err = fmt.Errorf(`%w; "seam pin create" keeps a snapshot for longer`, err)
+			}
+			if err == nil {
+				_, err = out.Write(rows.Append(out.AvailableBuffer(), item))
+			}
+			if err != nil {
+				return fmt.Errorf("the export is incomplete: %w", err)
+			}
+		}
+		return out.Flush()
+	}))
+}

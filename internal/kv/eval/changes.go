@@ -1,0 +1,88 @@
+package eval
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// The changes of a span are read from its history, through the gate (R48). A reader keeps only a key and
+// two timestamps, so splits, merges, snapshots and elections mean no more to it than to a scan.
+
+// Recall is how far back a range remembers request IDs. See State.
+type Recall struct{ RequestThreshold, CallThreshold, DatedThreshold, Doubt int64 }
+
+// Recall returns the range's.
+func (s *State) Recall() Recall {
+	return Recall{s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt}
+}
+
+// PeriodOf returns the times that a read of CHANGES asks for.
+func PeriodOf(read *seampb.Read) mvcc.Period {
+	return mvcc.Period{Since: read.Changes.Since, Through: read.Timestamp}
+}
+
+// Changes answers a read of CHANGES with one page. The view is from mvcc.Engine.PinChanges.
+func Changes(v *mvcc.View, recall Recall, read *seampb.Read, out *seampb.Response) error {
+	p := changesPage{period: PeriodOf(read), room: roomFor(read), Changes: &seampb.Changes{
+		RequestThreshold: recall.RequestThreshold, CallThreshold: recall.CallThreshold, DatedThreshold: recall.DatedThreshold, Doubt: recall.Doubt,
+	}}
+	next, progress, err := v.Changes(p.period, read.Changes.Progress, read.Changes.Records, &p)
+	if p.More = progress != nil || keys.CompareEnds(next, read.End) < 0; p.More {
+		p.Next, p.Progress = bytes.Clone(next), progress
+	}
+	out.Changes = p.Changes
+	return cmp.Or(err, p.err)
+}
+
+type changesPage struct {
+	*seampb.Changes
+	period mvcc.Period
+	room   int
+	kept   itemArena
+	err    error
+}
+
+func (p *changesPage) Full() bool { return p.room <= 0 }
+
+func (p *changesPage) Version(key []byte, v mvcc.Version) {
+	p.Versions = append(p.Versions, p.kept.clone(&seampb.Item{Key: key, Value: v.Value, Modified: v.Timestamp, Created: v.Created, Version: v.Count}))
+	p.room -= len(key) + len(v.Value) + itemOverhead
+}
+
+// Record goes by when the request committed. Its stamp can be later, and a copy
+// that was cut by that would have a payment without the record that keeps it from being made again.
+func (p *changesPage) Record(r mvcc.Record) {
+	committed, err := committedAt(r)
+	if p.err = cmp.Or(p.err, err); r.Timestamp <= p.RequestThreshold || committed > p.period.Through || committed != 0 && committed <= p.period.Since {
+		return
+	}
+	p.Records = append(p.Records, &seampb.RequestRecord{
+		Key: p.kept.copy(r.Key), Id: p.kept.copy(r.ID.ID[:]), Timestamp: r.Timestamp, Data: p.kept.copy(r.Data), Committed: committed,
+	})
+	p.room -= len(r.Key) + len(r.ID.ID) + len(r.Data) + itemOverhead
+}
+
+// committedAt returns 0 for a record that vouches for no write, and so does no harm by being known too early.
+func committedAt(r mvcc.Record) (int64, error) {
+	if len(r.Data) == 1 && r.Data[0] == unknownFormat {
+		return 0, nil
+	}
+	status, err := statusIn(r.Data, r.ID == TransactionRecordID)
+	return status.GetTimestamp(), err
+}
+
+func validateChanges(r *seampb.Read) *seampb.Error {
+	switch q := r.Changes; {
+	case q == nil || r.Shape != seampb.Read_CHANGES || r.Mode != seampb.Read_AT || r.Relay || r.Fix != nil || r.IfUnchanged:
+		return invalid("a read of changes has their shape, a query and a timestamp, and no other option")
+	case q.Since < 0 || q.Since > r.Timestamp || r.Timestamp > maxBorn:
+		return invalid("the changes since %d and through %d are those of no period", q.Since, r.Timestamp)
+	case q.Progress != nil && (q.Progress.Before <= 0 || len(q.Progress.Record) != 0 && len(q.Progress.Record) != seampb.RecordIDSize):
+		return invalid("the progress is none that a page has given")
+	}
+	return validateSpan(r.Key, r.End)
+}

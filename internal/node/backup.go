@@ -1,0 +1,53 @@
+package node
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/node/backupapi"
+	"github.com/seamkv/seam/internal/ops/admin"
+)
+
+// serveBackups has the node take its part in backup jobs.
+func (n *Node) serveBackups() {
+	others := admin.New(nil, n.clientTLS())
+	n.backups = backupapi.New(backupapi.Config{
+		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID,
+		Directory: n.directory, Nodes: n.addresses, Connect: others.Conn, Logger: n.cfg.Logger,
+	})
+	seampb.RegisterBackupsServer(n.server.ForAdmins(), n.backups)
+	backupapi.RegisterCopierServer(n.server.ForNodes(), n.backups)
+	n.wg.Go(func() {
+		defer others.Close()
+		n.backups.Run(n.ctx)
+	})
+}
+
+func (n *Node) clusterID() string {
+	if in := n.instance.Load(); in != nil {
+		return in.members().ClusterID()
+	}
+	return ""
+}
+
+func (s scrape) backups(n *Node, jobs []*seampb.BackupJob) {
+	var latest int64
+	var age, lag time.Duration
+	failing, now := 0, n.server.Now()
+	for _, j := range jobs {
+		if latest = max(latest, j.Latest); j.Follow && j.Latest != 0 {
+			lag = max(lag, time.Duration(now-j.Latest))
+		}
+		if j.Error != "" {
+			failing++
+		}
+	}
+	if latest != 0 {
+		age = time.Duration(now - latest)
+	}
+	s.flag("backup_exists", "Whether the cluster knows of a backup of itself.", latest != 0)
+	s.gauge("backup_age_seconds", "How old the latest time is that some backup can restore, or 0 if there is none.", age.Seconds())
+	s.gauge("backup_follow_lag_seconds", "The same for the following backup that is furthest behind.", lag.Seconds())
+	s.gauge("backups_failing", "Backup jobs whose last attempt failed.", float64(failing))
+	s.counter("backup_read_bytes_total", "Bytes that this node has read for backups.", n.backups.Copied())
+}

@@ -1,0 +1,179 @@
+package backupapi
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+const (
+	beatEvery = 800 * time.Millisecond
+	// retryAfter follows a round that has failed.
+	retryAfter = time.Second
+	maxError   = 300
+)
+
+var errDeposed = errors.New("the job has another owner, or has ended")
+
+// An owner runs the rounds that its job's record names, and writes what becomes of them there.
+type owner struct {
+	*Service
+	to    string
+	epoch uint64
+	// rounds are running, or have ended and are yet to be recorded.
+	rounds map[backup.Name]*round
+	ended  chan struct{}
+	audit  auditTrail
+}
+
+// own takes a job, unless its record has changed since it was seen, and returns once it has nothing more to do.
+func (s *Service) own(ctx context.Context, seen *seampb.BackupJob) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	o := &owner{Service: s, to: seen.To, epoch: rand.Uint64() | 1, rounds: map[backup.Name]*round{}, ended: make(chan struct{}, 1)}
+	for ctx.Err() == nil {
+		switch j, err := o.beat(ctx, seen); {
+		case errors.Is(err, errDeposed), err == nil && !j.Active():
+			return
+		case err == nil:
+			o.follow(ctx, j)
+		}
+		select {
+		case <-ctx.Done():
+		case <-o.ended:
+		case <-time.After(beatEvery):
+		}
+	}
+}
+
+// beat changes the record once. Whatever it does there it may do again, since an update that gets no answer may have been made.
+func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.BackupJob, _ error) {
+	st, err := o.cfg.Store()
+	if err != nil {
+		return nil, err
+	}
+	beat, reports := rand.Uint64(), map[backup.Name]report{}
+	for name, r := range o.rounds {
+		reports[name] = r.report()
+	}
+	err = o.cfg.System.Update(ctx, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		now, sure := st.Time()
+		switch j = c.Backup(o.to); {
+		case j.GetBeat() == beat:
+			return nil, nil
+		case j == nil || !j.Active() || j.Epoch != o.epoch && (j.Epoch != seen.Epoch || j.Beat != seen.Beat):
+			return nil, errDeposed
+		case !sure:
+			return nil, errors.New("the node is unsure of the time")
+		case j.Epoch != o.epoch && j.Owner != "":
+			j.Takeovers++
+		}
+		j.Owner, j.Epoch, j.Beat = o.cfg.Addr, o.epoch, beat
+		for _, r := range j.Rounds() {
+			if rep, ok := reports[nameOf(j, r)]; ok {
+				rep.record(j, r, now)
+			}
+		}
+		if j.Active() {
+			c.Schedule(j, now)
+		}
+		return c.PutBackup(j, now)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for name, rep := range reports {
+		if rep.ended {
+			delete(o.rounds, name)
+		}
+	}
+	return j, nil
+}
+
+func nameOf(j *seampb.BackupJob, r *seampb.BackupRound) backup.Name {
+	if r == j.Full {
+		return backup.Name{Timestamp: r.Timestamp}
+	}
+	return backup.Name{Since: j.Since, Timestamp: r.Timestamp}
+}
+
+// follow starts the rounds that the record names, and stops any others.
+func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
+	named := map[backup.Name]*round{}
+	for _, recorded := range j.Rounds() {
+		name := nameOf(j, recorded)
+		if named[name] = o.rounds[name]; named[name] == nil {
+			named[name] = o.start(ctx, name, j.Parent)
+		}
+	}
+	for name, r := range o.rounds {
+		if named[name] == nil {
+			r.cancel()
+		}
+	}
+	o.rounds = named
+}
+
+func (o *owner) start(ctx context.Context, name backup.Name, parent string) *round {
+	ctx, cancel := context.WithCancel(ctx)
+	r := &round{Service: o.Service, to: o.to, name: name, parent: parent, audit: &o.audit, cancel: cancel, busy: map[string]int{}}
+	go func() { // nothing waits for it, as its place may hang
+		defer cancel()
+		err := classify(r.run(ctx))
+		if err != nil && ctx.Err() == nil {
+			o.cfg.Logger.Warn("a backup has failed", "to", o.to, "err", status.Convert(err).Message())
+			sleep.For(ctx, retryAfter)
+		} else if err == nil && name.Full() {
+			o.cfg.Logger.Info("wrote a full backup", "to", o.to, "timestamp", name.Timestamp)
+		}
+		r.end(err)
+		select {
+		case o.ended <- struct{}{}:
+		default:
+		}
+	}()
+	return r
+}
+
+// A report is how far a round has got.
+type report struct {
+	done, total uint32
+	bytes       int64
+	ended       bool
+	err         error
+}
+
+func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) {
+	if rep.err == nil && (rep.ended || rep.bytes > r.Bytes || rep.done > r.Done) {
+		j.Progressed = now
+	}
+	if rep.total > 0 {
+		r.Done, r.Total, r.Bytes = rep.done, rep.total, rep.bytes
+	}
+	switch code := status.Code(rep.err); {
+	case !rep.ended:
+	case rep.err == nil:
+		j.Finish(r, nameOf(j, r).File())
+	case code == codes.OutOfRange && r == j.Full:
+		j.Full = nil
+	case code == codes.OutOfRange:
+		j.BreakChain()
+	default:
+		text := status.Convert(rep.err).Message()
+		j.Error = strings.ToValidUTF8(text[:min(len(text), maxError)], "")
+		// A job that follows outwaits any trouble, once it has shown that it can work at all.
+		if j.Failed = code == codes.FailedPrecondition && (!j.Follow || j.LatestFull == 0); j.Failed {
+			j.Follow = false
+		}
+	}
+}

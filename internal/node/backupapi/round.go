@@ -1,0 +1,263 @@
+package backupapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/hedge"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
+)
+
+const (
+	tasksPerNode = 2
+	// Changes are few, so a task takes those of many ranges, wherever they are. That makes few files.
+	rangesPerTask, leastTasks = 256, 16
+	// nodesPerTask are asked in turn, before the round fails.
+	nodesPerTask = 3
+	// taskWithin ends the wait for all of them.
+	taskWithin = 5 * time.Minute
+)
+
+// A round writes one manifest. The files in the place are its checkpoint.
+type round struct {
+	*Service
+	to     string
+	name   backup.Name
+	parent string
+	audit  *auditTrail
+	cancel func()
+	bucket backup.Bucket
+
+	mu    sync.Mutex
+	state report
+	spans []*backup.Span
+	// busy counts the calls that each node has yet to answer.
+	busy map[string]int
+}
+
+func (r *round) report() report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+func (r *round) end(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state.ended, r.state.err = true, err
+}
+
+func (r *round) add(spans []*backup.Span, done, total int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spans, r.state.done, r.state.total = append(r.spans, spans...), r.state.done+uint32(done), r.state.total+uint32(total)
+	for _, s := range spans {
+		r.state.bytes += s.PlainBytes()
+	}
+}
+
+func (r *round) run(ctx context.Context) (err error) {
+	if r.bucket, err = place.Open(r.to); err != nil {
+		return err
+	}
+	if err := r.checkPlace(ctx); err != nil {
+		return err
+	}
+	var copied []*backup.Span
+	if tempoOf(r.name).paced { // any other is sooner done again than looked for
+		if copied, err = backup.Copied(ctx, r.bucket, r.name); err != nil {
+			return err
+		}
+	}
+	// Each idle range needs an entry in its log. They get those side by side here, and not in turn from the tasks.
+	if err := r.cfg.Cluster.ReadBounds(ctx, r.name.Timestamp); err != nil {
+		return err
+	}
+	nodes := len(r.cfg.Nodes())
+	tasks := r.divide(backup.Gaps(copied), nodes)
+	r.add(copied, len(copied), len(copied)+len(tasks))
+	rand.Shuffle(len(tasks), func(i, j int) { tasks[i], tasks[j] = tasks[j], tasks[i] }) // neighbors share their nodes
+	g, tasksCtx := errgroup.WithContext(ctx)
+	g.SetLimit(tasksPerNode * max(nodes, 1))
+	for _, task := range tasks {
+		g.Go(func() error { return r.copy(tasksCtx, task) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return r.finish(ctx)
+}
+
+// checkPlace requires the manifest that changes are added to, and claims the place for a full backup.
+func (r *round) checkPlace(ctx context.Context) error {
+	if r.name.Full() {
+		return backup.Claim(ctx, r.bucket, r.cfg.ClusterID())
+	}
+	_, err := r.bucket.Size(ctx, r.parent)
+	if errors.Is(err, fs.ErrNotExist) {
+		r.cfg.Logger.Warn("a backup's last manifest is missing, so the next backup is a full one", "to", r.to)
+		return status.Error(codes.OutOfRange, err.Error())
+	}
+	return err
+}
+
+// divide cuts spans at the bounds of ranges, as far as the node has heard of them.
+func (r *round) divide(spans []keys.Span, nodes int) (tasks []keys.Span) {
+	for _, span := range spans {
+		routes, each := r.cfg.Directory.Span(span, 0), 1
+		if !r.name.Full() {
+			each = min(1+len(routes)/max(min(nodes, leastTasks), 1), rangesPerTask)
+		}
+		for i := each; i < len(routes); i += each {
+			if cut := routes[i].Range.Start; span.Contains(cut) && !bytes.Equal(cut, span.Start) {
+				tasks, span.Start = append(tasks, keys.Span{Start: span.Start, End: cut}), cut
+			}
+		}
+		tasks = append(tasks, span)
+	}
+	return tasks
+}
+
+// copy has a span written, one file after another.
+func (r *round) copy(ctx context.Context, span keys.Span) error {
+	for ctx.Err() == nil {
+		spans, err := r.copySome(ctx, span)
+		if err != nil {
+			return err
+		}
+		if span.Start = spans[len(spans)-1].End; bytes.Equal(span.Start, span.End) {
+			r.add(spans, 1, 0)
+			return nil
+		}
+		r.add(spans, 1, 1)
+	}
+	return ctx.Err()
+}
+
+func (r *round) copySome(ctx context.Context, span keys.Span) ([]*backup.Span, error) {
+	ctx, cancel := context.WithTimeout(ctx, taskWithin)
+	defer cancel()
+	req := &CopyRequest{Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End}
+	asked, writers := map[string]bool{}, sync.Map{}
+	resp, failures := hedge.First(ctx, nodesPerTask, tempoOf(r.name).hedge, func(ctx context.Context, _ int) (*CopyResponse, error) {
+		addr := r.choose(span.Start, asked)
+		defer r.release(addr)
+		resp, err := r.ask(ctx, addr, req)
+		writers.Store(resp, addr)
+		return resp, err
+	})
+	if len(failures) > 0 {
+		return nil, slices.MaxFunc(failures, func(a, b error) int { return cmp.Compare(weight[status.Code(a)], weight[status.Code(b)]) })
+	}
+	if file := resp.Spans[0].File; file != "" {
+		if _, err := r.bucket.Size(ctx, file); errors.Is(err, fs.ErrNotExist) {
+			writer, _ := writers.Load(resp)
+			return nil, fmt.Errorf("%s does not see the file that %s has written, so they do not share the place", r.cfg.Addr, writer)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return resp.Spans, nil
+}
+
+// weight says which of several nodes' failures tells the most.
+var weight = map[codes.Code]int{codes.FailedPrecondition: 1, codes.OutOfRange: 2}
+
+func (r *round) ask(ctx context.Context, addr string, req *CopyRequest) (resp *CopyResponse, _ error) {
+	conn, err := r.cfg.Connect(addr)
+	if err == nil {
+		resp, err = NewCopierClient(conn).Copy(ctx, req)
+	}
+	if err != nil {
+		return nil, status.Errorf(status.Code(err), "%s: %s", addr, status.Convert(err).Message())
+	}
+	return resp, nil
+}
+
+// choose prefers a node that is live and has not been asked, then one with a replica of a key, and then the least busy.
+func (r *round) choose(key []byte, asked map[string]bool) string {
+	members := r.cfg.Directory.Lookup(key).GetRange().GetMembers()
+	nodes := append(r.cfg.Nodes(), &seampb.Address{Addr: r.cfg.Addr})
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	cost := func(n *seampb.Address) int {
+		const far, doubtful = 1 << 20, 1 << 21
+		switch {
+		case asked[n.Addr] || !n.Live:
+			return doubtful + r.busy[n.Addr]
+		case !slices.ContainsFunc(members, func(m *seampb.Member) bool { return m.Store == n.Store && !m.Learner }):
+			return far + r.busy[n.Addr]
+		}
+		return r.busy[n.Addr]
+	}
+	addr := slices.MinFunc(nodes, func(a, b *seampb.Address) int { return cmp.Compare(cost(a), cost(b)) }).Addr
+	asked[addr] = true
+	r.busy[addr]++
+	return addr
+}
+
+func (r *round) release(addr string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.busy[addr]--
+}
+
+// finish writes the manifest, with the system records as they are now.
+func (r *round) finish(ctx context.Context) error {
+	c, err := r.cfg.System.Read(ctx, "")
+	if err != nil {
+		return err
+	}
+	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
+	m.System = slices.DeleteFunc(slices.Clone(c.Records), func(record *seampb.SystemRecord) bool {
+		return record.Key == system.PinsKey || record.Key == system.BackupsKey || !r.name.Full() && r.audit.has(record.Key)
+	})
+	switch err := backup.WriteManifest(ctx, r.bucket, m); {
+	case errors.Is(err, fs.ErrExist): // an earlier owner's holds the same data
+		return nil
+	case err != nil:
+		return err
+	case !r.name.Full():
+		r.audit.note(c.Records)
+	}
+	return nil
+}
+
+// auditTrail is the entries that an owner's manifests of changes have had.
+type auditTrail struct {
+	mu   sync.Mutex
+	keys map[string]bool
+}
+
+func (a *auditTrail) has(key string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.keys[key]
+}
+
+func (a *auditTrail) note(records system.Records) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.keys = map[string]bool{}
+	for _, r := range records {
+		a.keys[r.Key] = strings.HasPrefix(r.Key, backup.AuditPrefix)
+	}
+}

@@ -1,0 +1,185 @@
+// Package backupapi is a node's part in "seam backup".
+//
+// A job is a record in the system keyspace, and package system says what it does next. One node owns it, and
+// has the others write the files. The owner only spares them from doing the work twice: every file is true
+// whoever wrote it, and a manifest's name says what it holds. So any node may take over a job whose record stands still (R49).
+package backupapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/node/systemapi"
+	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
+)
+
+const (
+	lookEvery = 100 * time.Millisecond
+	// A job is taken over once its record has stood still for silence. That grows with each takeover that has led to no backup.
+	silence, longestSilence = 2500 * time.Millisecond, 30 * time.Second
+	// placeWithin bounds a call's wait for the place.
+	placeWithin = time.Minute
+)
+
+// Config is what a Service works with.
+type Config struct {
+	Addr    string
+	System  *systemapi.Service
+	Cluster *client.Client
+	// Store fails unless the store is running, and in a cluster.
+	Store     func() (systemapi.Store, error)
+	ClusterID func() string
+	Directory *directory.Table
+	Nodes     func() []*seampb.Address
+	Connect   func(addr string) (*grpc.ClientConn, error)
+	Logger    *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	seampb.UnimplementedBackupsServer
+	UnimplementedCopierServer
+
+	cfg    Config
+	pace   *rate.Limiter
+	copied atomic.Uint64
+	// owned has the places whose jobs the node owns, or is trying to.
+	owned sync.Map
+}
+
+// New returns a service, whose Run must be called.
+func New(cfg Config) *Service { return &Service{cfg: cfg, pace: rate.NewLimiter(0, paceBurst)} }
+
+// Run takes the jobs that have no owner, or a silent one, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	type sighting struct {
+		beat uint64
+		at   time.Time
+	}
+	var owners sync.WaitGroup
+	defer owners.Wait()
+	for seen := map[string]sighting{}; sleep.For(ctx, lookEvery); {
+		st, err := s.cfg.Store()
+		if err != nil {
+			continue
+		}
+		before := seen
+		seen = map[string]sighting{}
+		for _, j := range st.System().Backups {
+			if seen[j.To] = before[j.To]; seen[j.To].beat != j.Beat {
+				seen[j.To] = sighting{j.Beat, time.Now()}
+			}
+			if !j.Active() || j.Owner != "" && time.Since(seen[j.To].at) < min(silence*time.Duration(1+j.Takeovers), longestSilence) {
+				continue
+			}
+			if _, owned := s.owned.LoadOrStore(j.To, nil); !owned {
+				owners.Go(func() {
+					defer s.owned.Delete(j.To)
+					s.own(ctx, j)
+					s.cfg.System.Poll(ctx) // or it would try again by the same copy
+				})
+			}
+		}
+	}
+}
+
+func jobsIn(c *system.Copy, err error) (*seampb.BackupJobs, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &seampb.BackupJobs{Jobs: c.Backups}, nil
+}
+
+// ListBackups returns the jobs.
+func (s *Service) ListBackups(ctx context.Context, _ *seampb.ListBackupsRequest) (*seampb.BackupJobs, error) {
+	return jobsIn(s.cfg.System.Read(ctx, system.BackupsKey))
+}
+
+// StopBackup forgets a job. Its owner finds that out within a beat.
+func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest) (*seampb.BackupJobs, error) {
+	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup stop", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		if c.Backup(req.To) == nil {
+			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
+		}
+		return c.DropBackup(req.To), nil
+	}))
+}
+
+// StartBackup makes a job, or asks more of one.
+func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupRequest) (*seampb.BackupJobs, error) {
+	st, err := s.cfg.Store()
+	if err != nil {
+		return nil, err
+	} else if parsed, err := place.Parse(req.To); err != nil || parsed != req.To {
+		return nil, status.Error(codes.InvalidArgument, "the place must be a folder's clean absolute path, or s3://BUCKET/PREFIX")
+	} else if req.Pin < 0 || req.Pin > int64(system.MaxPinAge) {
+		return nil, status.Errorf(codes.InvalidArgument, "a backup's pin lasts up to %.0fh, not %v", system.MaxPinAge.Hours(), time.Duration(req.Pin))
+	}
+	before, err := s.ListBackups(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	intact, err := s.claim(ctx, req.To, before.To(req.To).GetSince())
+	if err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "cannot back up to %s: %v", req.To, err)
+	}
+	covering, err := s.cfg.Cluster.CoveringTimestamp(ctx)
+	now, sure := st.Time()
+	if err != nil || !sure || seampb.Provisional(covering) {
+		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
+	}
+	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		j := c.Backup(req.To)
+		if j == nil {
+			j = &seampb.BackupJob{To: req.To}
+		}
+		if !j.Active() {
+			j.Owner, j.Epoch, j.Failed, j.Error = "", 0, false, ""
+		}
+		if !intact {
+			j.BreakChain()
+			j.Latest, j.Full = 0, nil
+		}
+		j.Follow, j.Pin, j.Wanted, j.Progressed = j.Follow || req.Follow, req.Pin, max(j.Wanted, covering, now), now
+		if req.Full {
+			j.WantedFull = j.Wanted
+		}
+		puts, err := c.PutBackup(j, now)
+		return puts, classify(err)
+	}))
+}
+
+// claim reports whether the place can still restore the time from which its job would go on.
+func (s *Service) claim(ctx context.Context, to string, since int64) (intact bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, placeWithin)
+	defer cancel()
+	bucket, err := place.Open(to)
+	if err != nil {
+		return false, err
+	}
+	if err := backup.Claim(ctx, bucket, s.cfg.ClusterID()); err != nil || since == 0 {
+		return true, err
+	}
+	timeline, err := backup.ReadTimeline(ctx, bucket)
+	if _, intact = timeline.Ending(since); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("listing it: %w", err)
+	}
+	return intact, nil
+}

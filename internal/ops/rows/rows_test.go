@@ -1,0 +1,81 @@
+package rows
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+func readAll(text string, escaped bool) (got string, _ error) {
+	err := Read(strings.NewReader(text), escaped, func(key, value []byte) error {
+		got += fmt.Sprintf("%q=%q ", key, value)
+		return nil
+	})
+	return got, err
+}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	const a, b, want = `{"key":"é","value":"1"}`, `{"value":9007199254740993,"key":"b","timestamp":"5"}`, `"é"="1" "b"="9007199254740993" `
+	wide := func(order unicode.Endianness) string {
+		text, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(a + "\r\n" + b + "\r\n")
+		return text
+	}
+	for _, text := range []string{
+		a + "\n" + b + "\n", a + "\n" + b, a + "\r\n" + b + "\r\n", a + "\r" + b + "\r", "\n \n" + a + " \t\n\n\t" + b + "\n\n",
+		"\ufeff" + a + "\n\ufeff" + b, a + "\n" + b + "\n\x1a", wide(unicode.LittleEndian), wide(unicode.BigEndian),
+	} {
+		if got, err := readAll(text, false); err != nil || got != want {
+			t.Errorf("%q gives %s, %v", text, got, err)
+		}
+	}
+}
+
+func TestABadRowIsNamedByItsLine(t *testing.T) {
+	for row, why := range map[string]string{
+		`key,value`: "must be one object", `[{"key":"a"}]`: "jq", `{`: "ends before", `{"key":"a","value":"1"},`: "at byte 24", `{'key':'a'}`: "at byte 2",
+		`{"key":"a"}`: `no "value"`, `{"value":"1"}`: `no "key"`, `{"key":"","value":"1"}`: "is empty", `{"key":"a","value":null}`: "a string or a number",
+		`{"key":"a","value":{"b":1}}`: "a string or a number", `{"Key":"a","value":"1"}`: `the field "Key"`, `{"key":"a","key":"b","value":"1"}`: "duplicate",
+		`{"key":"a","value":"\ud800"}`: "surrogate", "{\"key\":\"\xe9\",\"value\":\"1\"}": "not UTF-8", "{\x00\"\x00": "UTF-16", "\x1f\x8b\x08": "gunzip",
+		`{"key":"a","value_base64":"*"}`: "base 64", `{"key":"a","value_base64":1}`: "must be a string", `{"key":"a","key_base64":"YQ==","value":""}`: "both",
+		`{"key":"` + strings.Repeat("k", keys.MaxKeySize+1) + `","value":""}`:    "the limit is",
+		`{"key":"a","value":"` + strings.Repeat("v", keys.MaxValueSize+1) + `"}`: "the limit is",
+		strings.Repeat("x", maxLine+1):                                           "longer than any row",
+	} {
+		_, err := readAll(`{"key":"a","value":"1"}`+"\r\n\r\n"+row+"\r\n", false)
+		if text := fmt.Sprint(err); !strings.HasPrefix(text, "line 3: ") || !strings.Contains(text, why) {
+			t.Errorf("%.60q gives %.200v, and not %q", row, err, why)
+		}
+	}
+	err := Read(iotest.OneByteReader(strings.NewReader("\r\n\r\n\rbad")), false, nil)
+	if !strings.HasPrefix(fmt.Sprint(err), "line 4: ") {
+		t.Error(err)
+	}
+}
+
+func TestOnlyEscapedReadsEscapes(t *testing.T) {
+	const row = `{"key":"a","value":"\\x41"}`
+	plain, _ := readAll(row, false)
+	if escaped, _ := readAll(row, true); plain != `"a"="\\x41" ` || escaped != `"a"="A" ` {
+		t.Error(plain, escaped)
+	}
+}
+
+func FuzzEveryItemComesBack(f *testing.F) {
+	f.Add([]byte("\ufeff\x00\r\n\u2028"), []byte("\xff\\x41"))
+	f.Add(bytes.Repeat([]byte{1}, keys.MaxKeySize), bytes.Repeat([]byte{1}, keys.MaxValueSize))
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		if len(key) == 0 || len(key) > keys.MaxKeySize || len(value) > keys.MaxValueSize {
+			t.Skip()
+		}
+		if got, err := readAll(string(Append(nil, client.Item{Key: key, Value: value})), false); err != nil || got != fmt.Sprintf("%q=%q ", key, value) {
+			t.Errorf("%.100s, %v", got, err)
+		}
+	})
+}

@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// pageBytes keeps a backup's reads short, since requests wait for the same processors.
+const pageBytes = 256 << 10
+
+// Copy writes a manifest's share of some keys from a running cluster.
+type Copy struct {
+	Name Name
+	// Read answers a read of CHANGES from any replica.
+	Read func(context.Context, *seampb.Read) (*seampb.Changes, error)
+	// Enough is told of each page, and may wait. Once it says so, the file ends with the key that it has reached.
+	Enough func(page *seampb.Changes) bool
+}
+
+var errNothing = errors.New("there is nothing to write")
+
+// To writes one file, unless it would be empty, whose name ends with unique. The spans that it
+// returns tile the keys from the start of a span, and may end before that does.
+func (c Copy) To(ctx context.Context, b Bucket, span keys.Span, unique string) (spans []*Span, _ error) {
+	_, err := WriteFile(ctx, b, c.Name.DataPrefix()+unique, func(w *Writer) (err error) {
+		if spans, err = c.fill(ctx, w, span); err == nil && !slices.ContainsFunc(spans, func(s *Span) bool { return s.Versions+s.Records > 0 }) {
+			return errNothing
+		}
+		return err
+	})
+	if errors.Is(err, errNothing) {
+		for _, s := range spans {
+			s.File = ""
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	return spans, nil
+}
+
+func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Span, _ error) {
+	read := &seampb.Read{
+		Key: span.Start, End: span.End, Shape: seampb.Read_CHANGES, Mode: seampb.Read_AT, Timestamp: c.Name.Timestamp, Confirmed: true,
+		MaxBytes: pageBytes, Changes: &seampb.ChangesQuery{Since: c.Name.Since, Records: true},
+	}
+	var open *Span
+	for enough := false; read != nil; {
+		atKey := read.Changes.Progress == nil
+		if enough && atKey {
+			open.End = read.Key
+			break
+		}
+		page, err := c.Read(ctx, read)
+		if err != nil {
+			return nil, err
+		}
+		s := &Span{Start: read.Key, End: span.End, Since: c.Name.Since, Timestamp: c.Name.Timestamp, DatedThreshold: page.DatedThreshold, Doubt: page.Doubt}
+		if open == nil || atKey && !s.doubtsAs(open) { // or a restore would spread the doubt
+			if open != nil {
+				open.End = s.Start
+			}
+			open = w.Begin(s)
+			spans = append(spans, open)
+		}
+		open.RequestThreshold, open.CallThreshold = max(open.RequestThreshold, page.RequestThreshold), max(open.CallThreshold, page.CallThreshold)
+		open.DatedThreshold, open.Doubt = max(open.DatedThreshold, page.DatedThreshold), max(open.Doubt, page.Doubt)
+		if err := w.putPage(page); err != nil {
+			return nil, err
+		}
+		enough, read = c.Enough(page) || enough, read.NextPage(page)
+	}
+	return spans, nil
+}
+
+func (s *Span) doubtsAs(o *Span) bool {
+	return s.Doubt == o.Doubt && s.DatedThreshold == o.DatedThreshold
+}
+
+// Copied returns spans that earlier attempts at a manifest have finished, in order. None overlap.
+func Copied(ctx context.Context, b Bucket, n Name) (spans []*Span, _ error) {
+	files, err := b.List(ctx, n.DataPrefix())
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(files)
+	var all []*Span
+	err = inGroups(slices.DeleteFunc(files, func(file string) bool { return strings.HasSuffix(file, partialSuffix) }),
+		func(file string) ([]*Span, error) {
+			spans, err := ListSpans(ctx, b, file)
+			if errors.Is(err, ErrDamaged) { // its keys are copied again
+				return nil, nil
+			}
+			return spans, err
+		}, func(more []*Span) error {
+			all = append(all, more...)
+			return nil
+		})
+	slices.SortStableFunc(all, func(x, y *Span) int { return cmp.Or(bytes.Compare(x.Start, y.Start), keys.CompareEnds(y.End, x.End)) })
+	for _, s := range all {
+		if len(spans) == 0 || !keys.Before(s.Start, spans[len(spans)-1].End) {
+			spans = append(spans, s)
+		}
+	}
+	return spans, err
+}
+
+// Gaps returns the keys that some spans, which are in order, leave out.
+func Gaps(spans []*Span) (gaps []keys.Span) {
+	var next []byte
+	for _, s := range spans {
+		if !bytes.Equal(next, s.Start) {
+			gaps = append(gaps, keys.Span{Start: next, End: s.Start})
+		}
+		if next = s.End; len(next) == 0 {
+			return gaps
+		}
+	}
+	return append(gaps, keys.Span{Start: next})
+}
+
+// ownerFile holds the ID of the one cluster that may back up to a place.
+const ownerFile = "cluster"
+
+// Claim makes a place a cluster's, unless it is another's, or holds a salvage.
+func Claim(ctx context.Context, b Bucket, cluster string) error {
+	if _, err := b.Size(ctx, Name{}.File()); err == nil {
+		return errors.New("it holds a salvage, so choose another place")
+	}
+	err := b.Create(ctx, ownerFile, func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, cluster)
+		return err
+	})
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	owner, err := readAll(ctx, b, ownerFile)
+	if owner = bytes.TrimSpace(owner); err == nil && string(owner) != cluster {
+		return fmt.Errorf("it holds the backups of cluster %.64q, and this is %s, so choose another place", owner, cluster)
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const (
+	// readsAtOnce hides the latency of a bucket that is far away.
+	readsAtOnce = 8
+	// An outline's span is cut once so much has changed in it.
+	outlineSpanBytes = 32 << 20
+	// maxAudited bounds the entries of the audit trail that an outline has. A cluster keeps fewer.
+	maxAudited = 4096
+)
+
+// AuditPrefix begins the system records that a manifest of changes leaves out, if an earlier manifest has them.
+const AuditPrefix = "audit/"
+
+// Image is a cluster's data at one time, as a full backup and the changes after it hold it. It is safe for concurrent use.
+type Image struct {
+	bucket  Bucket
+	at      int64
+	base    *Manifest
+	changes []*Manifest
+	// mergeBytes bounds the changes that a Scan holds.
+	mergeBytes int
+}
+
+// Find reads the manifests for a time, or for the latest if that is 0. If there are none, the error wraps fs.ErrNotExist.
+func Find(ctx context.Context, b Bucket, at int64) (*Image, error) {
+	t, err := ReadTimeline(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	im := &Image{bucket: b, at: cmp.Or(at, t.Latest().Timestamp), mergeBytes: mergeBytes}
+	chain, err := t.chain(im.at)
+	if err != nil {
+		return nil, err
+	}
+	return im, inGroups(chain, func(n Name) (*Manifest, error) { return ReadNamed(ctx, b, n) }, func(m *Manifest) error {
+		if im.base == nil {
+			im.base = m
+		} else if im.changes = append(im.changes, m); m.Cluster != im.base.Cluster {
+			return damaged(m.Name().File(), "it is of cluster %s, not %s", m.Cluster, im.base.Cluster)
+		}
+		return nil
+	})
+}
+
+// Outline returns what a restore needs to know besides the data. If the image has changes, its spans name no files.
+func (im *Image) Outline() *Manifest {
+	if len(im.changes) == 0 {
+		return im.base
+	}
+	// These two thresholds are old enough for any range, or merges would be wrong. The others are not, and may have been lowered.
+	var recall Span
+	for _, m := range append([]*Manifest{im.base}, im.changes...) {
+		for _, s := range m.Spans {
+			recall.RequestThreshold, recall.CallThreshold = max(recall.RequestThreshold, s.RequestThreshold), max(recall.CallThreshold, s.CallThreshold)
+		}
+	}
+	last, spans := im.changes[len(im.changes)-1], im.cut()
+	for _, s := range spans {
+		s.Timestamp, s.RequestThreshold, s.CallThreshold = im.at, recall.RequestThreshold, recall.CallThreshold
+		for _, other := range last.overlapping(s.Bounds()) {
+			s.DatedThreshold, s.Doubt = max(s.DatedThreshold, other.DatedThreshold), max(s.Doubt, other.Doubt)
+		}
+	}
+	return &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: spans, System: im.system()}
+}
+
+// cut returns the full backup's spans, divided where doubt now begins or ends, and where much has been written since.
+func (im *Image) cut() (spans []*Span) {
+	type mark struct {
+		key   []byte
+		bytes int64
+		cuts  bool
+	}
+	var marks []mark
+	for _, s := range im.base.Spans {
+		marks = append(marks, mark{s.Start, s.PlainBytes(), true})
+	}
+	last := im.changes[len(im.changes)-1].Spans
+	for i, s := range last[1:] {
+		if !s.doubtsAs(last[i]) {
+			marks = append(marks, mark{s.Start, 0, true})
+		}
+	}
+	for _, p := range pieces(im.changes, keys.Span{}) {
+		marks = append(marks, mark{p.extent().First, int64(p.extent().PlainLength), false})
+	}
+	slices.SortStableFunc(marks, func(a, b mark) int { return bytes.Compare(a.key, b.key) })
+	open, changed := &Span{}, int64(0)
+	for _, m := range marks {
+		if (m.cuts || changed >= outlineSpanBytes) && !bytes.Equal(m.key, open.Start) {
+			open.End, spans = m.key, append(spans, open)
+			open, changed = &Span{Start: m.key}, 0
+		}
+		if open.Bytes += m.bytes; !m.cuts {
+			changed += m.bytes
+		}
+	}
+	return append(spans, open)
+}
+
+// system returns the last manifest's system records, with the audit trail that the earlier ones have.
+func (im *Image) system() (records []*seampb.SystemRecord) {
+	seen := map[string]bool{}
+	for i, m := range slices.Backward(append([]*Manifest{im.base}, im.changes...)) {
+		for _, r := range slices.Backward(m.System) {
+			if audited := strings.HasPrefix(r.Key, AuditPrefix); audited && len(seen) < maxAudited && !seen[r.Key] || !audited && i == len(im.changes) {
+				records, seen[r.Key] = append(records, r), true
+			}
+		}
+	}
+	slices.Reverse(records)
+	return records
+}
+
+func (m *Manifest) overlapping(span keys.Span) []*Span {
+	first := sort.Search(len(m.Spans), func(i int) bool { return keys.Before(span.Start, m.Spans[i].End) })
+	rest := m.Spans[first:]
+	return rest[:sort.Search(len(rest), func(i int) bool { return !keys.Before(rest[i].Start, span.End) })]
+}
+
+// A piece is one chunk of a span.
+type piece struct {
+	*Span
+	index int
+}
+
+func (p piece) extent() *Extent { return p.Chunks[p.index] }
+
+func (p piece) overlaps(span keys.Span) bool {
+	return keys.Before(p.extent().First, span.End) && bytes.Compare(p.extent().Last, span.Start) >= 0
+}
+
+// pieces returns the chunks that may have some of a span's keys.
+func pieces(manifests []*Manifest, span keys.Span) (found []piece) {
+	for _, m := range manifests {
+		for _, s := range m.overlapping(span) {
+			for i := range s.Chunks {
+				if p := (piece{s, i}); p.overlaps(span) {
+					found = append(found, p)
+				}
+			}
+		}
+	}
+	return found
+}
+
+// inGroups calls get for a few items at once, and take for each result in turn.
+func inGroups[T, R any](items []T, get func(T) (R, error), take func(R) error) error {
+	for group := range slices.Chunk(items, readsAtOnce) {
+		results, errs := make([]R, len(group)), make([]error, len(group))
+		var g errgroup.Group
+		for i, item := range group {
+			g.Go(func() error {
+				results[i], errs[i] = get(item)
+				return nil
+			})
+		}
+		_ = g.Wait() // the first error in order is wanted, and not the quickest
+		for i, result := range results {
+			if errs[i] == nil {
+				errs[i] = take(result)
+			}
+			if errs[i] != nil {
+				return errs[i]
+			}
+		}
+	}
+	return nil
+}
+
+// Verify checks all that a Scan of a span reads, and counts what it gives.
+func (im *Image) Verify(ctx context.Context, span keys.Span) (*Count, error) {
+	count, files := new(Count), map[string]bool{}
+	err := im.Scan(ctx, span, func(c *Chunk) error {
+		count.Keys, count.Records = count.Keys+uint64(len(c.Versions)), count.Records+uint64(len(c.Records))
+		count.Bytes += int64(c.SizeVT())
+		return nil
+	})
+	for _, s := range im.base.overlapping(span) {
+		if err == nil && s.File != "" && !files[s.File] {
+			files[s.File] = true
+			_, err = readIndex(ctx, im.bucket, s.File)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return count, nil
+}

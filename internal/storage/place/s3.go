@@ -1,0 +1,185 @@
+package place
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	s3Scheme    = "s3"
+	awsEndpoint = "https://s3.amazonaws.com"
+	// s3Attempts is few, since whoever asks tries again too, and on other nodes.
+	s3Attempts = 4
+)
+
+// s3Address is s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
+type s3Address struct{ bucket, prefix, endpoint, region string }
+
+func parseS3(typed string) (a s3Address, _ error) {
+	_, rest, _ := strings.Cut(typed, "://")
+	rest, query, _ := strings.Cut(rest, "?")
+	bucket, prefix, _ := strings.Cut(rest, "/")
+	if strings.ContainsAny(bucket, "@:") { // which is not shown, as it may have a secret
+		return a, errors.New("s3:// is followed by a bucket's name alone: give a server as ?endpoint=URL, and credentials in the environment")
+	} else if err := s3utils.CheckValidBucketName(bucket); err != nil {
+		return a, fmt.Errorf("%q is no bucket's name: %w", bucket, err)
+	}
+	options, err := url.ParseQuery(query)
+	if err != nil {
+		return a, fmt.Errorf("the options after ? are unreadable: %w", err)
+	}
+	a = s3Address{bucket, path.Clean("/" + prefix)[1:], strings.TrimSuffix(options.Get("endpoint"), "/"), options.Get("region")}
+	for name := range options {
+		if name != "endpoint" && name != "region" {
+			return a, fmt.Errorf("s3:// takes the options endpoint and region, not %q; credentials belong in the environment", name)
+		}
+	}
+	if a.endpoint != "" {
+		_, err = parseEndpoint(a.endpoint)
+	}
+	return a, err
+}
+
+func parseEndpoint(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil || strings.Trim(u.Path, "/") != "" {
+		return nil, errors.New("S3's endpoint must be https://HOST[:PORT] or http://HOST[:PORT]")
+	}
+	return u, nil
+}
+
+func (a s3Address) String() string {
+	var options []string
+	if a.endpoint != "" {
+		options = append(options, "endpoint="+a.endpoint)
+	}
+	if a.region != "" {
+		options = append(options, "region="+url.QueryEscape(a.region))
+	}
+	return strings.TrimSuffix(s3Scheme+"://"+path.Join(a.bucket, a.prefix)+"?"+strings.Join(options, "&"), "?")
+}
+
+// transport is shared, so that connections outlast the buckets, which are opened for each piece of work.
+var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
+
+type s3Bucket struct {
+	s3Address
+	client minio.Core
+}
+
+// openS3 looks for credentials only on this machine, and anew each time, so that they can be replaced.
+func openS3(name string) (*s3Bucket, error) {
+	a, err := parseS3(name)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := parseEndpoint(cmp.Or(a.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), awsEndpoint))
+	if err != nil {
+		return nil, err
+	}
+	creds := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	if found, err := creds.GetWithContext(nil); err != nil || found.SignerType.IsAnonymous() {
+		return nil, errors.New("there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+	}
+	shared, err := transport()
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: creds, Secure: endpoint.Scheme == "https", Transport: shared, MaxRetries: s3Attempts,
+		Region: cmp.Or(a.region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &s3Bucket{a, *client}, nil
+}
+
+func (b *s3Bucket) key(name string) string { return strings.TrimPrefix(b.prefix+"/"+name, "/") }
+
+// Create sends the file in one request, which S3 takes whole or not at all.
+func (b *s3Bucket) Create(ctx context.Context, name string, write func(io.Writer) error) error {
+	var data bytes.Buffer
+	if err := write(&data); err != nil {
+		return err
+	}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.key(name), bytes.NewReader(data.Bytes()), int64(data.Len()), options)
+	return b.explain(name, err)
+}
+
+func (b *s3Bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if len(p) == 0 {
+		return nil
+	}
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(p))-1); err != nil {
+		return err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.bucket, b.key(name), options)
+	if err != nil {
+		return b.explain(name, err)
+	}
+	defer body.Close()
+	// A connection that breaks must not pass for a file that is too short.
+	var data bytes.Buffer
+	data.Grow(len(p) + bytes.MinRead)
+	if _, err := data.ReadFrom(io.LimitReader(body, int64(len(p)))); err != nil {
+		return fmt.Errorf("reading %s from S3: %v", name, err)
+	} else if copy(p, data.Bytes()) < len(p) {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+
+func (b *s3Bucket) Size(ctx context.Context, name string) (int64, error) {
+	info, err := b.client.Client.StatObject(ctx, b.bucket, b.key(name), minio.StatObjectOptions{})
+	return info.Size, b.explain(name, err)
+}
+
+func (b *s3Bucket) Delete(ctx context.Context, name string) error {
+	return b.explain(name, b.client.RemoveObject(ctx, b.bucket, b.key(name), minio.RemoveObjectOptions{}))
+}
+
+func (b *s3Bucket) List(ctx context.Context, prefix string) (names []string, _ error) {
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.key(prefix)}) {
+		if object.Err != nil {
+			return nil, b.explain(prefix, object.Err)
+		}
+		names = append(names, strings.TrimPrefix(object.Key, b.key("")))
+	}
+	return names, ctx.Err()
+}
+
+// explain gives S3's refusals the meanings that backup.Bucket promises.
+func (b *s3Bucket) explain(name string, err error) error {
+	switch refusal := minio.ToErrorResponse(err); {
+	case err == nil:
+		return nil
+	case refusal.Code == minio.NoSuchBucket:
+		return fmt.Errorf("S3 has no bucket %q", b.bucket)
+	case refusal.Code == minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case refusal.StatusCode == http.StatusPreconditionFailed:
+		err = fs.ErrExist
+	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		err = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("s3://%s/%s: %w", b.bucket, b.key(name), err)
+}
