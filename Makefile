@@ -57,7 +57,7 @@ test-race-rest:
 	$(call test_all_but,$(SIMULATED) $(STORE),$(RACE) -parallel $$(n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? n : 8))))
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
-# etcdctl, Python, Chromium and promtool, which it installs on Debian and Ubuntu.
+# etcdctl, Python, Chromium, promtool and SeaweedFS, which it installs on Debian and Ubuntu.
 #
 # The tag is off by default, so that "make test" needs only Go. CI turns it on, and so should you after a change
 # to how faults are handled. No gain was measured (journal/length-of-ci.md has what the storms cost).

@@ -211,3 +211,26 @@ groups:
         annotations:
           summary: A pin has kept all history for {{ $value | humanizeDuration }}.
           action: Run "seam pin list", and drop what is not needed. "seam status" shows how much space the history takes.
+
+      - alert: SeamBackupFailing
+        expr: max by (job) (seam_backups_failing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A backup is failing.
+          action: Run "seam status" for the reason. Run the backup again, or forget it with "seam backup stop".
+
+      - alert: SeamBackupBehind
+        expr: max by (job) (seam_backup_follow_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A following backup is {{ $value | humanizeDuration }} behind, and a disaster would lose that much.
+          action: Run "seam status". A backup needs every range, and its folder or bucket. If it is catching up, raise backup.rate.
+
+      - alert: SeamBackupOld
+        expr: max by (job) (seam_backup_age_seconds) > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The newest backup is {{ $value | humanizeDuration }} old.
+          action: Run "seam backup", and see why it has not run on schedule.

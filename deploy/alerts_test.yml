@@ -50,3 +50,17 @@ tests:
             exp_annotations:
               summary: The write p99 is 12.5ms.
               action: Sort the console's nodes by write p99 to find a slow disk, and look for a hot range on its map.
+
+  - name: a following backup may be late for a moment
+    interval: 1m
+    input_series:
+      - {series: 'seam_backup_follow_lag_seconds{job="seam"}', values: 3 70 3 3 60+60x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: SeamBackupBehind}
+      - eval_time: 7m
+        alertname: SeamBackupBehind
+        exp_alerts:
+          - exp_labels: {job: seam, severity: critical}
+            exp_annotations:
+              summary: A following backup is 4m 0s behind, and a disaster would lose that much.
+              action: Run "seam status". A backup needs every range, and its folder or bucket. If it is catching up, raise backup.rate.

@@ -25,6 +25,26 @@ type clusterView struct {
 	Nodes           []nodeView    `json:"nodes"`
 	Ranges          []rangeView   `json:"ranges"`
 	HotKeys         []hotKeyView  `json:"hotKeys"`
+	Backups         []backupView  `json:"backups"`
+}
+
+type backupView struct {
+	To string `json:"to"`
+	// Age is in seconds, and is missing until the first backup has finished.
+	Age   *float64 `json:"age,omitempty"`
+	Error string   `json:"error,omitempty"`
+}
+
+func viewBackups(jobs []*seampb.BackupJob, at time.Time) []backupView {
+	views := []backupView{}
+	for _, j := range jobs {
+		v := backupView{To: j.To, Error: j.Error}
+		if j.Latest != 0 {
+			v.Age = new(max(at.Sub(time.Unix(0, j.Latest)), 0).Seconds())
+		}
+		views = append(views, v)
+	}
+	return views
 }
 
 type hotKeyView struct {
@@ -84,7 +104,8 @@ type replicaView struct {
 
 func viewCluster(s *admin.Survey, at time.Time) clusterView {
 	v := clusterView{Time: at.UnixMilli(), Interval: interval(s).Milliseconds(), Cluster: s.Status.Cluster, Via: s.Addr(s.Status.Store),
-		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}, HotKeys: hottest(s)}
+		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}, HotKeys: hottest(s),
+		Backups: viewBackups(s.Status.System.GetBackups(), at)}
 	for _, f := range s.Status.Findings {
 		v.Findings = append(v.Findings, findingView{admin.Effect(f), f.Reason, f.Count})
 	}

@@ -37,7 +37,10 @@ var errCollected = errors.New("the history is gone")
 func (f *follower) follow(w *workload, until time.Duration) {
 	c := f.c
 	for c.err == nil && c.now < until {
-		c.RunFor(c.between(time.Millisecond, pick(c, 300*time.Millisecond, 300*time.Millisecond, 15*time.Second)))
+		c.RunFor(c.between(time.Millisecond, 300*time.Millisecond))
+		if c.chance(0.05) { // for longer than history.keep
+			c.RunFor(15 * time.Second)
+		}
 		j := f.update(func(state *system.Copy, j *seampb.BackupJob) {
 			if j.Wanted = max(j.Wanted, c.Clock()); c.chance(0.1) {
 				j.WantedFull = j.Latest
@@ -165,20 +168,20 @@ func (f *follower) judge(w *workload, name backup.Name) error {
 	return fmt.Errorf("at %d the files have the records %v, and the cluster has %v", name.Since, first.records, later.records)
 }
 
-// An image is what some files hold for one time.
-type image struct {
+// backedUp is what some files hold for one time.
+type backedUp struct {
 	outline *backup.Manifest
 	items   []*seampb.Item
 	// records has when each request committed.
 	records map[string]int64
 }
 
-func imageIn(b backup.Bucket, at int64) (image, error) {
+func imageIn(b backup.Bucket, at int64) (backedUp, error) {
 	found, err := backup.Find(context.Background(), b, at)
 	if err != nil {
-		return image{}, err
+		return backedUp{}, err
 	}
-	im := image{outline: found.Outline(), records: map[string]int64{}}
+	im := backedUp{outline: found.Outline(), records: map[string]int64{}}
 	err = found.Scan(context.Background(), keys.Span{}, func(chunk *backup.Chunk) error {
 		im.items = append(im.items, chunk.Versions...)
 		for _, r := range chunk.Records {

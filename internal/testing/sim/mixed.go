@@ -47,7 +47,7 @@ func mixOf(seed uint64) mix {
 // configure changes a random configuration.
 func (m mix) configure(config Config) Config {
 	config.Transactions, config.Damage, config.Mistakes = m.transactions, m.damage, m.mistakes
-	if config.Pins = m.pins; m.damage || m.mistakes || m.pins || m.backup {
+	if config.Pins = m.pins || m.backup; m.damage || m.mistakes || config.Pins {
 		// One bad disk must not be a majority. Only news from outside can stop
 		// an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)

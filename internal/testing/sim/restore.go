@@ -14,7 +14,11 @@ import (
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
-var errInterrupted = errors.New("the command was interrupted")
+var (
+	errInterrupted = errors.New("the command was interrupted")
+	// errLoaded keeps the restore of a backup from opening its cluster, as that of a salvage does not.
+	errLoaded = errors.New("all is loaded")
+)
 
 // unjudged is Do for a request that the oracle must not see, as it knows nothing of restored data.
 func (c *Cluster) unjudged(request *seampb.Request, limit time.Duration, then func(*seampb.Response)) *Call {
@@ -73,6 +77,9 @@ func (c *Cluster) restoreInStorm(bucket backup.Bucket, m *backup.Manifest, want 
 	err := errInterrupted
 	for errors.Is(err, errInterrupted) && c.err == nil && c.now < calmAt+giveUpAfter {
 		err = restoreFrom(bucket, m, func(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
+			if request.RangeOp.GetRestore().GetPhase() == seampb.Restoration_OPEN {
+				return nil, errLoaded
+			}
 			if loading = loading || request.Write != nil; c.now < calmAt && c.chance(0.02) {
 				c.unjudged(request, time.Second, nil)
 				return nil, errInterrupted
@@ -82,7 +89,7 @@ func (c *Cluster) restoreInStorm(bucket backup.Bucket, m *backup.Manifest, want 
 	}
 	calmAt = 0
 	c.endFaults()
-	if c.Settle(); err == nil {
+	if c.Settle(); err == nil || errors.Is(err, errLoaded) {
 		err = send.Open(context.Background(), 1)
 	}
 	if err != nil {

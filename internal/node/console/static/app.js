@@ -3,7 +3,7 @@
 
 import { drawChart } from "./chart.js";
 import { renderEarlier } from "./earlier.js";
-import { $, bytes, count, element, lastWhere, plural, rate, rawKey, seconds } from "./format.js";
+import { $, ago, bytes, count, element, lastWhere, plural, rate, rawKey, seconds } from "./format.js";
 import { History } from "./history.js";
 import { KeyMap } from "./map.js";
 import { Table } from "./table.js";
@@ -93,15 +93,18 @@ function renderHealth(view) {
   const [level, word] = view.unavailable ? ["bad", "Unavailable"] : down || view.underReplicated || view.findings.length ? ["warn", "Degraded"] : ["good", "Healthy"];
   $("#health").className = `pill ${level}`;
   $("#health").textContent = word;
+  const backupAge = Math.min(...view.backups.map((b) => b.age ?? Infinity));
   $("#summary").textContent = [
     `${count(present.length - down)} of ${plural(present.length, "node")} up`,
     view.unavailable && `${plural(view.unavailable, "range")} unavailable`,
     view.underReplicated && `${plural(view.underReplicated, "range")} under-replicated`,
     `${bytes(view.ranges.reduce((sum, r) => sum + r.bytes, 0))} of live data`,
+    backupAge < Infinity && `backed up ${ago(backupAge)}`,
   ].filter(Boolean).join(" · ");
   const findings = [
     ...view.findings.map((f) => `${plural(f.count, "range")} ${f.effect}: ${f.reason}`),
     ...present.filter((n) => n.avoided).map((n) => `${n.addr} is avoided: ${n.avoided}`),
+    ...view.backups.filter((b) => b.error).map((b) => `The backup to ${b.to} is failing: ${b.error}`),
   ];
   $("#findings").hidden = !findings.length;
   $("#findings").replaceChildren(...findings.slice(0, 6).map((text) => element("li", "", text)));

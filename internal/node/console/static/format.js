@@ -11,6 +11,11 @@ export const seconds = orDash((s) => (s < 1 ? `${+(s * 1000).toPrecision(2)} ms`
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+export function ago(s) {
+  const [size, unit] = s < 120 ? [1, "second"] : s < 7200 ? [60, "minute"] : s < 172800 ? [3600, "hour"] : [86400, "day"];
+  return `${plural(Math.round(s / size), unit)} ago`;
+}
+
 export function bytes(n) {
   const unit = Math.max(0, Math.min(4, Math.floor(Math.log2(n) / 10) || 0));
   const scaled = n / 1024 ** unit;

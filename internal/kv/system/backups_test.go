@@ -1,0 +1,75 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+const second = int64(time.Second)
+
+// schedule saves a job with whatever is due.
+func schedule(t *testing.T, c *Copy, j *seampb.BackupJob, now int64) *Copy {
+	t.Helper()
+	c.Schedule(j, now)
+	puts, err := c.PutBackup(j, now)
+	records, _ := c.Records.Apply(&seampb.SystemUpdate{Puts: puts})
+	next, undecoded := Decode(records)
+	if err := errors.Join(err, undecoded); err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+func TestABackupsPinKeepsWhatItHasYetToCopy(t *testing.T) {
+	c, j := &Copy{}, &seampb.BackupJob{To: "/b", Follow: true}
+	step := func(now, pinned int64) {
+		t.Helper()
+		if c = schedule(t, c, j, now*second); len(c.Pins) != 1 || c.Pins[0].Timestamp != pinned*second {
+			t.Fatalf("at %d the pins are %v, for %v", now, c.Pins, j)
+		}
+	}
+	step(100, 100)
+	j.Finish(j.Full, "")
+	step(110, 100)
+	j.Finish(j.Changes, "")
+	j.WantedFull = 110 * second
+	step(120, 110)
+	j.Finish(j.Changes, "")
+	step(130, 110)
+	j.Finish(j.Full, "")
+	step(140, 120)
+
+	c = &Copy{Horizon: 121 * second} // as if the pin had been dropped
+	if step(150, 150); j.Changes != nil || j.Full == nil {
+		t.Errorf("without its history the job is %v", j)
+	}
+}
+
+func TestAFollowingBackupKeepsItsChainShort(t *testing.T) {
+	c, j, fulls := &Copy{}, &seampb.BackupJob{To: "/b", Follow: true}, 0
+	for i := range int64(2*maxChainLength + 10) {
+		if c.Schedule(j, (i+1)*int64(FollowEvery)); j.Full != nil {
+			fulls++
+		}
+		for _, r := range j.Rounds() {
+			j.Finish(r, "")
+		}
+	}
+	if fulls != 3 {
+		t.Errorf("it wrote %d full backups", fulls)
+	}
+}
+
+func TestANewPlacePushesOutOnlyAnIdleJob(t *testing.T) {
+	c := &Copy{}
+	for i := range MaxBackups + 1 {
+		c = schedule(t, c, &seampb.BackupJob{To: fmt.Sprint("/", i), Follow: i != 3}, 100*second)
+	}
+	if _, err := c.PutBackup(&seampb.BackupJob{To: "/more"}, 100*second); len(c.Backups) != MaxBackups || c.Backup("/3") != nil || !errors.Is(err, ErrTooManyBackups) {
+		t.Error(c.Backups, err)
+	}
+}
