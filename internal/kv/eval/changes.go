@@ -9,7 +9,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// The changes of a span are read from its history, through the gate (R48). A reader keeps only a key and
+// The changes of a span are read from its history, through the gate (R41). A reader keeps only a key and
 // two timestamps, so splits, merges, snapshots and elections mean no more to it than to a scan.
 
 // Recall is how far back a range remembers request IDs. See State.

@@ -13,7 +13,7 @@ import (
 )
 
 // A backup job is a record that says what is wanted of a place, and how far the nodes have got. It changes only
-// together with its pin, which keeps the history that it has yet to copy. The pin moves only once a manifest is durable (R49).
+// together with its pin, which keeps the history that it has yet to copy. The pin moves only once a manifest is durable (R42).
 const (
 	// BackupsKey is polled for too.
 	BackupsKey = "backups"

@@ -2,7 +2,7 @@
 //
 // A job is a record in the system keyspace, and package system says what it does next. One node owns it, and
 // has the others write the files. The owner only spares them from doing the work twice: every file is true
-// whoever wrote it, and a manifest's name says what it holds. So any node may take over a job whose record stands still (R49).
+// whoever wrote it, and a manifest's name says what it holds. So any node may take over a job whose record stands still (R42).
 package backupapi
 
 import (
