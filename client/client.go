@@ -156,6 +156,7 @@ type Client struct {
 	overloaded turns
 	relays     relays
 	marks      markRounds
+	gathering  gathering
 
 	homes       txn.Homes
 	coordinator *txn.Coordinator

@@ -71,7 +71,8 @@ type fakeNode struct {
 	questions atomic.Int64
 	amend     func(*seampb.Word)
 	// highWater, if set, answers each question about that, under the fake's mu.
-	highWater func() *seampb.HighWater
+	// gather answers those that ask it to gather.
+	highWater, gather func() *seampb.HighWater
 }
 
 // fakeEpoch is far from any real clock, to show which one the client uses.
@@ -395,7 +396,9 @@ func (n *fakeNode) routes(data []byte) *seampb.RoutesResponse {
 	if req.Vouch != nil {
 		resp.Admitted = new(req.Vouch.Incarnation == 0)
 	}
-	if req.HighWater != nil && n.highWater != nil {
+	if req.Gather {
+		resp.HighWater = n.gather()
+	} else if req.HighWater != nil && n.highWater != nil {
 		resp.HighWater = n.highWater()
 	}
 	for _, r := range f.ranges {

@@ -15,6 +15,7 @@ import (
 // A covering read must be no earlier than any write that has been acknowledged, in any range. Such a write is at or
 // below the high-water marks of a majority of its range's stores. So the client asks the stores for their marks until it
 // has heard from a majority of every range's voters, and reads no earlier than the highest. That trusts no clock.
+// In a large cluster it has one node do that for all (gather.go).
 //
 // If a range's majority does not answer in two rounds, it may still be acknowledging writes, and no answer can show
 // how far they have got. To refuse would stop the reads of every other range. The read is then made at a
@@ -23,6 +24,9 @@ import (
 // marksWithin is how long a store that is not known to be down is waited for.
 const marksWithin = time.Second
 
+// firstAsked bounds the nodes that are asked before any has said who votes.
+const firstAsked = 8
+
 var errNoMarks = &seampb.Error{Message: "too few nodes can say how far the cluster's writes have got"}
 
 // markRounds has the calls that wait for the marks. They share a round, but never one that has begun.
@@ -30,8 +34,9 @@ type markRounds struct {
 	mu      sync.Mutex
 	waiting []*call
 	running bool
-	// known is whom the next round begins by asking. It is owned by whoever set running.
-	known *seampb.VoterSets
+	// known is whom the next round begins by asking. It and gatherers are owned by whoever set running.
+	known     *seampb.VoterSets
+	gatherers gatherers
 	// within takes the place of marksWithin in tests.
 	within time.Duration
 }
@@ -56,16 +61,12 @@ func (m *markRounds) next() (calls []*call) {
 
 func (m *markRounds) run(c *Client) {
 	for calls := m.next(); len(calls) > 0; calls = m.next() {
-		round := markRound{c: c, known: m.known}
-		covered := round.run(func() {
+		round, covered := m.find(c, func() {
 			m.mu.Lock()
 			m.waiting = endExpired(m.waiting)
 			m.mu.Unlock()
 			calls = endExpired(calls)
 		})
-		if m.known = nil; covered { // or the stores may have other addresses, which come with a new list
-			m.known = round.latest
-		}
 		var ready, again []*call
 		for _, k := range calls {
 			switch read := k.req.Read; {
@@ -82,6 +83,22 @@ func (m *markRounds) run(c *Client) {
 			time.AfterFunc(redialAfter, func() { m.rejoin(again) })
 		}
 	}
+}
+
+// find runs one round, by itself or through a gatherer.
+func (m *markRounds) find(c *Client, meanwhile func()) (round *markRound, covered bool) {
+	ctx, cancel := context.WithTimeout(c.lifetime, cmp.Or(m.within, marksWithin))
+	defer cancel()
+	round = &markRound{c: c, known: m.known, delegates: true, gatherers: m.gatherers.named}
+	if len(round.gatherers) == 0 {
+		covered = round.run(ctx, meanwhile)
+	}
+	if m.known = nil; covered { // or the stores may have other addresses, which come with a new list
+		m.known = round.latest
+	} else if len(round.gatherers) > 0 {
+		covered = m.gatherers.ask(ctx, round, meanwhile)
+	}
+	return round, covered
 }
 
 func (m *markRounds) rejoin(calls []*call) {
@@ -152,31 +169,37 @@ type markRound struct {
 	c *Client
 	// The questions name known, so that a node whose directory agrees need not list its own. latest is the last that one had.
 	known, latest *seampb.VoterSets
+	// byParts has the others list only the parts in which they differ from known, which is then needed too.
+	byParts bool
+	// A round that delegates ends as soon as it is told of gatherers.
+	delegates bool
+	gatherers []uint64
 
 	asked   map[*node]bool
 	answers chan *seampb.RoutesResponse // nil for a failure
 	awaited int
 
-	// needed is what the answers' directories say. A range may have moved since one of them had news, but
-	// a majority of its old voters cannot all have missed that.
-	needed    []*seampb.VoterSets
+	// needed is what the answers' directories say, less some sets whose majorities have been heard. A range may have moved
+	// since one of them had news, but a majority of its old voters cannot all have missed that.
+	needed    []*seampb.VoterSet
+	digests   []uint64
 	heard     map[uint64]*seampb.RoutesResponse // by store
 	mark, now int64
 }
 
 // run reports whether its mark is no earlier than any write that was acknowledged before it began.
 // It calls meanwhile now and then.
-func (r *markRound) run(meanwhile func()) (covered bool) {
-	ctx, cancel := context.WithTimeout(r.c.lifetime, cmp.Or(r.c.marks.within, marksWithin))
+func (r *markRound) run(ctx context.Context, meanwhile func()) (covered bool) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.asked, r.heard, r.answers = map[*node]bool{}, map[uint64]*seampb.RoutesResponse{}, make(chan *seampb.RoutesResponse)
 	if local := r.c.config.Local; local != nil {
 		r.ask(ctx, r.c.nodes.at(local.Addr()))
 	}
-	if r.askVoters(ctx, r.known); r.known == nil {
-		for _, n := range r.c.nodes.inOrder(0) {
-			r.ask(ctx, n)
-		}
+	if r.byParts {
+		r.need(ctx, r.known)
+	} else if r.askVoters(ctx, r.known); r.awaited == 0 || r.known == nil && r.c.config.Local == nil {
+		r.askAny(ctx)
 	}
 	tick := time.NewTicker(maxBackoff)
 	defer tick.Stop()
@@ -186,13 +209,26 @@ func (r *markRound) run(meanwhile func()) (covered bool) {
 			meanwhile()
 		case resp := <-r.answers:
 			r.awaited--
-			if r.take(ctx, resp); r.covered() {
+			if r.take(ctx, resp); len(r.gatherers) > 0 {
+				return false
+			} else if r.covered() {
 				return true
+			} else if r.awaited == 0 && len(r.digests) == 0 {
+				r.askAny(ctx)
 			}
 		case <-ctx.Done():
 		}
 	}
 	return false
+}
+
+// askAny is for a round that has yet to learn whom to ask.
+func (r *markRound) askAny(ctx context.Context) {
+	for _, n := range r.c.nodes.inOrder(0) {
+		if r.awaited < firstAsked {
+			r.ask(ctx, n)
+		}
+	}
 }
 
 func (r *markRound) askVoters(ctx context.Context, sets *seampb.VoterSets) {
@@ -211,10 +247,13 @@ func (r *markRound) ask(ctx context.Context, n *node) {
 		return
 	}
 	r.asked[n], r.awaited = true, r.awaited+1
-	digest := r.known.GetDigest()
+	question := &seampb.RoutesRequest{Limit: 1, HighWater: new(r.known.GetDigest())}
+	if r.byParts {
+		question.KnownParts = r.known.PartDigests
+	}
 	go func() {
 		select {
-		case r.answers <- n.highWater(ctx, digest):
+		case r.answers <- n.highWater(ctx, question):
 		case <-ctx.Done():
 		}
 	}()
@@ -227,23 +266,26 @@ func (r *markRound) take(ctx context.Context, resp *seampb.RoutesResponse) {
 	}
 	r.c.nodes.learn(resp.Addresses)
 	r.heard[answer.Store], r.mark, r.now = resp, max(r.mark, answer.Mark), max(r.now, resp.Now)
-	sets := cmp.Or(answer.Voters, r.known)
-	if len(sets.GetSets()) > 0 && !slices.ContainsFunc(r.needed, func(s *seampb.VoterSets) bool { return s.Digest == sets.Digest }) {
-		r.needed, r.latest = append(r.needed, sets), sets
+	if r.delegates && len(answer.Gatherers) > 0 {
+		r.gatherers = answer.Gatherers
+	} else {
+		r.need(ctx, cmp.Or(answer.Voters, r.known))
+	}
+}
+
+func (r *markRound) need(ctx context.Context, sets *seampb.VoterSets) {
+	if len(sets.GetSets()) > 0 && !slices.Contains(r.digests, sets.Digest) {
+		r.needed, r.digests, r.latest = append(r.needed, sets.Sets...), append(r.digests, sets.Digest), sets
 		r.askVoters(ctx, sets)
 	}
 }
 
 // covered reports whether every majority of every range has a store that was heard.
 func (r *markRound) covered() bool {
-	for _, sets := range r.needed {
-		for _, set := range sets.Sets {
-			if !r.heardMajority(set.Stores) {
-				return false
-			}
-		}
+	for len(r.needed) > 0 && r.heardMajority(r.needed[0].Stores) {
+		r.needed = r.needed[1:]
 	}
-	return len(r.needed) > 0
+	return len(r.needed) == 0 && len(r.digests) > 0
 }
 
 // heardMajority counts stores together only if none knows of another process in another's place (R19).
@@ -274,13 +316,13 @@ func disowns(a, b *seampb.RoutesResponse) bool {
 
 // highWater returns nil if the node has not answered. A round does not wait for the slowest node, so
 // each has one question at a time, or they would pile up there.
-func (n *node) highWater(round context.Context, digest uint64) *seampb.RoutesResponse {
+func (n *node) highWater(round context.Context, question *seampb.RoutesRequest) *seampb.RoutesResponse {
 	select {
 	case n.askedForMark <- struct{}{}:
 		defer func() { <-n.askedForMark }()
 	case <-round.Done():
 		return nil
 	}
-	resp, _ := n.routes(n.c.lifetime, &seampb.RoutesRequest{Limit: 1, HighWater: &digest})
+	resp, _ := n.routes(n.c.lifetime, question)
 	return resp
 }

@@ -34,9 +34,9 @@ func withMarks(t *testing.T, marks [5]int64, sets [5][][]uint64) (*fake, *Client
 // provisional stands for a timestamp that claims to cover nothing.
 const provisional = -1
 
-// coveringFloor returns what a covering read asks of its range.
-func coveringFloor(t *testing.T, marks [5]int64, sets [5][][]uint64) int64 {
-	f, c := withMarks(t, marks, sets)
+// floorOfNextRead returns what a covering read asks of its range.
+func floorOfNextRead(t *testing.T, f *fake, c *Client) int64 {
+	t.Helper()
 	got, err := c.Get(testContext(t), []byte("k"), Covering())
 	if err != nil {
 		t.Fatal(err)
@@ -63,7 +63,8 @@ func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
 		"a majority is down":       {[5]int64{}, [5][][]uint64{both, both, both, nil, nil}, provisional},
 		"or cannot say":            {[5]int64{3: -1}, [5][][]uint64{both, both, both, both, nil}, provisional},
 	} {
-		if got := coveringFloor(t, test.marks, test.sets); got != test.want {
+		f, c := withMarks(t, test.marks, test.sets)
+		if got := floorOfNextRead(t, f, c); got != test.want {
 			t.Errorf("%s: read from %d, and not from %d", name, got, test.want)
 		}
 	}

@@ -87,6 +87,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [lasting-faults](lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
 | [slow-machines](slow-machines.md) | How is a machine that is slow but alive noticed, and avoided, within seconds? |
 | [new-load](new-load.md) | How does a new load get from three servers to all of them? |
+| [five-replicas](five-replicas.md) | How does a range come to keep five replicas, and where do they go? |
+| [gathered-marks](gathered-marks.md) | How does a read cover every range, without every node asking every store? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
 
 ## Knowing that it works

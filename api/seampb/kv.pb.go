@@ -2644,7 +2644,12 @@ type RoutesRequest struct {
 	// Also give the addresses of the stores that are not gone and hold no replica.
 	Everyone bool `protobuf:"varint,50,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	// Asks for the node's high-water mark. It is the digest of the voter sets that the caller has, or 0.
-	HighWater     *uint64 `protobuf:"fixed64,20,opt,name=high_water,json=highWater,proto3,oneof" json:"high_water,omitempty"`
+	HighWater *uint64 `protobuf:"fixed64,20,opt,name=high_water,json=highWater,proto3,oneof" json:"high_water,omitempty"`
+	// Those sets' part_digests. With them, the answer lists only the parts in which the node's own differ.
+	KnownParts []uint64 `protobuf:"fixed64,280,rep,packed,name=known_parts,json=knownParts,proto3" json:"known_parts,omitempty"`
+	// Asks the node to find a mark that covers the whole cluster, in a round that begins after this question.
+	// The connection serves nothing else meanwhile.
+	Gather        bool `protobuf:"varint,281,opt,name=gather,proto3" json:"gather,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2719,6 +2724,20 @@ func (x *RoutesRequest) GetHighWater() uint64 {
 		return *x.HighWater
 	}
 	return 0
+}
+
+func (x *RoutesRequest) GetKnownParts() []uint64 {
+	if x != nil {
+		return x.KnownParts
+	}
+	return nil
+}
+
+func (x *RoutesRequest) GetGather() bool {
+	if x != nil {
+		return x.Gather
+	}
+	return false
 }
 
 // Process is a store in one incarnation. A copy of its folder runs in another.
@@ -2883,7 +2902,11 @@ type HighWater struct {
 	Voters *VoterSets `protobuf:"bytes,3,opt,name=voters,proto3" json:"voters,omitempty"`
 	// The other voters of the store's ranges, each with every incarnation that one of those counts in
 	// full, or with 0 if one counts none. A process that is named as another may have been replaced by a copy.
-	Fellows       []*Process `protobuf:"bytes,4,rep,name=fellows,proto3" json:"fellows,omitempty"`
+	Fellows []*Process `protobuf:"bytes,4,rep,name=fellows,proto3" json:"fellows,omitempty"`
+	// In a large cluster, the stores to ask to gather, in order. Their addresses come with the routes'.
+	Gatherers []uint64 `protobuf:"varint,280,rep,packed,name=gatherers,proto3" json:"gatherers,omitempty"`
+	// In the answer to gather: no write that was acknowledged before the question is later than mark.
+	Covers        bool `protobuf:"varint,281,opt,name=covers,proto3" json:"covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2946,11 +2969,27 @@ func (x *HighWater) GetFellows() []*Process {
 	return nil
 }
 
+func (x *HighWater) GetGatherers() []uint64 {
+	if x != nil {
+		return x.Gatherers
+	}
+	return nil
+}
+
+func (x *HighWater) GetCovers() bool {
+	if x != nil {
+		return x.Covers
+	}
+	return false
+}
+
 // VoterSets is the different sets of stores that vote in some range.
 type VoterSets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sets          []*VoterSet            `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sets   []*VoterSet            `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	Digest uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The digest of the sets of each part. They add up to the whole's, and are left out unless the list is whole.
+	PartDigests   []uint64 `protobuf:"fixed64,280,rep,packed,name=part_digests,json=partDigests,proto3" json:"part_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2999,9 +3038,17 @@ func (x *VoterSets) GetDigest() uint64 {
 	return 0
 }
 
+func (x *VoterSets) GetPartDigests() []uint64 {
+	if x != nil {
+		return x.PartDigests
+	}
+	return nil
+}
+
 type VoterSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []uint64               `protobuf:"varint,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	Part          uint32                 `protobuf:"varint,280,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3041,6 +3088,13 @@ func (x *VoterSet) GetStores() []uint64 {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *VoterSet) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
 }
 
 type Address struct {
@@ -3386,7 +3440,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
 	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
 	"\ano_copy\x18Q \x01(\bR\x06noCopy\x12\x19\n" +
-	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xc4\x01\n" +
+	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xff\x01\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -3394,7 +3448,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\x12\x1a\n" +
 	"\beveryone\x182 \x01(\bR\beveryone\x12\"\n" +
 	"\n" +
-	"high_water\x18\x14 \x01(\x06H\x00R\thighWater\x88\x01\x01B\r\n" +
+	"high_water\x18\x14 \x01(\x06H\x00R\thighWater\x88\x01\x01\x12 \n" +
+	"\vknown_parts\x18\x98\x02 \x03(\x06R\n" +
+	"knownParts\x12\x17\n" +
+	"\x06gather\x18\x99\x02 \x01(\bR\x06gatherB\r\n" +
 	"\v_high_water\"G\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
@@ -3409,17 +3466,21 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWater\x12*\n" +
 	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocessB\v\n" +
 	"\t_admittedJ\x04\b\t\x10\n" +
-	"\"\x8d\x01\n" +
+	"\"\xc5\x01\n" +
 	"\tHighWater\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x10R\x04mark\x12*\n" +
 	"\x06voters\x18\x03 \x01(\v2\x12.seam.v1.VoterSetsR\x06voters\x12*\n" +
-	"\afellows\x18\x04 \x03(\v2\x10.seam.v1.ProcessR\afellows\"J\n" +
+	"\afellows\x18\x04 \x03(\v2\x10.seam.v1.ProcessR\afellows\x12\x1d\n" +
+	"\tgatherers\x18\x98\x02 \x03(\x04R\tgatherers\x12\x17\n" +
+	"\x06covers\x18\x99\x02 \x01(\bR\x06covers\"n\n" +
 	"\tVoterSets\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.seam.v1.VoterSetR\x04sets\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\"\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\"\n" +
+	"\fpart_digests\x18\x98\x02 \x03(\x06R\vpartDigests\"7\n" +
 	"\bVoterSet\x12\x16\n" +
-	"\x06stores\x18\x01 \x03(\x04R\x06stores\"}\n" +
+	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x13\n" +
+	"\x04part\x18\x98\x02 \x01(\rR\x04part\"}\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

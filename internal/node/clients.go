@@ -35,6 +35,8 @@ func (local) Account(ctx context.Context) client.Account {
 
 func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(read, resp) }
 
+func (n *Node) gather(ctx context.Context) (int64, bool) { return n.client.GatherMarks(ctx) }
+
 func (n *Node) coordinate(ctx context.Context, req *seampb.TxnRequest, respond func(*seampb.Response)) {
 	n.client.Coordinate(ctx, req, respond)
 }

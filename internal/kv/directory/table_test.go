@@ -218,3 +218,26 @@ func TestVoterSetsAreThoseOfTheNewestRoutes(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+// Whoever has one table's sets, and is told those beside them in another, has all that the other has.
+func TestVoterSetsBesideLeaveOutOnlyWhatIsKnown(t *testing.T) {
+	ours, theirs := New(), New()
+	for i := range uint64(300) {
+		for _, table := range []*Table{ours, theirs} {
+			r := route(fmt.Sprintf("%03d", i), fmt.Sprintf("%03d", i+1), 1, 1, 0)
+			if r.Range.Members = []*seampb.Member{{Store: i + 1}, {Store: i + 2}}; table == theirs && i%100 == 0 {
+				r.Range.Members[1].Store = 1000
+			}
+			table.Learn(r)
+		}
+	}
+	told := theirs.VoterSetsBeside(ours.VoterSets().PartDigests).Sets
+	for _, set := range theirs.VoterSets().Sets {
+		if !slices.ContainsFunc(slices.Concat(told, ours.VoterSets().Sets), set.EqualVT) {
+			t.Errorf("%v was left out", set.Stores)
+		}
+	}
+	if len(told) > 60 {
+		t.Errorf("three sets differ, and %d were listed", len(told))
+	}
+}

@@ -10,6 +10,9 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
+// voterParts is how many parts the sets are compared in. While ranges move, two directories nearly always differ in a few sets.
+const voterParts = 64
+
 // voterSets is the different sets of stores that vote in some range. They are few, however many the ranges.
 type voterSets struct {
 	// routes counts those that have each set, which is its stores in order, as varints.
@@ -54,15 +57,32 @@ func (t *Table) VoterSets() *seampb.VoterSets {
 	defer t.mu.Unlock()
 	v := &t.voters
 	if v.listed == nil {
-		v.listed = new(seampb.VoterSets)
+		v.listed = &seampb.VoterSets{PartDigests: make([]uint64, voterParts)}
 		for _, encoded := range slices.Sorted(maps.Keys(v.routes)) {
-			set := new(seampb.VoterSet)
+			hash := xxhash.Sum64String(encoded)
+			set := &seampb.VoterSet{Part: uint32(hash % voterParts)}
+			v.listed.PartDigests[set.Part] += hash
 			for rest := []byte(encoded); len(rest) > 0; {
 				store, size := binary.Uvarint(rest)
 				set.Stores, rest = append(set.Stores, store), rest[size:]
 			}
-			v.listed.Sets, v.listed.Digest = append(v.listed.Sets, set), v.listed.Digest+xxhash.Sum64String(encoded)
+			v.listed.Sets, v.listed.Digest = append(v.listed.Sets, set), v.listed.Digest+hash
 		}
 	}
 	return v.listed
+}
+
+// VoterSetsBeside leaves out the parts that have the given digests.
+func (t *Table) VoterSetsBeside(known []uint64) *seampb.VoterSets {
+	all := t.VoterSets()
+	if len(known) != voterParts {
+		return all
+	}
+	others := &seampb.VoterSets{Digest: all.Digest}
+	for _, set := range all.Sets {
+		if all.PartDigests[set.Part] != known[set.Part] {
+			others.Sets = append(others.Sets, set)
+		}
+	}
+	return others
 }

@@ -78,6 +78,8 @@ type Config struct {
 	Coordinate func(ctx context.Context, _ *seampb.TxnRequest, respond func(*seampb.Response))
 	// Closed, if set, reports whether a restore has closed any of the node's replicas.
 	Closed func() bool
+	// Gather, if set, finds a high-water mark for the whole cluster, and reports whether it covers every range.
+	Gather func(context.Context) (mark int64, covers bool)
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
 	Relay func(*seampb.Read, *seampb.Response)
 }

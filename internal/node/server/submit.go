@@ -306,32 +306,23 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 		}
 	}
 	if req.HighWater != nil {
-		resp.HighWater = s.highWater(*req.HighWater)
+		resp.HighWater = s.highWater(ctx, req, view)
+	}
+	for _, store := range resp.HighWater.GetGatherers() {
+		name(store)
 	}
 	for _, set := range resp.HighWater.GetVoters().GetSets() {
 		for _, store := range set.Stores {
 			name(store)
 		}
 	}
+	if !req.Everyone {
+		return resp, nil
+	}
 	for _, m := range view.Members {
-		if req.Everyone && !named[m.Store] && m.Facts != nil && m.Status != placement.Gone {
+		if !named[m.Store] && m.Facts != nil && m.Status != placement.Gone {
 			resp.Addresses = append(resp.Addresses, m.Address())
 		}
 	}
 	return resp, nil
-}
-
-// highWater leaves out the voter sets if they have the digest that the caller knows.
-func (s *Server) highWater(known uint64) *seampb.HighWater {
-	answer := new(seampb.HighWater)
-	s.withStore(func(st Store) {
-		var sure bool
-		if answer.Mark, sure = st.HighWater(); sure {
-			answer.Store, answer.Fellows = st.ID(), st.Fellows()
-		}
-	})
-	if sets := s.cfg.Directory.VoterSets(); sets.Digest != known {
-		answer.Voters = sets
-	}
-	return answer
 }

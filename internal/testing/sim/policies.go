@@ -87,9 +87,11 @@ func (w *workload) startPolicies() {
 			c.counts.note(policiesChanged)
 		}
 	}
-	w.repeat(pick(c, 700*time.Millisecond, 3*time.Second, 10*time.Second), func() {
+	odds := pick(c, 1, 0.25, 0.07)
+	w.repeat(700*time.Millisecond, func() {
 		policy := &seampb.Policy{Replicas: pick[uint32](c, 0, 3, 5), LeaderZone: pick(c, "", "", pick(c, c.Nodes...).zone)}
 		switch policy.Start, policy.End = w.span(); {
+		case !c.chance(odds):
 		case c.chance(0.5):
 			c.SetReplicas(pick(c, 3, 5), note)
 		case c.chance(0.3) || policy.Span().Empty():
