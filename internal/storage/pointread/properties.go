@@ -22,11 +22,11 @@ type tableID [16]byte
 var tableIDs atomic.Uint64
 
 // Prepare has Pebble write tables as this package reads them. timestampOf returns a stored
-// key's timestamp, or 0 if it has none.
-func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64) {
+// key's timestamp, or 0 if it has none. Whoever writes a table calls afterBlock between its blocks, and holds no lock then.
+func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64, afterBlock func()) {
 	o.Levels[0].FilterPolicy = filterPolicy{} // the other levels follow
 	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{
-		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf} },
+		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf, afterBlock: afterBlock} },
 	}
 	// An older version's value stays beside its key, where it costs no second read.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
@@ -37,6 +37,7 @@ func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64) {
 // collector makes the properties of one table.
 type collector struct {
 	timestampOf  func([]byte) int64
+	afterBlock   func()
 	block, table int64
 }
 
@@ -50,6 +51,7 @@ func (c *collector) AddPointKey(key sstable.InternalKey, _ []byte) error {
 func (c *collector) FinishDataBlock(buf []byte) ([]byte, error) {
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(c.block))
 	c.table, c.block = max(c.table, c.block), 0
+	c.afterBlock()
 	return buf, nil
 }
 
