@@ -36,6 +36,11 @@ func (e *Engine) awaitCompactions() {
 	}
 }
 
+// hurried reports whether flushes and compactions must keep their cores, since they are behind or are waited for.
+func (e *Engine) hurried() bool {
+	return e.lastSublevels.Load() >= behindSublevels || e.unflushed.Load() > 2*e.opts.MemTableBytes || e.room.reclaiming.Load() > 0 || e.interrupted.Load()
+}
+
 // Interrupt lets writers through that wait for compactions, from now on. Call it before
 // waiting for the engine's users to finish.
 func (e *Engine) Interrupt() { e.interrupted.Store(true) }

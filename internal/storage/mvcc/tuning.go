@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/seamkv/seam/internal/base/yield"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
@@ -101,7 +100,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
-	pointread.Prepare(o, timestampIfAny, yield.Core)
+	pointread.Prepare(o, timestampIfAny, e.hurried)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.Experimental.LevelMultiplier = 5
 	o.EnsureDefaults()

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/seamkv/seam/internal/base/yield"
 )
 
 // Each block records its latest timestamp. A table records the same, and then an ID.
@@ -22,11 +24,11 @@ type tableID [16]byte
 var tableIDs atomic.Uint64
 
 // Prepare has Pebble write tables as this package reads them. timestampOf returns a stored
-// key's timestamp, or 0 if it has none. Whoever writes a table calls afterBlock between its blocks, and holds no lock then.
-func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64, afterBlock func()) {
+// key's timestamp, or 0 if it has none. Whoever writes a table steps aside between its blocks, unless hurried.
+func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64, hurried func() bool) {
 	o.Levels[0].FilterPolicy = filterPolicy{} // the other levels follow
 	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{
-		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf, afterBlock: afterBlock} },
+		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf, hurried: hurried} },
 	}
 	// An older version's value stays beside its key, where it costs no second read.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
@@ -37,7 +39,8 @@ func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64, afterBloc
 // collector makes the properties of one table.
 type collector struct {
 	timestampOf  func([]byte) int64
-	afterBlock   func()
+	hurried      func() bool
+	task         yield.Task
 	block, table int64
 }
 
@@ -51,7 +54,9 @@ func (c *collector) AddPointKey(key sstable.InternalKey, _ []byte) error {
 func (c *collector) FinishDataBlock(buf []byte) ([]byte, error) {
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(c.block))
 	c.table, c.block = max(c.table, c.block), 0
-	c.afterBlock()
+	if !c.hurried() {
+		c.task.Step() // Pebble holds no lock here
+	}
 	return buf, nil
 }
 

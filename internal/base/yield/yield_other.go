@@ -1,0 +1,7 @@
+//go:build !linux
+
+package yield
+
+import "runtime"
+
+func core() { runtime.Gosched() }
