@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// BenchmarkRequests serves requests of 300 µs at half of what the cores can do, beside
+// BenchmarkRequests serves requests of 300 µs at a third of what the cores can do, beside
 // background work for every core. It stops the world now and then, as a collection does.
 func BenchmarkRequests(b *testing.B) {
 	cores, data := runtime.NumCPU(), make([]byte, 4<<10)
@@ -45,10 +45,12 @@ func BenchmarkRequests(b *testing.B) {
 			for i := range late {
 				servers.Go(func() {
 					for n := range b.N {
-						due := began.Add(time.Duration(n) * 600 * time.Microsecond)
-						_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(max(time.Until(due), 0)))), nil)
+						due := began.Add(time.Duration(n) * 900 * time.Microsecond)
+						for time.Until(due) > 0 {
+							_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(time.Until(due)))), nil)
+						}
 						late[i] = append(late[i], time.Since(due))
-						if spin(300 * time.Microsecond); i == 0 && n%2000 == 1999 {
+						if spin(300 * time.Microsecond); i == 0 && n%1000 == 999 {
 							before := time.Now()
 							runtime.ReadMemStats(new(runtime.MemStats))
 							stop = max(stop, time.Since(before))

@@ -91,7 +91,7 @@ func (r *replica) collect(steps, maxKeys int) (mvcc.Tally, bool) {
 	for range steps {
 		g, done, err := v.FindGarbage(mvcc.GCOptions{Closed: r.Closed, GCThreshold: r.GCThreshold, RequestThreshold: r.RequestThreshold, DatedThreshold: r.DatedThreshold, MaxKeys: maxKeys})
 		check(r.t, err)
-		check(r.t, r.engine.Collect(g))
+		check(r.t, r.engine.Collect(g, nil))
 		if done {
 			r.Tombstones = r.Tombstones.DropThrough(r.GCThreshold)
 			return v.Tally(), true

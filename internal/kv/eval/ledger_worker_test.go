@@ -241,7 +241,7 @@ func (w *ledgerWorker) considerGC(i int) {
 		for done := false; !done && err == nil; {
 			var g *mvcc.Garbage
 			if g, done, err = v.FindGarbage(options); err == nil {
-				err = w.engine.Collect(g)
+				err = w.engine.Collect(g, nil)
 			}
 		}
 		w.check(err)

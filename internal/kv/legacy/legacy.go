@@ -34,7 +34,7 @@ import (
 const Format = 13
 
 // These begin the keys of a replica's records in that format.
-const rangeStateRecord, progressRecord = 'l', mvcc.Restless
+const rangeStateRecord, progressRecord = 'l', mvcc.Progress
 
 // Adopt marks all of a store's replicas. The same batch must raise the store's format. Stores
 // work together only if their lineages are equal, so a range's replicas get equal marks.

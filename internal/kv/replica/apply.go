@@ -177,16 +177,16 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 
 // checkpoint has the applied state made durable before long, so the log can be truncated.
 func (r *Replica) checkpoint() {
-	if r.checkpointing == 0 && r.raft.Durable() < r.raft.Applied().Index && r.gate.State().HasData() {
-		r.checkpointing = r.raft.Applied().Index
-		r.host.Checkpoint(r)
+	if !r.checkpointing && r.raft.Durable() < r.raft.Applied().Index && r.gate.State().HasData() {
+		r.checkpointing = true
+		r.host.Checkpoint(r, r.machine.Track)
 	}
 }
 
 // Checkpointed follows each Host.Checkpoint. Call it on the worker.
 func (r *Replica) Checkpointed() {
-	r.madeDurable(r.checkpointing)
-	r.checkpointing = 0
+	r.madeDurable(r.machine.Track.Kept())
+	r.checkpointing = false
 	r.raft.Truncate()
 	r.checkpoint()
 }

@@ -42,7 +42,7 @@ func (h *idleHost) AfterLog(fn func())                    { fn() }
 func (*idleHost) Scratch() *apply.Scratch                 { return new(apply.Scratch) }
 func (*idleHost) Answer(raftgroup.Sender, *wire.Message)  {}
 func (*idleHost) AfterSync(func())                        {}
-func (*idleHost) Checkpoint(*Replica)                     {}
+func (*idleHost) Checkpoint(*Replica, *mvcc.Track)        {}
 func (*idleHost) Schedule(*Replica)                       {}
 func (*idleHost) SetTimer(*storeenv.Alarm, time.Duration) {}
 func (*idleHost) Local(uint64) *Replica                   { return nil }

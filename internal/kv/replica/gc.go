@@ -68,6 +68,7 @@ func (c *collector) vacate() error {
 	if err := b.Clear(r.machine.Span()); err != nil {
 		return err
 	}
+	r.machine.Save(b, r.host.Scratch(), r.raft.Applied()) // with the threshold that allows it
 	return b.Commit()
 }
 
@@ -86,7 +87,7 @@ func (c *collector) start() storeenv.Job {
 	r.machine.Counting, d.SizeStale = d.SizeStale, false
 	options := d.Thresholds()
 	options.MaxKeys = gcStepKeys
-	return &gcJob{View: data, replica: r, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
+	return &gcJob{View: data, replica: r, track: r.machine.Track, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
 }
 
 type gcJob struct {
@@ -95,6 +96,7 @@ type gcJob struct {
 	options mvcc.GCOptions
 	// These are as they were when the data was pinned.
 	epoch  uint64
+	track  *mvcc.Track
 	began  time.Duration
 	before eval.State
 }
@@ -105,7 +107,7 @@ func (j *gcJob) Step() (bool, error) {
 	if err != nil {
 		return true, err
 	}
-	current, err := r.gate.WhileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage) })
+	current, err := r.gate.WhileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage, j.track) })
 	if err != nil || current && !done {
 		return err != nil, err
 	}

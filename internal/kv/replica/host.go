@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica/consistency"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // Env is what all the replicas of a store share. It is safe for concurrent use.
@@ -37,10 +38,10 @@ type Host interface {
 	// Schedule asks for Advance, Apply and Publish.
 	Schedule(*Replica)
 	Scratch() *apply.Scratch
-	// AfterSync waits until all that is committed to the engine is durable.
-	// Checkpoint is the same, but in no hurry, and ends by calling Checkpointed.
+	// AfterSync waits until all that is committed to the engine is durable, but for the plain writes that it defers (R43).
 	AfterSync(func())
-	Checkpoint(*Replica)
+	// Checkpoint calls Checkpointed, in no hurry, once the engine may have kept more of a track.
+	Checkpoint(*Replica, *mvcc.Track)
 
 	// Local returns the store's replica of a range, or nil. It may belong to
 	// another worker.

@@ -17,7 +17,7 @@ const installPoll = 2 * time.Millisecond
 
 // syncFreeze reports the freeze to every store, once a power cut could not undo it (R18).
 func (r *Replica) syncFreeze() {
-	index := r.raft.Applied().Index
+	index := r.machine.State.Frozen.At.Index
 	r.host.AfterSync(func() {
 		r.madeDurable(index)
 		for _, store := range r.machine.Desc().Voters() {

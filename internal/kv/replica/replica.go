@@ -33,8 +33,8 @@ type Replica struct {
 	changed bool
 	// backlogged is set if applying stopped for lack of time.
 	backlogged bool
-	// checkpointing is the applied index that the engine has been asked to make durable, or 0.
-	checkpointing uint64
+	// checkpointing is set while it waits to hear that the engine has made more of its state durable.
+	checkpointing bool
 	ahead         lookahead
 
 	snapshots uint32

@@ -116,7 +116,7 @@ func (c *control) tick() {
 	s.confirmer.Expire(c.now)
 	c.receiver.Tick()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
-		s.syncEngine()
+		s.syncEngine(true)
 	}
 	if c.ticks%maintainTicks == 0 {
 		c.stopIfSpared()

@@ -21,10 +21,8 @@ const (
 	coldScanFactor  = 4
 	maxWaitingScans = 4 << 10
 	scanTimeout     = 3 * time.Second
-	// A view has its own copy of the latest writes. Once those of the waiting scans take so
-	// much, at pinBytes more for each, further scans give theirs up and pass the gate again later.
-	maxPinnedBytes, pinBytes = 16 << 20, 32 << 10
-	// A view also keeps memtables that have since been flushed, so only a scan that will run soon has one.
+	// A view keeps buffers that have since been flushed, so only a scan that will run soon has one.
+	// Further scans give theirs up, and pass the gate again later.
 	maxPinnedScans = 32
 )
 
@@ -50,7 +48,7 @@ type scanLane struct {
 type waitingScan struct {
 	replica.Reading
 	since time.Duration
-	// pinned is its part of the queue's, or 0 if it has only its call left.
+	// pinned is 1, or 0 if it has only its call left.
 	pinned int
 }
 
@@ -63,7 +61,7 @@ func (s *Store) scanSlots() int {
 }
 
 func (s *Store) scan(reading replica.Reading) {
-	q, scan := &s.scans, waitingScan{reading, s.runtime.Mono(), pinBytes + reading.PinnedBytes()}
+	q, scan := &s.scans, waitingScan{reading, s.runtime.Mono(), 1}
 	q.mu.Lock()
 	if q.running < s.scanSlots() {
 		q.running++
@@ -71,7 +69,7 @@ func (s *Store) scan(reading replica.Reading) {
 		s.runScan(reading)
 		return
 	}
-	if q.pinned+scan.pinned > maxPinnedBytes || q.waiting >= maxPinnedScans {
+	if q.waiting >= maxPinnedScans {
 		scan.Reading, scan.pinned = replica.Reading{Reading: admission.Reading{Call: reading.Call}}, 0
 		defer reading.Discard()
 	}

@@ -54,8 +54,8 @@ func TestScansOfOneCallerDoNotKeepAnotherWaiting(t *testing.T) {
 		s.Submit([]*seampb.Request{{Read: scan}}, namedResponder{func(*seampb.Response) { answered++ }, "greedy"})
 	}
 	refused := answered
-	if s.scans.pinned > maxPinnedBytes {
-		t.Errorf("the waiting scans have pinned %d bytes", s.scans.pinned)
+	if s.scans.pinned > maxPinnedScans {
+		t.Errorf("the waiting scans have pinned %d views", s.scans.pinned)
 	}
 	s.Submit([]*seampb.Request{{Read: scan}}, namedResponder{func(r *seampb.Response) {
 		if r.Error == nil {

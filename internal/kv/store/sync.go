@@ -1,10 +1,12 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
@@ -41,9 +43,9 @@ type syncer struct {
 	mu      sync.Mutex
 	waiting []syncWaiter
 	// checkpointing replicas wait too, but are in no hurry.
-	checkpointing []*replica.Replica
-	// wanted is set when somebody is in a hurry, and running while a task is out.
-	wanted, running bool
+	checkpointing, spare []checkpointWaiter
+	// wanted is set when a sync is, checkpoint when it is to be one, and running while a task is out.
+	wanted, checkpoint, running bool
 	syncTimes
 }
 
@@ -52,11 +54,37 @@ type syncWaiter struct {
 	fn     func()
 }
 
-func (w *worker) Checkpoint(r *replica.Replica) {
+// A checkpointWaiter waits for the engine to keep more of its track than it had.
+type checkpointWaiter struct {
+	replica *replica.Replica
+	track   *mvcc.Track
+	had     uint64
+}
+
+func (w *worker) Checkpoint(r *replica.Replica, track *mvcc.Track) {
 	y := &w.store.syncer
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	y.checkpointing = append(y.checkpointing, r)
+	y.checkpointing = append(y.checkpointing, checkpointWaiter{r, track, min(track.Kept(), r.Raft().Durable())})
+}
+
+// checkpointed takes out those whose wait is over.
+func (y *syncer) checkpointed(all bool) (over []*replica.Replica) {
+	y.mu.Lock()
+	waiters := y.checkpointing
+	y.checkpointing = y.spare
+	y.mu.Unlock()
+	waiters = slices.DeleteFunc(waiters, func(w checkpointWaiter) bool {
+		if !all && w.track.Kept() == w.had {
+			return false
+		}
+		over = append(over, w.replica)
+		return true
+	})
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.checkpointing, y.spare = append(waiters, y.checkpointing...), slices.Delete(y.checkpointing, 0, len(y.checkpointing))
+	return over
 }
 
 func (w *worker) AfterSync(fn func()) {
@@ -64,14 +92,15 @@ func (w *worker) AfterSync(fn func()) {
 	y.mu.Lock()
 	y.waiting = append(y.waiting, syncWaiter{w, fn})
 	y.mu.Unlock()
-	w.store.syncEngine()
+	w.store.syncEngine(false)
 }
 
 // syncEngine starts a sync if anybody is waiting for one.
-func (s *Store) syncEngine() {
+func (s *Store) syncEngine(checkpoint bool) {
 	y := &s.syncer
 	y.mu.Lock()
-	y.wanted = len(y.waiting)+len(y.checkpointing) > 0
+	y.checkpoint = y.checkpoint || checkpoint && (len(y.checkpointing) > 0 || y.running)
+	y.wanted = len(y.waiting) > 0 || y.checkpoint
 	start := y.wanted && !y.running
 	y.running = y.running || start
 	y.mu.Unlock()
@@ -84,13 +113,13 @@ func (s *Store) syncEngine() {
 func (s *Store) runSync() {
 	y := &s.syncer
 	y.mu.Lock()
-	waiting, checkpointing := y.waiting, y.checkpointing
-	y.waiting, y.checkpointing, y.wanted = nil, nil, false
+	waiting, checkpoint := y.waiting, y.checkpoint
+	y.waiting, y.checkpoint, y.wanted = nil, false, false
 	y.mu.Unlock()
 
 	began := s.runtime.Mono()
 	y.busySince.Store(int64(began))
-	err := s.env.Engine.Sync()
+	kept, err := s.syncOrCheckpoint(checkpoint)
 	now := s.runtime.Mono()
 	y.note(asLogSync(now-began), now)
 	y.busySince.Store(0)
@@ -101,7 +130,7 @@ func (s *Store) runSync() {
 	for _, waiter := range waiting {
 		waiter.worker.Post(waiter.fn)
 	}
-	s.visit(checkpointing, (*replica.Replica).Checkpointed)
+	s.visit(y.checkpointed(kept), (*replica.Replica).Checkpointed)
 
 	y.mu.Lock()
 	again := y.wanted
@@ -109,5 +138,17 @@ func (s *Store) runSync() {
 	y.mu.Unlock()
 	if again {
 		s.runtime.Go(TaskSync, s.runSync)
+	}
+}
+
+// syncOrCheckpoint lets the engine defer what a quarter of the logs' room can repeat, unless they are short of it.
+func (s *Store) syncOrCheckpoint(checkpoint bool) (kept bool, err error) {
+	switch room := s.env.Settings().LogMaxBytes; {
+	case !checkpoint:
+		return false, s.env.Engine.SyncUndeferred()
+	case s.env.Log.LiveBytes() > room/2:
+		return s.env.Engine.Checkpoint(0)
+	default:
+		return s.env.Engine.Checkpoint(room / 4)
 	}
 }

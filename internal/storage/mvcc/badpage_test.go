@@ -95,7 +95,7 @@ func everyRead(t *testing.T, e *Engine) map[string]string {
 				if err != nil {
 					return nil, err
 				}
-				if note(fmt.Sprint("garbage ", from, step), nil, string(g.stored)); done {
+				if note(fmt.Sprint("garbage ", from, step), nil, string(g.keys)); done {
 					return v.Tally(), nil
 				}
 			}

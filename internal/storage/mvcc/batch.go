@@ -8,11 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 // maxPointClear is the most entries that Clear deletes one by one. A range
-// deletion slows every read until it is flushed, so small spans do without.
+// deletion slows every read of its span until it is compacted away, so small spans do without.
 const maxPointClear = 2048
 
 // maxIdleBatch is the most memory that a batch keeps for its next use.
@@ -24,13 +25,14 @@ const maxIdleBatch = 1 << 20
 type Batch struct {
 	e *Engine
 	changes
-	cleared []clearing
-	grown   int64
-	nonces  map[string]*nonceIndex
-	last    lastSeen
+	sections []section
+	records  []byte // the sections' progress
+	cleared  []clearing
+	grown    int64
+	nonces   map[string]*nonceIndex
+	last     lastSeen
 	finder
-	stored, encoded []byte   // scratch
-	hashes          []uint64 // scratch
+	stored, encoded []byte // scratch
 }
 
 // lastSeen is the key whose newest version was last looked up, so that Put seldom has to.
@@ -51,7 +53,7 @@ type clearing struct {
 func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
 
 // Empty reports whether Commit would do nothing.
-func (b *Batch) Empty() bool { return len(b.list) == 0 }
+func (b *Batch) Empty() bool { return len(b.list)+len(b.sections) == 0 }
 
 // Large reports whether the batch had better be committed before it takes more.
 func (b *Batch) Large() bool { return b.size() > maxIdleBatch }
@@ -61,56 +63,34 @@ func (b *Batch) Large() bool { return b.size() > maxIdleBatch }
 func (b *Batch) Grown() int64 { return b.grown }
 
 // Commit makes the changes visible, though not yet durable, and empties b. It is
-// cheap, unless b clears a span or the engine has fallen behind.
-func (b *Batch) Commit() (err error) {
+// cheap, unless the engine has fallen behind.
+func (b *Batch) Commit() error {
 	b.nonces, b.last.valid = nil, false
-	switch {
-	case b.Empty():
+	if b.Empty() {
 		return nil
-	case len(b.cleared) > 0:
-		err = b.writeThrough(pebble.NoSync)
-	default:
-		err = b.e.buffer(&b.changes)
 	}
-	if err == nil {
-		b.announce()
-		b.reset(maxIdleBatch)
-		b.cleared = nil
+	if err := b.e.buffer(&b.changes, b.sections); err != nil {
+		return err
 	}
-	return err
+	b.announce()
+	b.noteRemovals()
+	b.reset(maxIdleBatch)
+	clear(b.sections)
+	b.sections, b.records, b.cleared = b.sections[:0], b.records[:0], nil
+	return nil
 }
 
-// writeThrough gives the changes straight to Pebble, after all earlier ones. The
-// cache has yet to be told.
-func (b *Batch) writeThrough(durability *pebble.WriteOptions) error {
-	if err := b.e.drain(); err != nil {
-		return err
-	}
-	defer b.e.tables.Deleting()()
-	through := b.e.db.NewBatch()
-	defer through.Close()
-	for i := range b.list {
-		if c := &b.list[i]; !isRestless(b.key(c)) {
-			b.write(through, c)
-		}
-	}
-	b.e.behind.committing.Lock()
-	b.e.packs.pack(through, &b.changes)
-	err := b.e.commit(through, pebble.NoSync)
-	b.e.behind.committing.Unlock()
-	if err == nil && durability.Sync {
-		err = b.e.syncSteps()
-	}
-	if err != nil {
-		return err
-	}
-	position, err := b.e.position()
-	b.hashes = b.e.keysChanged(&b.changes, position, b.hashes)
+// SetProgress gives a track a new record, and all the changes since the last call. Track.Kept returns marks.
+func (b *Batch) SetProgress(t *Track, record []byte, mark uint64) {
+	prefetch.Value(t)
+	b.records = append(append(b.records, record...), 0) // so that an empty record is not nil
+	b.sections = append(b.sections, section{t, len(b.list), b.records[len(b.records)-1-len(record) : len(b.records)-1], mark})
+}
+
+func (b *Batch) noteRemovals() {
 	for _, c := range b.cleared {
-		b.e.tables.SpanChanged(c.span, position)
 		b.e.deleted.add(c.removal)
 	}
-	return err
 }
 
 // announce tells the cache what was committed.
@@ -126,6 +106,7 @@ func (b *Batch) announce() {
 	}
 	for _, c := range b.cleared {
 		b.e.cache.Void(c.span)
+		b.e.gaps.forget(c.lower, c.upper)
 	}
 }
 
@@ -136,9 +117,7 @@ func (b *Batch) SetMeta(key, value []byte) { b.changeMeta(opSet, key, value) }
 func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(opDelete, key, nil) }
 
 func (b *Batch) changeMeta(op op, key, value []byte) {
-	if b.stored = appendMetaKey(b.stored[:0], key); len(key) > 0 && key[0] == Fleeting {
-		b.fleeting += len(b.stored) + len(value)
-	}
+	b.stored = appendMetaKey(b.stored[:0], key)
 	b.add(op, pointread.Hash(b.stored), b.stored, value)
 }
 
@@ -216,14 +195,14 @@ func (b *Batch) seekOwn(hash uint64) (ts int64, settled bool, err error) {
 	if err != nil {
 		return 0, true, err
 	}
-	return b.take(it.Iterator, it.First()), true, it.Close()
+	return b.take(it, it.First()), true, it.Close()
 }
 
-func (b *Batch) iterateOften(lower, upper []byte) (iterator, error) {
+func (b *Batch) iterate(lower, upper []byte) (*iterator, error) {
 	if b.NoWait {
-		return iterator{}, ErrWouldWait
+		return nil, ErrWouldWait
 	}
-	return b.e.iterateOften(lower, upper, &b.changes)
+	return b.e.iterate(lower, upper, &b.changes)
 }
 
 // LiveKey is a key that has a value.
@@ -239,11 +218,11 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	if tombstones.covers(span.Start) {
 		return nil, false, nil
 	}
-	it, err := b.iterateOften(storedSpan(span))
+	it, err := b.iterate(storedSpan(span))
 	if err != nil {
 		return nil, false, err
 	}
-	c := cursor{it: it.Iterator}
+	c := cursor{it: it}
 	err = c.eachKey(appendKey(nil, span.Start, kindFirst), never, func(key []byte, v Version) bool {
 		if tombstones.visible(key, v, never).Live() {
 			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
@@ -258,11 +237,11 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 // false. What it is given is valid only during the call.
 func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, v Version) (more bool)) error {
 	lower, upper := storedSpan(span)
-	it, err := b.iterateOften(lower, upper)
+	it, err := b.iterate(lower, upper)
 	if err != nil {
 		return err
 	}
-	c := cursor{it: it.Iterator}
+	c := cursor{it: it}
 	err = c.eachKey(lower, never, func(key []byte, v Version) bool {
 		return !tombstones.visible(key, v, never).Live() || fn(key, v)
 	})
@@ -278,14 +257,12 @@ func (b *Batch) Clear(span keys.Span) error {
 	if err != nil && !unread {
 		return err
 	}
-	if len(stored) == 0 && !unread {
-		return b.e.spanChanged(span) // the cache and the direct table reader may still hold what garbage collection removed
-	}
 	if len(stored) > maxPointClear || unread {
 		b.add(opDeleteRange, 0, lower, upper)
 	} else {
+		b.add(opCleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded
 		for _, key := range stored {
-			b.add(opDelete, 0, key, nil)
+			b.add(opDiscard, 0, key, nil)
 		}
 	}
 	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})

@@ -2,232 +2,195 @@ package mvcc
 
 import (
 	"bytes"
-	"errors"
-	"slices"
-	"sync"
+	"encoding/binary"
+	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/offheap"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
-const (
-	// A buffer is drained at this share of a memtable.
-	buffersPerMemTable = 256
-	// At this many times that size, whoever commits must drain it.
-	maxBacklog = 16
-	// An iterator that had to look through more changes has them drained, since
-	// the next one would have to as well.
-	maxOverlooked = 512
-)
-
-// writeBehind holds what is committed and not yet in Pebble, so that a commit
-// costs a copy and not a walk through the memtable.
+// A buffer takes the place of Pebble's memtable. It holds commits in the order in which they came,
+// so a commit costs a copy. A hash table finds a key's entries, and an order (order.go) serves iterators.
 //
-// A drain gives Pebble a whole buffer as one batch, and drains do so in turn.
-// So Pebble always holds a prefix of the commits, and a crash loses only a suffix.
-// A buffer is let go only once Pebble has it, so a reader that looks at the
-// buffers first and at Pebble second misses nothing.
-//
-// A buffer never deletes data. Whatever does (a clearing, garbage collection, an install)
-// drains what came before it, and then goes straight to Pebble.
-type writeBehind struct {
-	mu sync.Mutex
-	// buffers is oldest first. The last takes the commits; others are being drained.
-	buffers []*buffer
-	spares  []*buffer
-	// asked is set while a drain is on its way that has not yet taken the last buffer.
-	asked bool
-
-	// A drain takes the second before it lets go of the first. So one can sort while
-	// another is in Pebble, and none overtakes.
-	sorting, committing sync.Mutex
-}
-
+// It only grows. So a reader needs no lock, and sees one moment by ignoring what lies beyond an offset.
 type buffer struct {
-	changes
-	// readers are looking through it without the lock.
-	readers sync.WaitGroup
-	// The rest is the drain's, which must not write to changes until the readers are done.
-	batch  *pebble.Batch
-	order  []int32
-	hashes []uint64
+	number uint64
+	memory []byte
+	// slots is the hash table. A slot has the upper half of a hash, and the offset of the last item with it.
+	slots []atomic.Uint64
+	// cleared is replaced after end has passed the items that it lists.
+	cleared atomic.Pointer[clearings]
+	_       [64]byte // readers only read the above
+
+	// end is where the last whole commit ends.
+	end atomic.Uint32
+	// pins counts its readers, of whom the engine is one until the tables have it all. At 0 it is over.
+	pins atomic.Int64
+
+	// These are the writer's, until it is sealed.
+	next      uint32
+	slotsUsed int
+	clearing  *clearings
+	// reached is how far it brings each track.
+	reached []trackMark
+
+	order order
 }
 
-func (w *writeBehind) filling() *buffer { return w.buffers[len(w.buffers)-1] }
-
-func (o Options) bufferBytes() int { return int(o.MemTableBytes / buffersPerMemTable) }
-
-func (o Options) keptBufferBytes() int { return 2 * maxBacklog * o.bufferBytes() }
-
-// buffer commits changes that delete no data.
-func (e *Engine) buffer(cs *changes) error {
-	if err := e.err(); err != nil {
-		return err
-	}
-	w := &e.behind
-	w.mu.Lock()
-	w.filling().addAll(cs)
-	size, fleeting, asked := w.filling().size(), w.filling().fleeting, w.asked
-	w.mu.Unlock()
-	switch full := e.opts.bufferBytes(); {
-	case size >= maxBacklog*full:
-		return e.drain()
-	case size-fleeting*7/8 >= full && !asked: // the longer a fleeting key waits here, the likelier that it is deleted here too
-		e.drainSoon()
-	}
-	return nil
+// clearings marks spans of stored keys with the offset of the last item that cleared them.
+type clearings struct {
+	all pointread.Marks
+	// ranges leaves out those whose entries were deleted one by one.
+	ranges pointread.Marks
 }
 
-func (e *Engine) drainSoon() {
-	w := &e.behind
-	w.mu.Lock()
-	asked := w.asked
-	w.asked = true
-	w.mu.Unlock()
-	if !asked {
-		e.opts.Go(func() {
-			_ = e.drain() // an error has failed the engine
-			e.tables.CatchUp(e.db)
-		})
-	}
-}
+// An item is a change, in the buffer's memory: the offset of the last item with the same
+// hash, the op and the size of the key, the size of the value, and then those two.
+type item []byte
 
-// drain gives Pebble everything that was committed before the call.
-func (e *Engine) drain() error {
-	w := &e.behind
-	w.sorting.Lock()
-	full := e.takeBuffer()
-	if full != nil {
-		full.order = full.writeSorted(full.batch, full.order, func(c *change) bool { return isRestless(full.key(c)) })
-	}
-	w.committing.Lock()
-	defer w.committing.Unlock()
-	w.sorting.Unlock()
-	if full == nil {
-		return e.err()
-	}
-	e.packs.pack(full.batch, &full.changes)
-	if err := e.commit(full.batch, pebble.NoSync); err != nil {
-		return err
-	}
-	position, err := e.position()
-	if err != nil {
-		return err
-	}
-	full.hashes = e.keysChanged(&full.changes, position, full.hashes)
+const itemHeader = 12
 
-	w.mu.Lock()
-	w.buffers = slices.Delete(w.buffers, 0, 1)
-	w.mu.Unlock()
-	full.readers.Wait()
-	full.reset(e.opts.keptBufferBytes())
-	full.batch.Reset()
-	w.mu.Lock()
-	w.spares = append(w.spares, full)
-	w.mu.Unlock()
-	return e.unpackBeyond(e.opts.packBytes())
-}
+func (it item) previous() uint32 { return binary.LittleEndian.Uint32(it) }
+func (it item) op() op           { return op(it[4]) }
+func (it item) keyEnd() uint32   { return itemHeader + binary.LittleEndian.Uint32(it[4:])>>8 }
+func (it item) size() uint32     { return it.keyEnd() + binary.LittleEndian.Uint32(it[8:]) }
+func (it item) key() []byte      { return it[itemHeader:it.keyEnd():it.keyEnd()] }
+func (it item) value() []byte    { return it[it.keyEnd():it.size():it.size()] }
 
-// takeBuffer starts a new buffer and returns the last, unless that is empty.
-func (e *Engine) takeBuffer() *buffer {
-	w := &e.behind
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	full := w.filling()
-	if w.asked = false; len(full.list) == 0 {
-		return nil
-	}
-	if last := len(w.spares) - 1; last >= 0 {
-		w.buffers, w.spares = append(w.buffers, w.spares[last]), w.spares[:last]
-	} else {
-		w.buffers = append(w.buffers, e.newBuffer())
-	}
-	return full
-}
+func (b *buffer) item(offset uint32) item { return b.memory[offset:] }
 
-func (e *Engine) newBuffer() *buffer {
-	return &buffer{batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(e.opts.keptBufferBytes()))}
-}
+// No item is at offset 0, which stands for none.
+const firstItem = 1
 
-// seekBuffers is seek for what is not yet in Pebble.
-func (f *finder) seekBuffers(w *writeBehind, hash uint64) int64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, b := range slices.Backward(w.buffers) {
-		if ts := f.seekChanges(&b.changes, hash); ts != 0 {
-			return ts
-		}
-	}
-	return 0
-}
+// bytesPerSlot lets memory run out before the hash table does, unless entries are tiny.
+const bytesPerSlot = 128
 
-// iterator is Pebble's, with what Pebble lacks laid over it.
-type iterator struct {
-	*pebble.Iterator
-	overlay *pebble.Batch // nil if it lacks nothing
-}
-
-func (it iterator) Close() error {
-	err := it.Iterator.Close()
-	if it.overlay != nil {
-		err = errors.Join(err, it.overlay.Close())
-	}
-	return err
-}
-
-// iterate opens an iterator over all that is committed between two stored keys,
-// and over some further changes, which may be nil.
-func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebble.BlockPropertyFilter) (it iterator, err error) {
-	w := &e.behind
-	layers := make([]changes, 0, 4)
-	w.mu.Lock()
-	for _, b := range w.buffers {
-		// Its drain cannot end meanwhile, so nothing in it can be deleted from Pebble.
-		b.readers.Add(1)
-		defer b.readers.Done()
-		layers = append(layers, b.changes)
-	}
-	w.mu.Unlock()
-	if further != nil {
-		layers = append(layers, *further)
-	}
-	for i := range layers {
-		it.overlay = e.overlay(it.overlay, &layers[i], lower, upper)
-	}
-	var r pebble.Reader = e.db
-	if it.overlay != nil {
-		r = it.overlay
-	}
-	it.Iterator, err = r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: filters})
-	if err == nil {
-		if err = e.failure.Incomplete(); err != nil {
-			_ = it.Close()
-		}
-	}
-	return it, err
-}
-
-// overlay adds the changes between two stored keys to a batch, which it makes if need be.
-func (e *Engine) overlay(b *pebble.Batch, cs *changes, lower, upper []byte) *pebble.Batch {
-	for i := range cs.list {
-		c := &cs.list[i]
-		if key := cs.key(c); c.op == opDeleteRange || bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0 {
-			if b == nil {
-				b = e.db.NewIndexedBatch()
-			}
-			cs.write(b, c)
-		}
-	}
+// newBuffer returns one that has room for so many bytes, and so many items in its hash table.
+func newBuffer(size, items int) *buffer {
+	b := &buffer{next: firstItem, clearing: new(clearings)}
+	b.memory, b.slots = offheap.Make[byte](b, firstItem+size), offheap.Make[atomic.Uint64](b, max(size/bytesPerSlot, 2*items)+1)
+	b.order.init()
+	b.publish()
+	b.pins.Store(1)
 	return b
 }
 
-// iterateOften is iterate for what requests may ask for at any rate.
-func (e *Engine) iterateOften(lower, upper []byte, further *changes, filters ...pebble.BlockPropertyFilter) (iterator, error) {
-	w := &e.behind
-	w.mu.Lock()
-	long := len(w.filling().list) > maxOverlooked
-	w.mu.Unlock()
-	if long {
-		e.drainSoon()
+func (b *buffer) size() int { return int(b.next - firstItem) }
+
+func (b *buffer) fits(size, items int) bool {
+	return int(b.next)+size <= len(b.memory) && b.slotsUsed+items <= len(b.slots)*3/4 && len(b.clearing.all) < pointread.MaxMarks
+}
+
+// add appends an item, which readers ignore until publish.
+func (b *buffer) add(op op, hash uint64, key, value []byte) {
+	offset, it := b.next, b.item(b.next)
+	binary.LittleEndian.PutUint32(it[4:], uint32(len(key))<<8|uint32(op))
+	binary.LittleEndian.PutUint32(it[8:], uint32(len(value)))
+	copy(it[itemHeader:], key)
+	copy(it[itemHeader+len(key):], value)
+	b.next += it.size()
+	switch {
+	case op.clears():
+		span, c := keys.Span{Start: key, End: value}, *b.clearing
+		if c.all = c.all.With(span, int64(offset)); op == opDeleteRange {
+			c.ranges = c.ranges.With(span, int64(offset))
+		}
+		b.clearing = &c
+	case isHashed(op, key):
+		slot, previous := b.slot(hash)
+		if previous == 0 {
+			b.slotsUsed++
+		}
+		binary.LittleEndian.PutUint32(it, previous)
+		slot.Store(hash&^offsetMask | uint64(offset))
 	}
-	return e.iterate(lower, upper, further, filters...)
+}
+
+// isHashed reports whether a lookup must know of a change.
+func isHashed(op op, key []byte) bool { return (op == opSet || op == opDelete) && key[0] == dataPrefix }
+
+func (b *buffer) publish() {
+	if b.end.Store(b.next); b.cleared.Load() != b.clearing {
+		b.cleared.Store(b.clearing)
+	}
+}
+
+const offsetMask = 1<<32 - 1
+
+func (b *buffer) home(hash uint64) int { return int(hash & offsetMask * uint64(len(b.slots)) >> 32) }
+
+// slot returns the one for a hash, and the offset that it has.
+func (b *buffer) slot(hash uint64) (*atomic.Uint64, uint32) {
+	for i := b.home(hash); ; i++ {
+		if i == len(b.slots) {
+			i = 0
+		}
+		if found := b.slots[i].Load(); found == 0 || found>>32 == hash>>32 {
+			return &b.slots[i], uint32(found)
+		}
+	}
+}
+
+// pin fails if the buffer is over, and then the tables have it and all the earlier ones.
+func (b *buffer) pin() bool {
+	for {
+		if pins := b.pins.Load(); pins == 0 || b.pins.CompareAndSwap(pins, pins+1) {
+			return pins > 0
+		}
+	}
+}
+
+func (b *buffer) unpin() { b.pins.Add(-1) }
+
+// A finding is what the buffers know of an entry.
+type finding uint8
+
+const (
+	notBuffered finding = iota
+	// certain may also mean that there is none, here or beneath.
+	certain
+	// collected leaves it to an iterator.
+	collected
+)
+
+// longChain is how many of a key's items a lookup passes before it asks the order instead.
+const longChain = 32
+
+// seekBuffer is seek within one buffer.
+func (f *finder) seekBuffer(b *buffer, hash uint64) (int64, finding) {
+	clearedAt := uint32(b.cleared.Load().all.At(f.Target))
+	end, prefix := b.end.Load(), f.Target[:prefixLen(f.Target)]
+	_, offset := b.slot(hash)
+	for passed := 0; offset > clearedAt; offset, passed = b.item(offset).previous(), passed+1 {
+		if passed == longChain {
+			c := bufferCursor{buffer: b, end: end}
+			if c.seek(f.Target); c.key == nil || !bytes.HasPrefix(c.key, prefix) {
+				break
+			} else if offset = c.offset(); offset < clearedAt {
+				return 0, collected
+			}
+		}
+		switch it := b.item(offset); {
+		case offset >= end, len(it.key()) != len(f.Target), !bytes.HasPrefix(it.key(), prefix):
+		case it.op() != opSet:
+			return 0, collected
+		case bytes.Compare(it.key(), f.Target) >= 0:
+			f.Found = append(f.Found[:0], it.value()...)
+			return timestampOf(it.key()), certain
+		}
+	}
+	if clearedAt > 0 {
+		return 0, certain
+	}
+	return 0, notBuffered
+}
+
+// seekBuffers is seek for what the tables may lack.
+func (f *finder) seekBuffers(buffers []*buffer, hash uint64) (ts int64, found finding) {
+	for i := 0; i < len(buffers) && found == notBuffered && buffers[i].pin(); i++ {
+		ts, found = f.seekBuffer(buffers[i], hash)
+		buffers[i].unpin()
+	}
+	return ts, found
 }

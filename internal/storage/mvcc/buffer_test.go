@@ -7,13 +7,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func neverRuns(func()) {}
 
-// Garbage collection or a clearing goes straight to Pebble, and must not overtake what is buffered.
+// Garbage collection or a clearing must not overtake what is buffered.
 func TestCrashKeepsDeletionsInOrderWithBufferedCommits(t *testing.T) {
 	fs, rnd := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 3))
 	e := must(Open(fs, "db", Options{MemTableBytes: 256 << 10, Go: neverRuns}))
@@ -37,10 +36,7 @@ func TestCrashKeepsDeletionsInOrderWithBufferedCommits(t *testing.T) {
 		if states = append(states, contents(t, e, everything)); kind > 2 {
 			continue
 		}
-		// All that Pebble has happens to become durable.
-		chance := e.db.NewBatch()
-		check(t, chance.LogData(nil, nil))
-		check(t, e.commit(chance, pebble.Sync))
+		check(t, e.SyncUndeferred())
 
 		after := must(Open(fs.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}))
 		var first, last int64
@@ -54,19 +50,15 @@ func TestCrashKeepsDeletionsInOrderWithBufferedCommits(t *testing.T) {
 }
 
 func TestBufferIsBoundedThoughNothingRunsInTheBackground(t *testing.T) {
-	asked := 0
-	e := must(Open(vfs.NewMem(), "db", Options{Go: func(func()) { asked++ }}))
+	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 32 << 10, Go: neverRuns}))
 	defer e.Close()
 	b := e.NewBatch()
 	for n := range 10_000 {
 		b.SetMeta([]byte("k"), numbered("v", n))
 		check(t, b.Commit())
-		equal(t, e.behind.filling().size() < maxBacklog*e.opts.bufferBytes(), true)
+		equal(t, e.behind.held.Load() <= int64(e.opts.maxBuffered()), true)
 	}
-	equal(t, asked > 0 && asked < 5, true)
-	check(t, e.Sync())
 	equal(t, metadata(t, e, ""), "k=v009999 ")
-	equal(t, e.db.Metrics().WAL.BytesIn < 1000, true) // only the last of each buffer
 }
 
 func TestBufferedEntriesAreFoundWithoutTheCache(t *testing.T) {
@@ -77,7 +69,7 @@ func TestBufferedEntriesAreFoundWithoutTheCache(t *testing.T) {
 		b.Put(key, Version{Timestamp: ts, Created: 1, Count: ts, Value: make([]byte, 100)})
 		b.PutRecord(key, RecordID{}, ts, fmt.Append(nil, ts))
 		if check(t, b.Commit()); ts == 2 {
-			check(t, e.drain())
+			check(t, e.flush())
 		}
 	}
 	for round := range 2 {
@@ -89,7 +81,7 @@ func TestBufferedEntriesAreFoundWithoutTheCache(t *testing.T) {
 		equal(t, string(data), "4")
 		b.Put(numbered("new", round), Version{Timestamp: 9, Created: 9, Count: 1, Value: make([]byte, 100)})
 		check(t, b.Commit())
-		check(t, e.drain())
+		check(t, e.flush())
 		equal(t, must(e.Get(numbered("new", round), 9, Tombstones{})).GetVersion(), 1)
 	}
 }
@@ -124,7 +116,7 @@ func TestDrainWritesNothingThatAnIteratorReads(t *testing.T) {
 	})
 	for ts := int64(1); ts <= 300; ts++ {
 		fill(t, e, "k", 10, ts)
-		check(t, e.drain())
+		check(t, e.flush())
 	}
 	done.Store(true)
 	reader.Wait()

@@ -83,7 +83,7 @@ func (r *racedKeys) collectGarbage(t *testing.T, rnd *rand.Rand) {
 	collector.Go(func() {
 		for done := false; !done; {
 			g, over, err := pinned.FindGarbage(GCOptions{Closed: v.last(), GCThreshold: v.threshold, MaxKeys: 3})
-			if err = errors.Join(err, r.e.Collect(g)); err != nil {
+			if err = errors.Join(err, r.e.Collect(g, nil)); err != nil {
 				panic(err)
 			}
 			done = over

@@ -110,8 +110,7 @@ func (c *Comparison) advance(v *comparedView, stored []byte) error {
 		if err != nil {
 			return err
 		}
-		value := v.it.LazyValue()
-		if end := v.ours.end(e); v.covers(e, value.Len()) && end > v.complete {
+		if end := v.ours.end(e); v.covers(e, len(v.it.Value())) && end > v.complete {
 			return differs(e)
 		}
 	}

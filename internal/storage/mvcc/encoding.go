@@ -16,14 +16,16 @@ import (
 //	'd' key 0x00 kindAttempt id ^timestamp     a record that expires with history
 //	'd' key 0x00 kindRequest id ^timestamp     a record named by the caller
 //	'd' key 0x00 kindDated id ^timestamp       one that was dated too, in store format 13
+//	'f' count                                  the receipt of an ingest
 //	'm' key                                    the caller's own metadata
-//	'n' number                                 a pack of changes to metadata
+//	'n' buffer count                           a pack of changes that are not yet in tables
 //	'r' kind step                              a receipt, by which a hole shows
 //
 // A zero byte in a user's key is followed by escaped. So everything that belongs
 // to one key is contiguous, newest first, and a span of keys is a span of Pebble.
 const (
 	dataPrefix    = 'd'
+	ingestPrefix  = 'f'
 	metaPrefix    = 'm'
 	packPrefix    = 'n'
 	receiptPrefix = 'r'

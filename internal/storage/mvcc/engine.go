@@ -5,9 +5,8 @@
 // export it or collect its garbage. An Import receives an export, and Engine.Install puts it
 // in place of whatever was there.
 //
-// Commits are not synced, since the Raft log can repeat them, and reach Pebble
-// only later, many at a time. But they become durable in order: a crash loses
-// only a suffix.
+// Commits wait in large buffers, which go straight to tables (behind.go). Most are logged
+// nowhere, since the Raft log can repeat them (track.go). The rest become durable in order.
 package mvcc
 
 import (
@@ -37,7 +36,7 @@ var (
 type Options struct {
 	// CacheBytes is the memory for cached data.
 	CacheBytes int64
-	// MemTableBytes is the size of one of Pebble's memtables. A few exist at a time.
+	// MemTableBytes is a quarter of the memory for what is not yet in tables. The tree's other sizes follow from it.
 	MemTableBytes int64
 	// KeepFree is the disk space that compactions leave to the logs and the flushes.
 	KeepFree int64
@@ -50,7 +49,7 @@ type Options struct {
 	// Damaged, if it is set, is called in place of Fatal for a bad table. The engine
 	// then goes on, and only the reads that need the bad part fail, as Open does if it is one.
 	Damaged func(error)
-	// Go runs some milliseconds of work in the background. Nobody waits for it to
+	// Go runs work in the background. Nobody waits for it to
 	// begin. By default the caller does the work.
 	Go func(work func())
 	// Vouched is what Durable returned in an earlier run. An engine that has not got that
@@ -60,6 +59,9 @@ type Options struct {
 	Stamp func() uint64
 	// Uncached lets a simulation say, in place of the kernel, that reading a key would wait for the disk.
 	Uncached func(key []byte) bool
+
+	// packTableBytes is the size of one of Pebble's memtables.
+	packTableBytes int64
 }
 
 // Engine is one store's data. It is safe for concurrent use.
@@ -79,9 +81,8 @@ type Engine struct {
 	behind   writeBehind
 	packs    packs
 	receipts receipts
-	// ingesting is held shared from an ingest until a small step has followed it.
-	ingesting sync.RWMutex
-	syncs     atomic.Uint64
+	flusher  flusher
+	syncs    atomic.Uint64
 	pressure
 
 	// Reading.
@@ -96,17 +97,18 @@ type Engine struct {
 	room             room
 	// recalled is set once the removals of earlier runs have been added.
 	recalled atomic.Bool
-	// openedAt is the position at which this run began.
+	// openedAt is Pebble's sequence number at which this run began.
 	openedAt   uint64
 	prefaulted sync.Once
-	// writtenAtReclaim is how much had been logged at the last Reclaim.
+	// writtenAtReclaim is how much had been written at the last Reclaim.
 	writtenAtReclaim atomic.Int64
 }
 
 // Close closes the engine. Every View must have been closed.
 func (e *Engine) Close() error {
 	e.Interrupt()
-	_ = e.drain() // an error has failed the engine
+	_ = e.Sync() // an error has failed the engine
+	defer e.lockFlusher()()
 	e.tables.Close()
 	e.janitor.stop()
 	err := e.closePebble()
@@ -116,14 +118,6 @@ func (e *Engine) Close() error {
 func (e *Engine) closePebble() error {
 	e.fs.Backoff.End(true)
 	return e.db.Close()
-}
-
-// Sync makes durable everything that was committed before the call.
-func (e *Engine) Sync() error {
-	if err := e.drain(); err != nil {
-		return err
-	}
-	return e.syncSteps()
 }
 
 // syncSteps makes durable all that Pebble has been given.
@@ -139,34 +133,20 @@ func (e *Engine) syncSteps() error {
 }
 
 // commit is the only way in which changes reach Pebble, but for an ingest.
-func (e *Engine) commit(b *pebble.Batch, durability *pebble.WriteOptions) error {
+func (e *Engine) commit(b *pebble.Batch) error {
 	e.unflushed.Add(int64(b.Len()))
-	e.janitor.committed(int64(b.Len()), e.opts.MemTableBytes)
-	if b.Count() == 0 {
-		e.failure.Try(func() error { return b.Commit(pebble.NoSync) })
-	} else {
-		e.awaitCompactions()
-		if e.mayBypassMemTable(b) {
-			e.ingesting.Lock()
-			defer e.ingesting.Unlock()
-		}
-		e.step(b)
-	}
-	if durability.Sync {
-		return e.syncSteps()
-	}
-	return e.err()
-}
-
-func (e *Engine) step(b *pebble.Batch) {
+	e.janitor.committed(int64(b.Len()), e.opts.packTableBytes)
 	e.receipts.mu.Lock()
 	defer e.receipts.mu.Unlock()
 	e.failure.Try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
+	return e.err()
 }
 
-// Unflushed is about how many bytes the memtables will take on disk.
-func (e *Engine) Unflushed() int64 {
-	return min(e.unflushed.Load(), stallMemTables*e.opts.MemTableBytes)
+// Unflushed is about how many bytes the buffers and the memtables will take on disk.
+func (e *Engine) Unflushed() int64 { return e.behind.held.Load() + e.inMemTables() }
+
+func (e *Engine) inMemTables() int64 {
+	return min(e.unflushed.Load(), stallMemTables*e.opts.packTableBytes)
 }
 
 // Syncs counts the times that a caller has waited for durability. Whatever else
@@ -179,19 +159,17 @@ func (e *Engine) err() error { return e.failure.Err() }
 // arguments are valid only during the call.
 func (e *Engine) ScanMeta(prefix []byte, fn func(key, value []byte) error) error {
 	lower := appendMetaKey(nil, prefix)
-	if len(prefix) == 0 || isRestless(lower) {
-		if err := e.unpackAll(); err != nil {
-			return err
-		}
+	if w := &e.behind; len(prefix) == 0 || prefix[0] == Progress {
+		w.mu.Lock()
+		w.storeAll(w.filling())
+		w.publish(w.filling())
+		w.mu.Unlock()
 	}
-	it, err := e.iterateOften(lower, prefixEnd(lower), nil)
+	it, err := e.iterate(lower, prefixEnd(lower), nil)
 	if err != nil {
 		return err
 	}
-	for ok := it.First(); ok && err == nil; ok = it.Next() {
-		err = fn(it.Key()[1:], it.Value())
-	}
-	return errors.Join(err, it.Close())
+	return it.each(func(stored, value []byte) error { return fn(stored[1:], value) })
 }
 
 // prefixEnd returns the first key after all that have a prefix, which must not

@@ -99,7 +99,7 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 	check(t, e.db.Compact(t.Context(), lower, upper, false))
 	fill(t, e, "k", 1000, 1)
 	check(t, flush(e))
-	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables())[0][0].BackingSSTNum)
+	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables(pebble.WithKeyRangeFilter(storedSpan(span("k", "l")))))[0][0].BackingSSTNum)
 	check(t, e.Close())
 	must(fs.UnsafeGetFileDataBuffer(damaged))[50_000] ^= 1 // past the first block, which any scan loads
 
@@ -154,7 +154,7 @@ func TestRecordsExpireByTheirOwnHorizon(t *testing.T) {
 	check(t, err)
 	b.PutRecord(key, named, 10, []byte("again"))
 	check(t, b.Commit())
-	check(t, e.Collect(g))
+	check(t, e.Collect(g, nil))
 	equal(t, g.Len(), 1)
 	equal(t, lookUp(named, 9), "again")
 }
@@ -187,7 +187,7 @@ func TestStoredSplitKeyDoesNotReadThroughTheLastKey(t *testing.T) {
 	for start, want := range map[string]string{"": "house", "b": ""} {
 		v := must(e.Pin(span(start, ""), Tombstones{}))
 		equal(t, string(must(v.StoredSplitKey(1<<20))), want)
-		if steps := v.it.Stats().ForwardStepCount[0]; steps > 2 {
+		if steps := v.it.pebble.Stats().ForwardStepCount[0]; steps > 2 {
 			t.Errorf("from %q it took %d steps", start, steps)
 		}
 		v.Close()

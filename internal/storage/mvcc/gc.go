@@ -2,10 +2,8 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -44,27 +42,23 @@ type Tally struct {
 
 // Garbage is what one step of garbage collection found, for Engine.Collect.
 type Garbage struct {
-	stored []byte // the stored keys, each after its length
-	sizes  []uint32
+	changes
 	// exported is what the entries would take in an export.
 	exported int64
 	extent   removal
 	// deleted is set if it has the last value of a key.
 	deleted bool
-	// The keys with a version that only a tombstone hides. The cache must forget
-	// them before that is dropped; any other garbage is hidden there by a newer version.
-	uncovered []byte
-	// unmarks is set if it has a deletion. Tables that lack this step may still have what that hid.
-	unmarks bool
-	span    keys.Span
 }
 
 // Len returns the number of entries to delete.
-func (g *Garbage) Len() int { return len(g.sizes) }
+func (g *Garbage) Len() int { return len(g.list) }
 
-func (g *Garbage) add(stored []byte, valueSize int) {
-	g.stored = appendBytes(g.stored, stored)
-	g.sizes = append(g.sizes, uint32(valueSize))
+// discard takes a version that a newer one hides, or a deletion.
+func (g *Garbage) discard(stored []byte, valueSize int) { g.remove(opDiscard, 0, stored, valueSize) }
+
+func (g *Garbage) remove(op op, hash uint64, stored []byte, valueSize int) {
+	var size [binary.MaxVarintLen64]byte
+	g.add(op, hash, stored, binary.AppendUvarint(size[:0], uint64(len(stored)+valueSize)))
 	g.extent.bytes += int64(len(stored) + valueSize)
 	g.exported += entrySize(len(stored), valueSize)
 }
@@ -91,21 +85,15 @@ type gcPass struct {
 // that no read at or after the GC threshold can see, and the expired records. The
 // steps must be collected in order, but the pass may be dropped after any.
 func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
-	s, g := &v.gc, &Garbage{span: v.span}
+	s, g := &v.gc, new(Garbage)
 	if s.done {
 		return g, true, nil
-	}
-	// Collect must come after what it deletes, and after the GC threshold that allows it.
-	if s.next == nil {
-		if err := v.e.drain(); err != nil {
-			return nil, false, err
-		}
 	}
 	g.extent.lower, g.extent.upper = v.lower, v.upper
 	defer func() { s.tally.StoredBytes -= g.exported }()
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
-		if err := s.visit(v.it.Iterator, v.tombstones, opts, g); err != nil {
+		if err := s.visit(v.it, v.tombstones, opts, g); err != nil {
 			return nil, false, err
 		}
 		ok = v.it.Next()
@@ -131,9 +119,8 @@ func (v *View) Tally() Tally {
 	return t
 }
 
-func (s *gcPass) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
-	lazy := it.LazyValue()
-	stored, size := it.Key(), lazy.Len()
+func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
+	stored, size := it.Key(), len(it.Value())
 	e, err := parseEntry(stored)
 	if err != nil {
 		return err
@@ -162,7 +149,7 @@ func (s *gcPass) visit(it *pebble.Iterator, tombstones Tombstones, opts GCOption
 		s.tally.DatedSince = Earliest(s.tally.DatedSince, e.timestamp)
 		s.tally.DatedBytes += entrySize(len(stored), size)
 	default:
-		g.add(stored, size)
+		g.remove(opDelete, entryHash(stored), stored, size)
 	}
 	return nil
 }
@@ -184,11 +171,10 @@ func (s *gcPass) visitVersion(stored []byte, size int, tombstones Tombstones, th
 		s.leave(stored, size, end)
 	case isDeletion && replaced > threshold:
 		s.held = append(s.held, stored...)
+	case deleted != never: // the tombstone that hides it is about to be dropped
+		g.remove(opDelete, pointread.Hash(s.key), stored, size)
 	default:
-		g.add(stored, size)
-		if deleted != never {
-			g.uncovered = appendBytes(g.uncovered, s.key)
-		}
+		g.discard(stored, size)
 	}
 	return end
 }
@@ -212,8 +198,8 @@ func (s *gcPass) leave(stored []byte, size int, threshold int64) {
 
 func (s *gcPass) release(g *Garbage) {
 	if len(s.held) > 0 {
-		g.add(s.held, nonceSize)
-		s.held, g.unmarks = s.held[:0], true
+		g.discard(s.held, nonceSize)
+		s.held = s.held[:0]
 	}
 }
 
@@ -228,32 +214,24 @@ func Earliest(a, b int64) int64 {
 // Collect deletes what a step of garbage collection found. Writes may have gone on since
 // the view was pinned, but no Install: the sender may have kept older versions
 // under a deletion that this pass takes to be the last of its key.
-func (e *Engine) Collect(g *Garbage) error {
+//
+// The track is the one that has written the span, if any has. The deletions must not outlive the record that allows them.
+func (e *Engine) Collect(g *Garbage, t *Track) error {
 	if g.Len() == 0 {
 		return nil
 	}
-	revealing := g.unmarks || len(g.uncovered) > 0
-	if revealing {
-		defer e.tables.Deleting()()
+	var sections []section
+	if t != nil {
+		sections = []section{{track: t, end: g.Len()}}
 	}
-	b := e.db.NewBatch()
-	defer b.Close()
-	d := decoder{rest: g.stored}
-	for _, size := range g.sizes {
-		_ = b.DeleteSized(d.bytes(), size, nil)
-	}
-	if err := e.commit(b, pebble.NoSync); err != nil {
-		return err
-	}
-	at, err := e.position()
-	if revealing {
-		e.tables.SpanSwept(g.span, at)
-	}
-	for d := (decoder{rest: g.uncovered}); d.more(); {
-		key := d.bytes()
-		hash := pointread.Hash(key)
-		e.tables.KeysChanged(at, hash) // first, or a fill could bring the version back
-		e.cache.Forget(hash, key)
+	err := e.buffer(&g.changes, sections)
+	var key []byte
+	for i := range g.list {
+		c := &g.list[i]
+		if stored := g.key(c); c.op == opDelete && stored[kindOffset(stored)] == kindVersion {
+			key = appendUserKey(key[:0], stored[:kindOffset(stored)])
+			e.cache.Forget(c.hash, key)
+		}
 	}
 	if g.deleted {
 		e.deleted.add(g.extent)

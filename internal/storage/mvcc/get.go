@@ -1,10 +1,7 @@
 package mvcc
 
 import (
-	"cmp"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/storage/pointread"
@@ -52,15 +49,18 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 // version is committed without the cache.
 func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version, error) {
 	f.Target = appendVersionKey(f.Target[:0], key, at)
-	return f.decode(f.lookUp(e, hash, key))
+	return f.decode(f.lookUp(e, hash))
 }
 
 // lookUp is seek, among all that is committed and by the cheapest way.
-func (f *finder) lookUp(e *Engine, hash uint64, key []byte) (int64, error) {
-	if ts := f.seekBuffers(&e.behind, hash); ts != 0 {
+func (f *finder) lookUp(e *Engine, hash uint64) (int64, error) {
+	switch ts, found := f.seekBuffers(*e.behind.list.Load(), hash); found {
+	case certain:
 		return ts, nil
+	case collected:
+		return f.seek(e)
 	}
-	ts, ok := e.tables.Seek(&f.Lookup, hash, key)
+	ts, ok := e.tables.Seek(&f.Lookup)
 	if f.Cold {
 		f.Cold = false
 		e.cold.note()
@@ -80,7 +80,7 @@ func (f *finder) decode(ts int64, err error) (Version, error) {
 	return decodeVersion(ts, f.Found)
 }
 
-// seek finds Pebble's first entry at or after the target that differs from it only
+// seek finds the first entry at or after the target that differs from it only
 // in its timestamp, and returns that, or 0.
 func (f *finder) seek(e *Engine) (ts int64, err error) {
 	if f.NoWait { // Pebble cannot be asked whether it would
@@ -89,17 +89,15 @@ func (f *finder) seek(e *Engine) (ts int64, err error) {
 	e.lookups.Add(1)
 	having := e.tables.Having(f.Target)
 	defer having.Close()
-	it, err := e.db.NewIter(&pebble.IterOptions{
-		LowerBound: f.Target, UpperBound: prefixEnd(f.Target[:prefixLen(f.Target)]), PointKeyFilters: []pebble.BlockPropertyFilter{having},
-	})
+	it, err := e.iterate(f.Target, prefixEnd(f.Target[:prefixLen(f.Target)]), nil, having)
 	if err != nil {
 		return 0, err
 	}
-	return f.take(it, it.First()), cmp.Or(it.Close(), e.failure.Incomplete())
+	return f.take(it, it.First()), it.Close()
 }
 
 // take keeps the entry that an iterator has found, if any, and returns its timestamp.
-func (f *finder) take(it *pebble.Iterator, found bool) int64 {
+func (f *finder) take(it *iterator, found bool) int64 {
 	if !found {
 		return 0
 	}
@@ -115,4 +113,14 @@ func (f *finder) seekChanges(cs *changes, hash uint64) int64 {
 	}
 	f.Found = append(f.Found[:0], cs.value(c)...)
 	return timestampOf(cs.key(c))
+}
+
+// entryHash returns the hash by which the buffers know a stored entry.
+func entryHash(stored []byte) uint64 {
+	at := kindOffset(stored)
+	if stored[at] != kindVersion {
+		return pointread.Hash(stored[:len(stored)-timestampSize])
+	}
+	var key [128]byte
+	return pointread.Hash(appendUserKey(key[:0], stored[:at]))
 }

@@ -47,7 +47,14 @@ func openEngine(t testing.TB, fs vfs.FS) *Engine {
 func inBackground(work func()) { go work() }
 
 // flush puts all that is committed in tables.
-func flush(e *Engine) error { return errors.Join(e.drain(), e.db.Flush()) }
+func flush(e *Engine) error { return errors.Join(e.flush(), e.db.Flush()) }
+
+// drain gives Pebble all that is committed, and does not sync it.
+func (e *Engine) drain() error {
+	e.hasten()
+	_, err := e.packDue()
+	return errors.Join(err, e.flushSealed())
+}
 
 func numbered(prefix string, i int) []byte { return fmt.Appendf(nil, "%s%06d", prefix, i) }
 
@@ -113,7 +120,7 @@ func collect(t testing.TB, e *Engine, s keys.Span, tombstones Tombstones, opts G
 	for {
 		g, done, err := v.FindGarbage(opts)
 		check(t, err)
-		check(t, e.Collect(g))
+		check(t, e.Collect(g, nil))
 		if done {
 			return v.Tally()
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // maxSmallImport is the most that is installed as a batch, during which other
-// commits wait. An ingest makes them wait less, but forces a flush.
+// commits wait. An ingest makes them wait less, but may force a flush.
 const maxSmallImport = 1 << 20
 
 var errImportClosed = errors.New("mvcc: the import takes no more chunks")

@@ -2,12 +2,9 @@ package mvcc
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -30,8 +27,10 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 	if !clear.Covers(i.span) {
 		return fmt.Errorf("mvcc: installing %v, but clearing only %v", i.span, clear)
 	}
-	defer e.tables.Deleting()()
-	defer func() { _ = e.spanChanged(clear) }() // an error has failed the engine
+	defer func() { // last, or a fill could bring back what was there
+		e.cache.Void(clear)
+		e.gaps.forget(storedSpan(clear))
+	}()
 	if i.spilled {
 		return e.installTable(i, clear, meta)
 	}
@@ -43,13 +42,15 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := b.Clear(clear); err != nil {
 		return err
 	}
+	first := len(b.list)
 	err := eachEntry(i.small, func(stored, value []byte) error {
-		b.add(opSet, 0, stored, value)
+		b.add(opSet, entryHash(stored), stored, value)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
+	slices.Reverse(b.list[first:]) // a buffer takes each key's versions oldest first
 	for _, m := range meta {
 		if m.Value == nil {
 			b.DeleteMeta(m.Key)
@@ -57,64 +58,61 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 			b.SetMeta(m.Key, m.Value)
 		}
 	}
-	return b.writeThrough(pebble.Sync)
+	if err := e.buffer(&b.changes, nil); err != nil {
+		return err
+	}
+	b.noteRemovals()
+	return e.SyncUndeferred()
 }
 
 func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {
-	if err := e.unpackAll(); err != nil { // or a pack would override the table's metadata
-		return err
-	}
-	e.behind.committing.Lock()
-	e.packs.expect(meta)
-	e.behind.committing.Unlock()
-	slip, ingested, err := e.beginIngest()
-	if err != nil {
-		return err
-	}
-	if err := e.writeMetaTable(i.metaPath(), meta, slip); err != nil {
-		return err
-	}
-	// An ingest may bypass the write-ahead log, and so outlive earlier commits.
-	if err := e.Sync(); err != nil {
-		return err
-	}
+	defer e.lockFlusher()()
 	lower, upper := storedSpan(clear)
-	err = e.ingest(func() error {
-		_, err := e.db.IngestAndExcise(context.Background(), []string{i.path, i.metaPath()}, nil, nil, pebble.KeyRange{Start: lower, End: upper})
-		if err == nil {
-			ingested() // whether or not it went through the log, a step that no longer lists it vouches for it
+	if e.buffersTouch(lower, upper, meta) { // they would lie over the table
+		e.sealAny()
+		if err := e.flushThrough(e.behind.filling().number - 1); err != nil {
+			return err
 		}
+	}
+	// An ingest would outlive earlier commits.
+	if err := e.SyncUndeferred(); err != nil {
 		return err
+	}
+	if err := e.writeMetaTable(i.metaPath(), meta); err != nil {
+		return err
+	}
+	for _, m := range meta {
+		if key := appendMetaKey(nil, m.Key); isMeta(key, Fleeting) && m.Value != nil {
+			e.flusher.noteFleeting(string(key), true)
+		}
+	}
+	defer e.tables.Deleting()()
+	return e.ingest([]string{i.path, i.metaPath()}, keys.Span{Start: lower, End: upper}, e.receipts.unflushed)
+}
+
+// buffersTouch reports whether they change anything between two stored keys, or any of some metadata. It ends those tracks.
+func (e *Engine) buffersTouch(lower, upper []byte, meta []MetaWrite) bool {
+	w, spans := &e.behind, []keys.Span{{Start: lower, End: upper}}
+	w.mu.Lock()
+	for _, m := range meta {
+		key := appendMetaKey(nil, m.Key)
+		w.end(w.filling(), key)
+		spans = append(spans, keys.Span{Start: key, End: append(slices.Clip(key), 0)})
+	}
+	w.publish(w.filling())
+	layers := make([]bufferCursor, len(*w.list.Load()))
+	w.pinEach(layers, nil)
+	w.mu.Unlock()
+	defer unpinAll(layers)
+	return slices.ContainsFunc(layers, func(c bufferCursor) bool {
+		return slices.ContainsFunc(spans, func(span keys.Span) bool {
+			c.seek(span.Start)
+			return c.key != nil && span.Contains(c.key) || c.clearings.all.Highest(span) > 0
+		})
 	})
-	if err != nil {
-		return err
-	}
-	return e.syncSteps()
 }
 
-// ingest has Pebble take in tables or cut them, and sees to it that a memtable follows that in its log. As it opens, Pebble
-// flushes all that it has replayed, unless that ends in an ingest and a batch that bypassed the memtable. It would then begin
-// a new log while it still needed the last, and the next Open would take a torn end of that one for damage.
-func (e *Engine) ingest(do func() error) error {
-	e.ingesting.RLock()
-	defer e.ingesting.RUnlock()
-	err := do()
-	if e.tables.Reshaped(); err != nil {
-		return err
-	}
-	b := e.db.NewBatch()
-	defer b.Close()
-	_ = b.Delete(appendReceiptKey(nil, kindSlip, 0), nil) // there is none, but a step must change something
-	e.step(b)
-	return nil
-}
-
-// mayBypassMemTable errs on the safe side. Pebble draws the line at half a memtable, in which an entry takes some 200 bytes more.
-func (e *Engine) mayBypassMemTable(b *pebble.Batch) bool {
-	return int64(b.Len())+256*int64(b.Count()) >= e.opts.MemTableBytes/4
-}
-
-func (e *Engine) writeMetaTable(path string, meta []MetaWrite, slip []byte) error {
+func (e *Engine) writeMetaTable(path string, meta []MetaWrite) error {
 	meta = slices.Clone(meta)
 	slices.Reverse(meta)
 	slices.SortStableFunc(meta, func(a, b MetaWrite) int { return bytes.Compare(a.Key, b.Key) })
@@ -124,15 +122,13 @@ func (e *Engine) writeMetaTable(path string, meta []MetaWrite, slip []byte) erro
 	if err != nil {
 		return err
 	}
+	err = e.writeIngestReceipt(table, e.receipts.unflushed)
 	for _, m := range meta {
-		if key := appendMetaKey(nil, m.Key); m.Value == nil {
+		if key := appendMetaKey(nil, m.Key); m.Value == nil && err == nil {
 			err = table.Delete(key)
-		} else {
+		} else if err == nil {
 			err = table.Set(key, m.Value)
 		}
-		if err != nil {
-			break
-		}
 	}
-	return errors.Join(err, table.Delete(slip), table.Close())
+	return errors.Join(err, table.Close())
 }

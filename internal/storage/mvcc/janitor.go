@@ -86,6 +86,8 @@ func (e *Engine) Tidy() {
 	e.tables.Refresh(e.db)
 	e.cache.Yield(e.tables.SummaryBytes())
 	e.janitor.tidy()
+	e.behind.free()
+	e.recentSublevels()
 	e.gaps.tidy()
 	e.cold.tidy()
 }

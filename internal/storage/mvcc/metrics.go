@@ -13,7 +13,7 @@ type Metrics struct {
 	// CompactionDebt estimates the bytes that are waiting to be compacted.
 	CompactionDebt       int64
 	Flushes, Compactions int64
-	// WrittenBytes is what flushes and compactions have written.
+	// WrittenBytes is what flushes, installs and compactions have written.
 	WrittenBytes int64
 	// Of the reads of one key that missed the cache, DirectReads counts those that
 	// went straight to the tables, and Lookups those that only Pebble could answer.
@@ -34,9 +34,9 @@ func (e *Engine) Metrics() Metrics {
 		TableBytes:     total.TablesSize,
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: int64(m.Compact.EstimatedDebt),
-		Flushes:        m.Flush.Count,
+		Flushes:        m.Flush.Count + e.flusher.count.Load(),
 		Compactions:    m.Compact.Count,
-		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn),
+		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn + total.TableBytesIngested),
 		DirectReads:    e.directReads.Load(),
 		Lookups:        e.lookups.Load(),
 		BlockReads:     e.tables.BlockReads(),
@@ -59,7 +59,7 @@ func (e *Engine) recentSublevels() int {
 }
 
 // Backlogged reports whether an import of about that size should wait for the
-// compactions. One that needs a table forces a flush, and so adds up to two
+// compactions. One that needs a table may force a flush, and so adds up to two
 // sublevels: a few such a second would make the engine Overloaded.
 func (e *Engine) Backlogged(importBytes int64) bool {
 	return importBytes > e.smallImportBytes() && e.sublevels() >= behindSublevels

@@ -192,7 +192,7 @@ func (w *world) collectGarbage() {
 		if w.rnd.IntN(8) == 0 {
 			w.write()
 		}
-		check(w, w.e.Collect(g))
+		check(w, w.e.Collect(g, nil))
 		if g.Len() > 0 {
 			w.read()
 		}

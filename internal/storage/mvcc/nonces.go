@@ -58,12 +58,12 @@ func (b *Batch) eachVersion(key []byte, after, through int64, visit func(Version
 		return nil
 	}
 	lower := appendVersionKey(nil, key, through)
-	it, err := b.iterateOften(lower, appendVersionKey(nil, key, after))
+	it, err := b.iterate(lower, appendVersionKey(nil, key, after))
 	if err != nil {
 		return err
 	}
 	for ok := it.First(); ok; ok = it.Next() {
-		if v, err := versionAt(it.Iterator); err != nil || !visit(v) {
+		if v, err := versionAt(it); err != nil || !visit(v) {
 			return errors.Join(err, it.Close())
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
@@ -22,7 +21,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine 
 	e.tuning = e.pebbleOptions()
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, Key: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
-		SummaryBytes: opts.summaryBytes(), ChangedBytes: opts.MemTableBytes / 2,
+		SummaryBytes: opts.summaryBytes(),
 	})
 	return e
 }
@@ -35,9 +34,9 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err != nil {
 		return nil, openError(dir, err)
 	}
-	// Logs are replayed with the memtables that they were written for, as mayBypassMemTable went by those.
+	// Logs are replayed with the memtables that they were written for, since a batch that bypasses one must not follow an ingest.
 	earlier := opts
-	if earlier.MemTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.MemTableBytes > opts.withDefaults().MemTableBytes {
+	if earlier.packTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.packTableBytes > opts.withDefaults().packTableBytes {
 		e, err := openMending(disk, dir, key, earlier)
 		if err != nil {
 			return nil, err
@@ -73,6 +72,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	}
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
+	e.dropNewTables()
 	e.recallBallast()
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
 		e.db, err = e.openPebble()
@@ -94,19 +94,22 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 		err = e.withdrawSlips(slips)
 	}
 	if err == nil {
-		err = e.packs.load(e.db)
+		err = e.flusher.loadFleeting(e.db)
+	}
+	var first *buffer
+	if err == nil {
+		first, err = e.replayPacks(e.receipts.unflushed)
 	}
 	if err == nil {
 		e.fs.AllowDeleting()
 		e.fs.Backoff.Allow()
 		e.cache = pointread.NewCache(e.opts.versionCacheBytes())
-		e.behind.buffers = []*buffer{e.newBuffer()}
-		var position int64
-		position, err = e.position()
-		e.openedAt = uint64(position)
-		err = errors.Join(err, e.settleRecovered(), e.leaveFirstLog())
+		e.behind.byKey = map[string]*Track{}
+		e.behind.list.Store(&[]*buffer{first})
+		err = e.settleRecovered()
 	}
 	if err != nil {
+		e.tables.Close()
 		return nil, openError(dir, errors.Join(err, e.closePebble()))
 	}
 	e.tables.Refresh(e.db) // a store that returns is busiest in its first second
@@ -185,24 +188,23 @@ func (e *Engine) openPebble() (*pebble.DB, error) {
 	}
 }
 
-// settleRecovered deals with what Pebble has recovered and left in memtables. The
-// direct table reader cannot tell which keys those are, and is of no use until they are flushed.
+// settleRecovered puts all that was recovered in tables, where the direct table reader and recallRemovals look.
+//
+// It also has a new engine begin a second log. Pebble writes the first with short headers. If a power cut loses just
+// such a header at a block's end, Pebble takes the zeros for padding and replays what follows the lost record, which looks like damage.
 func (e *Engine) settleRecovered() error {
-	if e.db.Metrics().MemTable.Count <= 1 {
-		return nil
+	if e.db.Metrics().MemTable.Count > 1 || e.receipts.last.Load() == 0 {
+		if err := e.flushMemTables(); err != nil {
+			return err
+		}
 	}
-	if !enginefs.HasRoom(e.disk, e.dir, e.opts.KeepFree+e.opts.MemTableBytes) {
-		return e.spanChanged(keys.Span{})
+	e.opening = true
+	err := e.flush()
+	e.opening = false
+	for _, level := range e.db.DebugCurrentVersion().Levels {
+		for t := range level.All() {
+			e.openedAt = max(e.openedAt, uint64(t.LargestSeqNum)+1)
+		}
 	}
-	return e.flush()
-}
-
-// leaveFirstLog has a new engine begin a second log. Pebble writes the first with short
-// headers. If a power cut loses just such a header at a block's end, Pebble takes the zeros
-// for padding and replays what follows the lost record, which looks like damage.
-func (e *Engine) leaveFirstLog() error {
-	if e.receipts.last.Load() > 0 {
-		return nil
-	}
-	return e.flush()
+	return err
 }

@@ -1,168 +1,210 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
-// Restless begins the keys of metadata that is rewritten all the time, and seldom read.
-const Restless = 'p'
+// packBytes is about the size of the largest pack.
+const packBytes = 256 << 10
 
-// Fleeting begins the keys of restless metadata that is soon deleted. If it is deleted
-// while it is still in the packs, neither change costs an insert.
-const Fleeting = 'h'
-
-// Packs are unpacked once they have taken this share of a memtable.
-const packsPerMemTable = 16
-
-// packs keep restless metadata from costing an insert into the memtable for each change.
-// Among thousands of ranges nearly every write comes with such a change.
-//
-// A step that changes restless keys writes all those changes as one entry, a pack. The
-// packs, in order, override what is stored under the keys themselves. Now and then one step
-// unpacks them: it writes the last change to each key, and deletes every pack.
-//
-// So a restless key is never written or read in any other way while there are packs.
-// They belong to whoever holds writeBehind.committing.
+// packs make changes durable that cannot wait for their buffer's flush. A pack is one of Pebble's
+// entries, and holds some of one buffer's items. Only packs and receipts pass through Pebble's
+// log and memtable. Open replays the packs, but for those of buffers that the tables have.
 type packs struct {
-	// changes is what the packs in Pebble hold, which are numbered from 0 up to count.
-	changes
-	count        uint64
-	key, encoded []byte  // scratch
-	order        []int32 // scratch
-	// unpacked has every fleeting key that may be stored under its own name.
-	unpacked map[string]bool
+	// mu is held from taking what is due until Pebble has it.
+	mu    sync.Mutex
+	count uint64
+	// newest is the last buffer that has any, if there are some.
+	newest uint64
+	some   bool
+	// These are scratch.
+	links   []position
+	encoded []byte
+
+	// These are as of the last Checkpoint, and the last time that nothing was left deferred.
+	written, flushes, undeferredAt int64
 }
 
-func isRestless(stored []byte) bool {
-	return len(stored) > 1 && stored[0] == metaPrefix && (stored[1] == Restless || stored[1] == Fleeting)
+func packKey(buffer, count uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{packPrefix}, buffer), count)
 }
 
-// take adds a change, unless it deletes a fleeting key that Pebble has never been given.
-func (p *packs) take(op op, hash uint64, key, value []byte) bool {
-	earlier := p.find(hash, key)
-	if earlier != nil {
-		earlier.superseded = true
-	} else if op == opDelete && key[1] == Fleeting && !p.unpacked[string(key)] {
-		return false
+// Sync makes durable everything that was committed before the call.
+func (e *Engine) Sync() error {
+	e.hasten()
+	if err := e.flushSealed(); err != nil {
+		return err
 	}
-	p.add(op, hash, key, value)
-	return true
+	return e.SyncUndeferred()
 }
 
-// needless is asked about each change as it is unpacked.
-func (p *packs) needless(c *change) bool {
-	key := p.changes.key(c)
-	switch {
-	case c.superseded, key[1] != Fleeting:
-		return c.superseded
-	case c.op == opSet:
-		p.unpacked[string(key)] = true
-		return false
+// hasten leaves nothing deferred in the filling buffer. If there is much, a flush costs less than packs.
+func (e *Engine) hasten() (sealed bool) {
+	w := &e.behind
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if sealed = e.unhastened() > e.opts.MemTableBytes/2; sealed {
+		e.seal(0, 0)
+	} else {
+		w.undeferAll(w.filling())
+		w.publish(w.filling())
 	}
-	stored := p.unpacked[string(key)]
-	delete(p.unpacked, string(key))
-	return !stored
+	e.packs.undeferredAt = int64(w.written)
+	return sealed
 }
 
-// expect takes metadata that is about to be stored without passing through the packs.
-func (p *packs) expect(meta []MetaWrite) {
-	for _, m := range meta {
-		if m.Value != nil && m.Key[0] == Fleeting {
-			p.unpacked[string(appendMetaKey(nil, m.Key))] = true
+// unhastened is how much the filling buffer has taken since hasten. The caller holds its lock.
+func (e *Engine) unhastened() int64 {
+	return min(int64(e.behind.written)-e.packs.undeferredAt, int64(e.behind.filling().size()))
+}
+
+// quietCheckpoints is how many it would take to fill a buffer, at a rate of writes that counts as quiet.
+const quietCheckpoints = 64
+
+// Checkpoint is SyncUndeferred, and is to be called twice a second. It does not let tracks wait for a buffer
+// that fills slowly, or has deferred more than so many bytes. It reports whether Kept may have risen for them all.
+func (e *Engine) Checkpoint(maxDeferred int64) (kept bool, err error) {
+	w, p := &e.behind, &e.packs
+	w.mu.Lock()
+	due := int64(w.written)-p.written <= max(int64(e.opts.bufferBytes()/quietCheckpoints), 4<<10) || e.unhastened() > maxDeferred
+	kept = due || p.flushes != int64(w.flushes)
+	p.written, p.flushes = int64(w.written), int64(w.flushes)
+	w.mu.Unlock()
+	if due && e.hasten() {
+		e.flushSoon()
+	} else if !due { // a step with no pack still vouches for the caller's log
+		b := e.db.NewBatch()
+		defer b.Close()
+		_ = e.commit(b) // an error has failed the engine
+	}
+	return kept, e.SyncUndeferred()
+}
+
+// SyncUndeferred makes durable everything that was committed before the call, but for what tracks defer.
+func (e *Engine) SyncUndeferred() error {
+	marks, err := e.packDue()
+	if err == nil {
+		err = e.syncSteps()
+	}
+	if err == nil {
+		e.behind.mu.Lock()
+		defer e.behind.mu.Unlock()
+		e.behind.keep(marks)
+	}
+	return err
+}
+
+// packDue gives Pebble all that is due in one step, in the order in which it was committed.
+func (e *Engine) packDue() ([]trackMark, error) {
+	w, p := &e.behind, &e.packs
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w.mu.Lock()
+	w.undefer(w.filling(), &w.untracked)
+	due, marks, layers := w.due, w.dueMarks, make([]bufferCursor, len(*w.list.Load()))
+	w.due, w.dueMarks = nil, nil
+	w.pinEach(layers, nil)
+	w.mu.Unlock()
+	defer unpinAll(layers)
+
+	// A buffer that is gone is durable, and so are the earlier ones.
+	itemAt := func(at position) item {
+		if i := slices.IndexFunc(layers, func(c bufferCursor) bool { return c.number == uint64(at>>32) }); i >= 0 && at != 0 {
+			return layers[i].item(uint32(at))
+		}
+		return nil
+	}
+	links := p.links[:0]
+	for _, at := range due {
+		for link := itemAt(at); link != nil; link = itemAt(at) {
+			links = append(links, at)
+			at, _ = link.link()
 		}
 	}
+	if p.links = links; len(links) == 0 {
+		return marks, e.err()
+	}
+	slices.Sort(links)
+	b := e.db.NewBatch()
+	defer b.Close()
+	for i, at := range links {
+		_, size := itemAt(at).link()
+		for it := itemAt(at)[linkSize:size]; len(it) > 0; it = it[it.size():] {
+			p.encoded = appendBytes(appendBytes(append(p.encoded, byte(it.op())), it.key()), it.value())
+		}
+		if i+1 == len(links) || links[i+1]>>32 != at>>32 || len(p.encoded) >= packBytes {
+			p.count, p.newest, p.some = p.count+1, uint64(at>>32), true
+			_ = b.Set(packKey(p.newest, p.count), p.encoded, nil) // a batch in memory cannot fail
+			p.encoded = p.encoded[:0]
+		}
+	}
+	if cap(p.encoded) > 2*packBytes {
+		p.encoded = nil
+	}
+	return marks, e.commit(b)
 }
 
-func (p *packs) loadUnpacked(db *pebble.DB) error {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{metaPrefix, Fleeting}, UpperBound: []byte{metaPrefix, Fleeting + 1}})
+// dropPacks adds to a step the deletion of the packs from before a buffer.
+func (p *packs) dropPacks(b *pebble.Batch, before uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.some {
+		_ = b.DeleteRange([]byte{packPrefix}, packKey(before, 0)[:9], nil)
+		p.some = p.newest >= before
+	}
+}
+
+// replayPacks returns the first buffer, with what earlier runs have packed from a buffer on.
+func (e *Engine) replayPacks(from uint64) (*buffer, error) {
+	var size, items int
+	number := from
+	err := e.eachPacked(from, func(buffer uint64, _ op, key, value []byte) {
+		size, items, number = size+itemHeader+len(key)+len(value), items+1, buffer+1
+	})
+	if err != nil {
+		return nil, err
+	}
+	b := newBuffer(max(size, e.opts.bufferBytes()), items)
+	b.number = number
+	defer b.publish()
+	return b, e.eachPacked(from, func(buffer uint64, op op, key, value []byte) {
+		e.packs.newest, e.packs.some = buffer, true
+		var hash uint64
+		if isHashed(op, key) {
+			hash = entryHash(key)
+		}
+		b.add(op, hash, key, value)
+	})
+}
+
+// eachPacked reads the packs of 9dd52c34 too, whose keys end after the first number.
+func (e *Engine) eachPacked(from uint64, fn func(buffer uint64, op op, key, value []byte)) error {
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: packKey(from, 0)[:9], UpperBound: []byte{packPrefix + 1}})
 	if err != nil {
 		return err
 	}
-	p.unpacked = map[string]bool{}
 	for ok := it.First(); ok; ok = it.Next() {
-		p.unpacked[string(it.Key())] = true
-	}
-	return it.Close()
-}
-
-func (p *packs) keyOf(number uint64) []byte {
-	p.key = binary.BigEndian.AppendUint64(append(p.key[:0], packPrefix), number)
-	return p.key
-}
-
-// pack adds the restless ones among some changes to a batch, which must be committed next.
-func (p *packs) pack(to *pebble.Batch, cs *changes) {
-	p.encoded = p.encoded[:0]
-	for i := range cs.list {
-		c := &cs.list[i]
-		if key := cs.key(c); isRestless(key) && cs.find(c.hash, key) == c && p.take(c.op, c.hash, key, cs.value(c)) {
-			p.encoded = appendBytes(appendBytes(append(p.encoded, byte(c.op)), key), cs.value(c))
-		}
-	}
-	if len(p.encoded) > 0 {
-		_ = to.Set(p.keyOf(p.count), p.encoded, nil) // a batch in memory cannot fail
-		p.count++
-	}
-}
-
-// load takes up the packs that an earlier run has left.
-func (p *packs) load(db *pebble.DB) error {
-	if err := p.loadUnpacked(db); err != nil {
-		return err
-	}
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{packPrefix}, UpperBound: []byte{packPrefix + 1}})
-	if err != nil {
-		return err
-	}
-	for ok := it.First(); ok; ok = it.Next() {
-		d := decoder{rest: it.Value(), failed: !bytes.Equal(it.Key(), p.keyOf(p.count))}
-		for d.more() {
-			if op, key, value := op(d.number()), d.bytes(), d.bytes(); op <= opDelete && isRestless(key) {
-				p.take(op, pointread.Hash(key), key, value)
+		d := decoder{rest: it.Value(), failed: len(it.Key()) < 9}
+		for d.more() && !d.failed {
+			if op, key, value := op(d.number()), d.bytes(), d.bytes(); op < opLink && len(key) > 0 && (!isHashed(op, key) || isEntry(key)) {
+				fn(binary.BigEndian.Uint64(it.Key()[1:]), op, key, value)
 			} else {
 				d.fail()
 			}
 		}
 		if d.failed {
-			return errors.Join(fmt.Errorf("%w: pack %d of the metadata", ErrCorrupt, p.count), it.Close())
+			return errors.Join(fmt.Errorf("%w: pack %x", ErrCorrupt, it.Key()), it.Close())
 		}
-		p.count++
 	}
 	return it.Close()
 }
 
-// unpackAll puts every change to restless metadata that was committed before the call under its own key.
-func (e *Engine) unpackAll() error {
-	if err := e.drain(); err != nil {
-		return err
-	}
-	e.behind.committing.Lock()
-	defer e.behind.committing.Unlock()
-	return e.unpackBeyond(0)
+func isEntry(stored []byte) bool {
+	return kindOffset(stored) > 0 && len(stored) == prefixLen(stored)+timestampSize
 }
-
-// unpackBeyond unpacks if the packs hold more than so many bytes.
-func (e *Engine) unpackBeyond(size int) error {
-	p := &e.packs
-	if p.size() <= size {
-		return nil
-	}
-	b := e.db.NewBatch()
-	defer b.Close()
-	p.order = p.writeSorted(b, p.order, p.needless)
-	for number := range p.count {
-		_ = b.Delete(p.keyOf(number), nil)
-	}
-	p.reset(4 * e.opts.packBytes())
-	p.count = 0
-	return e.commit(b, pebble.NoSync)
-}
-
-func (o Options) packBytes() int { return int(o.MemTableBytes / packsPerMemTable) }

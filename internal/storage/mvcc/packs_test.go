@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Restless metadata reaches Pebble by a drain, with a clearing, and with either kind of install.
+// Metadata reaches Pebble by a pack or a flush, with a clearing, and with either kind of install.
 // Whichever came last counts, both now and after a crash.
-func TestRestlessMetadataIsKeptLikeAnyOther(t *testing.T) { testKeptLikeAnyOther(t, string(Restless)) }
+func TestProgressMetadataIsKeptLikeAnyOther(t *testing.T) { testKeptLikeAnyOther(t, string(Progress)) }
 func TestFleetingMetadataIsKeptLikeAnyOther(t *testing.T) { testKeptLikeAnyOther(t, string(Fleeting)) }
 
 func testKeptLikeAnyOther(t *testing.T, prefix string) {
@@ -52,19 +52,11 @@ func testKeptLikeAnyOther(t *testing.T, prefix string) {
 			after := must(Open(fs.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}))
 			equal(t, metadata(t, after, ""), wanted())
 			check(t, after.Close())
+		case kind < 20:
+			check(t, e.flush())
 		case kind < 150:
 			check(t, e.drain())
 		}
-	}
-}
-
-func TestPacksAreBounded(t *testing.T) {
-	e := openEngine(t, vfs.NewMem())
-	b := e.NewBatch()
-	for n := range 20_000 {
-		b.SetMeta(numbered(string(Restless), n%1000), numbered("v", n))
-		check(t, b.Commit())
-		equal(t, e.packs.size() <= e.opts.packBytes(), true)
 	}
 }
 
@@ -75,7 +67,7 @@ func TestFleetingMetadataIsDeletedAfterARestart(t *testing.T) {
 		b := e.NewBatch()
 		change(b)
 		check(t, b.Commit())
-		check(t, e.unpackAll())
+		check(t, e.flush())
 		check(t, e.Sync())
 		check(t, e.Close())
 	}
@@ -89,5 +81,6 @@ func TestFleetingMetadataIsDeletedAfterAnInstall(t *testing.T) {
 	b := e.NewBatch()
 	b.DeleteMeta(key)
 	check(t, b.Commit())
+	check(t, e.flush())
 	equal(t, metadata(t, e, string(Fleeting)), "")
 }

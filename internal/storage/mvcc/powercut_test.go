@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -175,7 +174,7 @@ func TestRecoveryNeedsNoLogOnceItHasBegunAnother(t *testing.T) {
 	}
 }
 
-// cutUnderAClear cuts a table where a memtable has a deletion, so that Pebble logs the cut as it would an ingest.
+// cutUnderAClear cuts a table where a buffer has a deletion. If that were in a memtable, Pebble would log the cut as it does an ingest.
 func cutUnderAClear(t *testing.T, e *Engine, begin func()) {
 	for _, prefixes := range []string{"az", "m"} {
 		for _, prefix := range prefixes {
@@ -188,6 +187,7 @@ func cutUnderAClear(t *testing.T, e *Engine, begin func()) {
 	e.room.refused.Store(&removal{upper: []byte{0xff}})
 	begin()
 	equal(t, e.cutRefused(), true)
+	check(t, e.Sync())
 }
 
 // cutsAfterAnIngest returns what power cuts leave once an ingest has begun, which it has at the latest when it links a table.
@@ -207,7 +207,7 @@ func cutsAfterAnIngest(t *testing.T, options Options, ingest func(*testing.T, *E
 	})
 	e = must(Open(errorfs.Wrap(cutting, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch {
-		case op.Kind == errorfs.OpLink:
+		case op.Kind == errorfs.OpLink && !strings.Contains(op.Path, newTablePrefix):
 			begun.Store(true)
 		case begun.Load() && op.Kind == errorfs.OpCreate && isTable(op.Path):
 			<-flushable
@@ -218,7 +218,7 @@ func cutsAfterAnIngest(t *testing.T, options Options, ingest func(*testing.T, *E
 					for i := range deletions {
 						_ = b.Delete(numbered("mx", i), nil)
 					}
-					check(t, e.commit(b, pebble.Sync))
+					check(t, errors.Join(e.commit(b), e.syncSteps()))
 				})
 				time.Sleep(50 * time.Millisecond) // for it to get in line
 			})

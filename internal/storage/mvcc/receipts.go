@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // receipts let an engine prove at Open that it holds a prefix of what it was given.
@@ -20,13 +24,13 @@ import (
 // A whole engine has exactly one. A hole leaves two, since the step that would have
 // taken the earlier one away is lost.
 //
-// An ingested table is not ordered with the batches, so it has a slip instead. A step
-// writes the slip, the ingest takes it away, and the receipts in between list it. A
-// slip that the last receipt does not list shows that its ingest is lost.
+// Ingests are not ordered with the batches, so they have receipts of their own, which work
+// the same way. The step after each says how many there have been.
 type receipts struct {
+	// ingests counts them, counted is what the steps say, and unflushed is the first buffer that they lack. The flusher's lock guards these.
+	ingests, counted, unflushed uint64
 	// mu is held across a commit, so that steps reach Pebble in order.
 	mu        sync.Mutex
-	ingesting []uint64
 	key, note []byte // scratch
 	// last is the latest step that Pebble has, and durable the latest that is synced.
 	last, durable atomic.Uint64
@@ -39,7 +43,10 @@ const (
 	// The origin is the first step's, and stays. Without it the hole is at the front.
 	kindOrigin  = 'o'
 	kindReceipt = 'r'
-	kindSlip    = 's'
+	// This has the count of ingests in place of a step.
+	kindIngests = 'i'
+	// 9dd52c34 wrote a slip before each ingest, which took it away. The receipts in between list it.
+	kindSlip = 's'
 )
 
 func appendReceiptKey(dst []byte, kind byte, step uint64) []byte {
@@ -56,9 +63,6 @@ func (r *receipts) commitStep(b *pebble.Batch, stamp uint64) error {
 		_ = b.SingleDelete(r.key, nil) // the two vanish together in a flush
 	}
 	r.key, r.note = appendReceiptKey(r.key[:0], kindReceipt, last+1), binary.BigEndian.AppendUint64(r.note[:0], stamp)
-	for _, slip := range r.ingesting {
-		r.note = binary.BigEndian.AppendUint64(r.note, slip)
-	}
 	_ = b.Set(r.key, r.note, nil)
 	err := b.Commit(pebble.NoSync)
 	if err == nil {
@@ -73,20 +77,73 @@ func (r *receipts) synced(step uint64) {
 	}
 }
 
-// beginIngest returns the key that the ingest must delete. Call end once it has.
-func (e *Engine) beginIngest() (slip []byte, end func(), err error) {
+func ingestKey(count uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{ingestPrefix}, count)
+}
+
+// writeIngestReceipt gives the next ingest its receipt. With it the tables will have the buffers before unflushed.
+func (e *Engine) writeIngestReceipt(table *sstable.Writer, unflushed uint64) (err error) {
+	last := e.receipts.ingests
+	if last == 0 {
+		err = table.Set(ingestKey(0), nil) // the origin
+	} else {
+		err = table.Delete(ingestKey(last))
+	}
+	note := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.opts.Stamp()), unflushed)
+	return errors.Join(err, table.Set(ingestKey(last+1), note))
+}
+
+// ingest has Pebble take in tables, one of which has the receipt, and first clear a span of stored keys
+// if that has a start. It is durable on return, and every reader can find them. The caller holds the flusher's lock.
+//
+// The tables share no span with the packs and the steps' receipts, so they never wait for a memtable.
+func (e *Engine) ingest(paths []string, clear keys.Span, unflushed uint64) (err error) {
+	if err = e.err(); err != nil {
+		return err
+	} else if clear.Start == nil {
+		err = e.db.Ingest(context.Background(), paths)
+	} else {
+		_, err = e.db.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: clear.Start, End: clear.End})
+	}
+	if e.noteReshaped(); err != nil {
+		return err
+	}
+	e.tables.Refresh(e.db)
 	r, b := &e.receipts, e.db.NewBatch()
 	defer b.Close()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	step := r.last.Load() + 1
-	slip, r.ingesting = appendReceiptKey(nil, kindSlip, step), append(r.ingesting, step)
-	_ = b.Set(slip, nil, nil)
-	return slip, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.ingesting = slices.DeleteFunc(r.ingesting, func(other uint64) bool { return other == step })
-	}, e.failure.Set(r.commitStep(b, e.opts.Stamp()))
+	_ = b.Delete(appendReceiptKey(nil, kindIngests, r.counted), nil)
+	r.ingests, r.counted, r.unflushed = r.ingests+1, r.ingests+1, unflushed
+	_ = b.Set(appendReceiptKey(nil, kindIngests, r.ingests), nil, nil)
+	e.packs.dropPacks(b, unflushed)
+	if err := e.commit(b); err != nil {
+		return err
+	}
+	return e.syncSteps()
+}
+
+// checkIngests returns ErrDamaged unless the tables have every ingest up to some point, and as many as the steps have counted.
+func (e *Engine) checkIngests(counted []uint64) error {
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{ingestPrefix}, UpperBound: []byte{ingestPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	r, found := &e.receipts, []uint64{}
+	for ok := it.First(); ok; ok = it.Next() {
+		r.ingests = binary.BigEndian.Uint64(it.Key()[1:])
+		if found = append(found, r.ingests); len(it.Value()) > 0 {
+			r.recoveredStamp, r.unflushed = max(r.recoveredStamp, binary.BigEndian.Uint64(it.Value())), binary.BigEndian.Uint64(it.Value()[8:])
+		}
+	}
+	r.counted = slices.Max(append(counted, 0))
+	switch err := it.Close(); {
+	case err != nil:
+		return err
+	case len(found) > 0 && !slices.Equal(found, []uint64{0, r.ingests}):
+		return fmt.Errorf("%w: tables are missing from the middle, as their receipts are %v", ErrDamaged, found)
+	case r.counted > r.ingests:
+		return fmt.Errorf("%w: it has the tables of %d flushes and installs, though there were %d", ErrDamaged, r.ingests, r.counted)
+	}
+	return nil
 }
 
 // checkReceipts returns ErrDamaged unless the engine is whole up to Options.Vouched at least.
@@ -123,7 +180,7 @@ func (e *Engine) checkReceipts() (slips []uint64, err error) {
 			return nil, fmt.Errorf("%w: the table that was installed at step %d is missing", ErrDamaged, slip)
 		}
 	}
-	return steps[kindSlip], nil
+	return steps[kindSlip], e.checkIngests(steps[kindIngests])
 }
 
 func (e *Engine) withdrawSlips(slips []uint64) error {

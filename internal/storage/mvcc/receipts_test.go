@@ -119,21 +119,43 @@ func TestDamageNeverPassesForATornTail(t *testing.T) {
 	})
 }
 
-// An ingest that misses the memtable is in the manifest alone, and leaves no gap in the steps.
+// An ingest is in the manifest alone, and leaves no gap in the steps.
 func TestLostIngestIsFound(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	e := openEngine(t, disk)
-	_, ingested, err := e.beginIngest()
-	check(t, errors.Join(err, e.Sync()))
-	cutShort := disk.CrashClone(vfs.CrashCloneCfg{})
-	for range 2 {
-		check(t, must(Open(cutShort, "db", Options{})).Close())
+	for _, lost := range []uint64{1, 2, 3} {
+		disk := vfs.NewCrashableMem()
+		e := openEngine(t, disk)
+		for count := range uint64(3) {
+			if fill(t, e, "a", 1, int64(count+1)); count+1 != lost {
+				check(t, e.flush())
+				continue
+			}
+			step := e.db.NewBatch()
+			e.receipts.ingests++
+			check(t, errors.Join(step.Set(appendReceiptKey(nil, kindIngests, lost), nil, nil), e.commit(step), e.Sync()))
+		}
+		if _, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}); !errors.Is(err, ErrDamaged) {
+			t.Errorf("without ingest %d, got %v", lost, err)
+		}
 	}
-	ingested()
-	fill(t, e, "a", 1, 1)
-	check(t, e.Sync())
-	if _, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "db", Options{}); !errors.Is(err, ErrDamaged) {
-		t.Errorf("got %v", err)
+}
+
+// 9dd52c34 wrote a slip before an ingest, and listed it in the receipts until that was done.
+func TestLostIngestOfAnOldFolderIsFound(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		disk := vfs.NewCrashableMem()
+		e := openEngine(t, disk)
+		step := e.db.NewBatch()
+		check(t, errors.Join(step.Set(appendReceiptKey(nil, kindSlip, 1), nil, nil), e.commit(step)))
+		if listed {
+			check(t, e.db.Set(appendReceiptKey(nil, kindReceipt, 1), append(make([]byte, 15), 1), nil))
+		}
+		check(t, e.Sync())
+		for after, n := disk.CrashClone(vfs.CrashCloneCfg{}), 0; n < 2; n++ {
+			e, err := Open(after, "db", Options{})
+			if equal(t, errors.Is(err, ErrDamaged), !listed); listed {
+				check(t, e.Close())
+			}
+		}
 	}
 }
 
@@ -202,7 +224,7 @@ func TestInterruptFreesAWriterThatWaitsForCompactions(t *testing.T) {
 	}
 	fill(t, e, "k", 1, 1000)
 	synced := make(chan error)
-	go func() { synced <- e.Sync() }()
+	go func() { synced <- e.flush() }()
 	select {
 	case <-synced:
 		t.Fatal("the writer was not held back")
@@ -210,6 +232,16 @@ func TestInterruptFreesAWriterThatWaitsForCompactions(t *testing.T) {
 	}
 	e.Interrupt()
 	check(t, errors.Join(<-synced, e.Close()))
+}
+
+// ingestAsOfOld puts an ingest behind a memtable, as 9dd52c34 did, and as its folders may still have one.
+func ingestAsOfOld(t *testing.T, e *Engine) {
+	i := receive(t, e, sender(t, sizes["large"]), span("k", "l"), 1<<20)
+	lower, upper := storedSpan(span("k", "l"))
+	check(t, e.db.Delete(appendVersionKey(nil, []byte("k"), 1), nil))
+	beside := must(e.createTable(i.metaPath())) // Pebble reads the table around it
+	check(t, errors.Join(beside.Delete(appendVersionKey(nil, []byte("m"), 1)), beside.Close()))
+	must(e.db.IngestAndExcise(t.Context(), []string{i.path, i.metaPath()}, nil, nil, pebble.KeyRange{Start: lower, End: upper}))
 }
 
 // unflushedIngest returns a disk with an ingest in the log, and the table that its flush must cut.
@@ -230,7 +262,8 @@ func unflushedIngest(t *testing.T) (disk vfs.FS, old string) {
 	check(t, flush(e))
 	old = "db/" + tables(mem)[0]
 	hold.Store(true)
-	installWithMeta(t, e, sender(t, sizes["large"]), "n")
+	ingestAsOfOld(t, e)
+	check(t, e.syncSteps())
 	return mem.CrashClone(vfs.CrashCloneCfg{}), old
 }
 
@@ -325,8 +358,8 @@ func wedged(t *testing.T) *Engine {
 	fill(t, e, "j", 100, 1)
 	fill(t, e, "z", 100, 1)
 	check(t, flush(e))
-	lost.Store(new("db/" + slices.Max(tables(disk))))
-	_ = e.Install(receive(t, e, sender(t, sizes["large"]), span("k", "l"), 1<<20), span("k", "l"), nil) // the engine may have failed by its end
+	lost.Store(new(e.pathOf(slices.Concat(must(e.db.SSTables(pebble.WithKeyRangeFilter(storedSpan(span("j", "k")))))...)[0])))
+	ingestAsOfOld(t, e)
 	<-e.Wedged()
 	return e
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -82,14 +83,12 @@ func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 // nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
 	e.spendBallast()
-	if err := e.drain(); err != nil {
-		return err
-	}
 	e.prepareMemory()
-	m, memTable := e.db.Metrics(), e.opts.MemTableBytes
-	if err := e.shedLogs(int64(m.WAL.BytesIn), int64(m.WAL.Size)); err != nil {
+	written, memTable := e.behind.bytesWritten(), e.opts.MemTableBytes
+	if err := e.shedPacks(ctx, written); err != nil {
 		return err
 	}
+	m := e.db.Metrics()
 	if m.Table.InitialStatsCollectionComplete && m.Table.PendingStatsCollectionCount == 0 && m.MemTable.Count <= 1 && !e.recalled.Swap(true) {
 		if err := e.recallRemovals(); err != nil {
 			return err
@@ -101,7 +100,7 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 		if pressed {
 			enough, share, waits = memTable/256, pressedWorthCompacting, 0
 		}
-		return e.compact(ctx, rs, rs.take(enough, int64(m.WAL.BytesIn), memTable/8, waits), share)
+		return e.compact(ctx, rs, rs.take(enough, written, memTable/8, waits), share)
 	}
 	return errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
 }
@@ -122,6 +121,9 @@ func (e *Engine) recallRemovals() error {
 // compact puts back the removals that are less than one part in share of their spans, and
 // what is left of those that fail. The others may yet make room for these.
 func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) (first error) {
+	if len(taken) > 0 {
+		first = e.flush() // for the deletions
+	}
 	for _, r := range taken {
 		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
 		if err == nil && r.bytes >= int64(onDisk)/share {
@@ -136,14 +138,33 @@ func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, sha
 	return first
 }
 
-// shedLogs gives back the room that write-ahead logs take, once writes have all but stopped.
-func (e *Engine) shedLogs(written, logged int64) error {
-	memTable := e.opts.MemTableBytes
-	if written-e.writtenAtReclaim.Swap(written) > memTable/256 {
+// shedPacks gives back the memory of the buffer, and the room that packs and their logs take, once writes have all but stopped.
+func (e *Engine) shedPacks(ctx context.Context, written int64) error {
+	little := e.opts.MemTableBytes / 32
+	if written-e.writtenAtReclaim.Swap(written) > little/8 {
 		return nil
 	}
-	if reused := e.fs.DropSpareLog(); reused || logged > memTable/32 {
-		return e.flush()
+	var err error
+	if e.behind.held.Load() > little {
+		err = e.flush()
 	}
-	return nil
+	if reused := e.fs.DropSpareLog(); err == nil && (reused || int64(e.db.Metrics().WAL.Size) > little) {
+		err = e.flushMemTables()
+	}
+	if onDisk, _ := e.db.EstimateDiskUsage([]byte{packPrefix}, []byte{packPrefix + 1}); err == nil && int64(onDisk) > 2*little {
+		err = e.db.Compact(ctx, []byte{packPrefix}, []byte{packPrefix + 1}, false)
+	}
+	if errors.Is(err, errTablesHeld) || errors.Is(err, syscall.ENOSPC) {
+		return e.err() // what was deleted may yet make room
+	}
+	return err
+}
+
+// prepareMemory faults in memory ahead of the workers. It waits until there is data, so
+// that a node with little to do stays small.
+func (e *Engine) prepareMemory() {
+	if e.cache.InUse() {
+		e.prefaulted.Do(e.cache.PrefaultIndex)
+	}
+	e.cache.PrefaultRings()
 }

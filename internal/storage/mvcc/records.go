@@ -72,7 +72,7 @@ func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bo
 	hash := entryHash(b.Target)
 	ts, settled, err := b.seekOwn(hash)
 	if !settled {
-		ts, err = b.lookUp(b.e, hash, key)
+		ts, err = b.lookUp(b.e, hash)
 	}
 	return b.Found, ts > max(after, 0), err
 }

@@ -161,7 +161,8 @@ func (e *Engine) cutRefused() bool {
 		})
 		if len(gaps) > 0 {
 			slices.SortFunc(gaps, func(a, b pebble.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
-			return e.ingest(func() error { return e.db.Excise(context.Background(), gaps[len(gaps)/2]) }) == nil
+			defer e.noteReshaped()
+			return e.db.Excise(context.Background(), gaps[len(gaps)/2]) == nil
 		}
 	}
 	return false

@@ -110,7 +110,8 @@ func TestMisplacedBlockOfALogIsDamage(t *testing.T) {
 	const block = 32 << 10
 	disk, value := vfs.NewCrashableMem(), make([]byte, 6*block)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	e := openEngine(t, disk)
+	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
+	defer e.Close()
 	b := e.NewBatch()
 	b.Put([]byte("k"), Version{Timestamp: 1, Created: 1, Count: 1, Value: value})
 	check(t, errors.Join(b.Commit(), e.Sync()))

@@ -25,28 +25,35 @@ type pressure struct {
 	reshaped      atomic.Bool
 	lastSublevels atomic.Int32
 	interrupted   atomic.Bool
+	opening       bool
 	failedFlushes int
 	wedged        chan struct{}
 }
 
-// awaitCompactions returns once level 0 has room for more.
+func (e *Engine) noteReshaped() {
+	e.tables.Reshaped()
+	e.reshaped.Store(true)
+}
+
+// awaitCompactions returns once level 0 has room for more. Opening cannot wait, as it may take a Tidy to make room.
 func (e *Engine) awaitCompactions() {
-	for e.recentSublevels() >= stallSublevels && e.sublevels() >= stallSublevels && e.err() == nil && !e.interrupted.Load() {
+	for !e.opening && e.recentSublevels() >= stallSublevels && e.sublevels() >= stallSublevels && e.err() == nil && !e.interrupted.Load() {
 		time.Sleep(stallPoll)
 	}
 }
 
 // hurried reports whether flushes and compactions must keep their cores, since they are behind or are waited for.
 func (e *Engine) hurried() bool {
-	return e.lastSublevels.Load() >= behindSublevels || e.unflushed.Load() > 2*e.opts.MemTableBytes || e.room.reclaiming.Load() > 0 || e.interrupted.Load()
+	return e.lastSublevels.Load() >= behindSublevels || e.behind.held.Load() > int64(e.opts.bufferBytes()+e.opts.maxBuffered())/2 ||
+		e.flusher.waiting.Load() > 0 || e.room.reclaiming.Load() > 0 || e.interrupted.Load()
 }
 
 // Interrupt lets writers through that wait for compactions, from now on. Call it before
 // waiting for the engine's users to finish.
 func (e *Engine) Interrupt() { e.interrupted.Store(true) }
 
-// flush waits for the memtables to be flushed, unless the engine fails.
-func (e *Engine) flush() error {
+// flushMemTables waits for the memtables to be flushed, unless the engine fails.
+func (e *Engine) flushMemTables() error {
 	done, err := e.db.AsyncFlush()
 	if err != nil {
 		return err

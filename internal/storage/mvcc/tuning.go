@@ -29,6 +29,7 @@ const (
 func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 1<<20), 32<<10)
+	o.packTableBytes = cmp.Or(o.packTableBytes, max(o.MemTableBytes/8, min(o.MemTableBytes, 256<<10)))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.Fatal == nil {
 		o.Fatal = func(error) {}
@@ -57,8 +58,8 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Logger:                      pebbleLogger{e},
-		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*memTable), // Pebble takes its memtables out of this
-		MemTableSize:                uint64(memTable),
+		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*e.opts.packTableBytes), // Pebble takes its memtables out of this
+		MemTableSize:                uint64(e.opts.packTableBytes),
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
@@ -80,8 +81,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = e.failure.Met(info.Details) },
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
-				e.reshaped.Store(true)
-				e.tables.Reshaped()
+				e.noteReshaped()
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				} else if errors.Is(info.Err, syscall.ENOSPC) {
@@ -119,13 +119,9 @@ func (e *Engine) flushEnded(info pebble.FlushInfo) {
 		e.ingestFlushFailed(info)
 	}
 	if info.Err == nil && !info.Ingest {
-		e.unflushed.Store(max(e.Unflushed()-int64(info.InputBytes), 0))
-		for _, table := range info.Output {
-			e.tables.Flushed(int64(table.LargestSeqNum))
-		}
+		e.unflushed.Store(max(e.inMemTables()-int64(info.InputBytes), 0))
 	}
-	e.tables.Reshaped()
-	e.reshaped.Store(true)
+	e.noteReshaped()
 }
 
 // pebbleLogger turns Pebble's fatal errors into a failed Engine, not an exit.

@@ -34,7 +34,7 @@ func addLargeValues(t *testing.T, disk *vfs.MemFS, keys string, cut bool) *vfs.M
 	}
 	check(t, e.db.Compact(t.Context(), nil, []byte{0xff}, false))
 	for _, table := range slices.Concat(must(e.db.SSTables())...) {
-		if start := table.Smallest.UserKey; cut && start[0] != receiptPrefix {
+		if start := table.Smallest.UserKey; cut && start[0] == dataPrefix {
 			start = start[:comparer.Split(start)]
 			check(t, e.db.Excise(t.Context(), pebble.KeyRange{Start: start, End: comparer.ImmediateSuccessor(nil, start)}))
 		}

@@ -19,7 +19,7 @@ import (
 // is excised.
 type View struct {
 	e            *Engine
-	it           iterator
+	it           *iterator
 	merge        *pointread.Merge // nil unless it is only for scans
 	span         keys.Span
 	lower, upper []byte // the span, as stored keys
@@ -51,8 +51,8 @@ func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error
 		merge.Close()
 		return nil, err
 	}
-	v.merge = merge
-	merge.Start(v.it.Iterator, span, v.lower, v.upper)
+	v.merge, v.it.tables = merge, merge
+	merge.Start(v.it.pebble, v.lower, v.upper)
 	return v, nil
 }
 
@@ -62,26 +62,18 @@ func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes
 	if uncommitted == nil {
 		gap = e.gaps.at(lower)
 	}
-	it, err := e.iterateOften(lower, upper, uncommitted, filters...)
+	it, err := e.iterate(lower, upper, uncommitted, filters...)
 	if err != nil {
 		return nil, err
 	}
 	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap, uncommitted: uncommitted != nil}, nil
 }
 
-// OwnBytes is the size of the view's copy of the commits that Pebble did not have yet.
-func (v *View) OwnBytes() int {
-	if v.it.overlay == nil {
-		return 0
-	}
-	return v.it.overlay.Len()
-}
-
 // Close releases the view. It may be called again.
 func (v *View) Close() {
-	if v.it.Iterator != nil {
+	if v.it != nil {
 		_ = v.it.Close() // the call that met an error has returned it
-		v.it = iterator{}
+		v.it = nil
 	}
 	if v.merge != nil {
 		v.merge.Close()
@@ -135,16 +127,11 @@ func (v *View) WrittenAfter(at int64, end []byte) (written bool, err error) {
 	return written, err
 }
 
-func (v *View) cursor() cursor {
-	if v.merge != nil {
-		return cursor{it: v.merge}
-	}
-	return cursor{it: v.it.Iterator}
-}
+func (v *View) cursor() cursor { return cursor{it: v.it} }
 
 // steps counts the entries that were passed, with those that were collected and are not yet compacted away.
 func (v *View) steps() int {
-	steps := int(v.it.Stats().InternalStats.PointCount)
+	steps := v.it.passed + int(v.it.pebble.Stats().InternalStats.PointCount)
 	if v.merge != nil {
 		steps += v.merge.Steps()
 	}
@@ -191,8 +178,7 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 				break
 			}
 		}
-		value := v.it.LazyValue()
-		left += entrySize(len(v.it.Key()), value.Len())
+		left += entrySize(len(v.it.Key()), len(v.it.Value()))
 	}
 	return key, v.it.Error()
 }
@@ -207,15 +193,6 @@ func (v *View) FirstStoredKey() ([]byte, error) {
 		return nil, err
 	}
 	return appendUserKey(nil, first.owner), nil
-}
-
-// entries is one of Pebble's iterators, or a pointread.Merge.
-type entries interface {
-	SeekGE(stored []byte) bool
-	Next() bool
-	Key() []byte
-	ValueAndErr() ([]byte, error)
-	Error() error
 }
 
 // cursor walks entries key by key.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/offheap"
 )
 
 const (
@@ -41,12 +42,12 @@ type Cache struct {
 // cannot find their keys. Each starts a new epoch, with which it is marked. When there
 // are too many, whatever has not been used since the older half is void as a whole.
 type voided struct {
-	spans         spanMarks
+	spans         Marks
 	oldest, epoch int64 // the epochs that can be valid
 }
 
 func (v *voided) covers(key []byte, epoch int64) bool {
-	return epoch < v.oldest || v.spans.at(key) > epoch
+	return epoch < v.oldest || v.spans.At(key) > epoch
 }
 
 // Ticket is the right to fill a key after a miss.
@@ -83,7 +84,7 @@ func (c *Cache) Drop() {
 		s := &c.shards[i]
 		s.mu.Lock()
 		s.end += uint64(len(s.ring)) // as if it had all been written over
-		release(s.ring)
+		offheap.Release(s.ring)
 		s.mu.Unlock()
 	}
 }
@@ -154,8 +155,8 @@ func (c *Cache) Void(span keys.Span) {
 	defer c.voidMu.Unlock()
 	v := *c.voided.Load()
 	v.epoch++
-	if v.spans = v.spans.with(span, v.epoch); len(v.spans) > maxMarks {
-		v.oldest = v.epoch - maxMarks/4
+	if v.spans = v.spans.With(span, v.epoch); len(v.spans) > MaxMarks {
+		v.oldest = v.epoch - MaxMarks/4
 		v.spans = v.spans.above(v.oldest)
 	}
 	c.voided.Store(&v)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
+
+	"github.com/seamkv/seam/internal/storage/offheap"
 )
 
 // shard is a ring of bytes, in which new versions overwrite the oldest, and a
@@ -69,7 +71,7 @@ func makeShards(n int, size int64) (shards []shard, buckets []bucket) {
 	each := max(int(size)/n/(bytesPerBucket+cacheLine), 1)
 	// The shards are reachable while any is locked, since it must be unlocked.
 	shards = make([]shard, n)
-	buckets, rings := makeTable[bucket](&shards[0], n*each), makeTable[byte](&shards[0], n*each*bytesPerBucket)
+	buckets, rings := offheap.Make[bucket](&shards[0], n*each), offheap.Make[byte](&shards[0], n*each*bytesPerBucket)
 	for i := range shards {
 		s := &shards[i]
 		s.buckets, s.ring = buckets[i*each:][:each], rings[i*each*bytesPerBucket:][:each*bytesPerBucket]
@@ -213,6 +215,6 @@ func (s *shard) limit(lap uint64) {
 	}
 	s.mu.Unlock()
 	if due {
-		release(s.ring[from:to])
+		offheap.Release(s.ring[from:to])
 	}
 }

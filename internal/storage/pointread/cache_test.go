@@ -67,12 +67,12 @@ func TestVoidingSparesOtherSpans(t *testing.T) {
 		c.miss(key)(1)
 	}
 	c.Void(span("v", "w"))
-	for i := range 3 * maxMarks {
+	for i := range 3 * MaxMarks {
 		c.Void(span(fmt.Sprint("x", i), fmt.Sprint("x", i, ".")))
 		equal(t, c.read("busy", 1), "1")
 	}
 	equal(t, c.read("voided", 1), "")
-	equal(t, len(c.voided.Load().spans) <= maxMarks, true)
+	equal(t, len(c.voided.Load().spans) <= MaxMarks, true)
 }
 
 func TestHistoryIsExactUntilTheRingOverwritesIt(t *testing.T) {

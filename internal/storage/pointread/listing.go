@@ -15,8 +15,7 @@ const openedPerRefresh = 16 << 30
 
 // listing is the tables at one moment. It is immutable.
 type listing struct {
-	through int64 // they hold every change up to this position
-	listed  bool
+	listed bool
 	// A stretch begins wherever a table does.
 	stretches []stretch
 	files     map[string]*tableFile // by name
@@ -76,31 +75,17 @@ func (l *listing) unpin() { l.pins.Add(-1) }
 func (s *Tables) Refresh(db *pebble.DB) {
 	s.refreshMu.Lock()
 	defer s.refreshMu.Unlock()
-	s.refresh(db)
-}
-
-// CatchUp is Refresh if a flush has ended since the last, and none is under way. The
-// record of changed keys then need not reach far back.
-func (s *Tables) CatchUp(db *pebble.DB) {
-	if s.flushed.Load() > s.listing.Load().through && s.refreshMu.TryLock() {
-		defer s.refreshMu.Unlock()
-		s.refresh(db)
-	}
-}
-
-func (s *Tables) refresh(db *pebble.DB) {
 	defer s.closeUnused()
 	if s.due.Load() <= 0 || s.closed {
 		return
 	}
 	s.due.Add(-1)
-	through := s.flushed.Load()
 	levels, err := db.SSTables()
 	if err != nil {
 		return // the last listing is still good
 	}
 	slices.Reverse(levels[0]) // the newest first
-	next := &listing{through: through, listed: true, files: s.openFiles(levels), byID: map[tableID]*tableFile{}}
+	next := &listing{listed: true, files: s.openFiles(levels), byID: map[tableID]*tableFile{}}
 	var tables []*table
 	for rank, info := range slices.Concat(levels...) {
 		file := next.files[fileName(info)]
@@ -172,7 +157,6 @@ func (s *Tables) replace(next *listing) {
 		old.unpin()
 		s.retired = append(s.retired, old)
 	}
-	s.changed.forgetThrough(next.through)
 }
 
 // closeUnused closes the files that only listings which are over have.

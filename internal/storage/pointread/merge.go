@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // errNeedsPebble ends the direct part of a Merge.
@@ -20,11 +18,11 @@ const maxMergedBlock = 256 << 10
 
 // Merge walks forward through a span, as one of Pebble's iterators would. It reads the listed
 // tables itself, which costs a third as much for each level, and leaves the iterator only the
-// memtables and the tables that are newer than the listing.
+// tables that are newer than the listing.
 //
 // Together the two hold all that the iterator would. They may hold more: what was deleted
-// since the listing, as the deletion is on Pebble's side and the entry on this. So a Merge
-// is used only where no deletion since then could change what a scan finds.
+// since the listing, as the deletion is on Pebble's side and the entry on this. So the caller
+// lays such deletions over it until they are listed, or tells of them by Deleting.
 //
 // Whatever else is odd (a span that a table clears, an entry on which the two sides differ, a huge
 // block, any error) makes it go on with the iterator alone, over all of the tables that were there
@@ -87,11 +85,11 @@ func (m *Merge) Filters() []pebble.BlockPropertyFilter {
 	return m.filters[:1]
 }
 
-// Start takes an iterator over a span of the user's keys, which lies between two stored keys.
+// Start takes an iterator between two stored keys.
 // The caller closes it, and then the Merge.
-func (m *Merge) Start(it *pebble.Iterator, span keys.Span, lower, upper []byte) {
+func (m *Merge) Start(it *pebble.Iterator, lower, upper []byte) {
 	m.it, m.lower, m.upper, m.direct, m.stretch = it, lower, upper, true, -1
-	if l := m.listing; !l.listed || m.tables.changed.deletedSince(l.through, span) || m.tables.listing.Load() != l {
+	if l := m.listing; !l.listed || m.tables.deleting.Load() > 0 || m.tables.listing.Load() != l {
 		m.yield()
 	}
 }

@@ -36,7 +36,7 @@ func TestMergeIsNotMisledByALowerTableThatIsNotListed(t *testing.T) {
 		m := s.NewMerge()
 		it, err := db.NewIter(&pebble.IterOptions{PointKeyFilters: m.Filters()})
 		equal(t, err, nil)
-		m.Start(it, span("a", "z"), []byte("a"), []byte("z"))
+		m.Start(it, []byte("a"), []byte("z"))
 		var got []byte
 		if m.SeekGE([]byte("a")) {
 			got, _ = m.ValueAndErr()

@@ -1,8 +1,8 @@
 // Package pointread has what spares a read of one key from Pebble's iterator, which
-// searches every memtable and every level. The engine asks these in turn:
+// opens a table on every level. The engine asks these in turn:
 //
 //   - Cache has the latest versions of the keys in use.
-//   - Tables, the direct table reader, finds a key that has not changed lately, or knows that there is none.
+//   - Tables, the direct table reader, finds a key in the tables, or knows that there is none.
 //
 // The direct table reader serves short scans too, by a Merge.
 //
@@ -24,38 +24,53 @@ var seed = maphash.MakeSeed()
 // Hash returns the hash by which this package knows a key.
 func Hash(key []byte) uint64 { return maphash.Bytes(seed, key) }
 
-// maxMarks bounds a spanMarks.
-const maxMarks = 1024
+// MaxMarks bounds a Marks.
+const MaxMarks = 1024
 
-// spanMarks gives each key the highest of the numbers with which spans around it were
+// Marks gives each key the highest of the numbers with which spans around it were
 // marked, or 0. It is immutable, and in order: each mark lasts until the next.
-type spanMarks []spanMark
+type Marks []spanMark
 
 type spanMark struct {
 	start  []byte
 	number int64
 }
 
-func (m spanMarks) after(key []byte) int {
+func (m Marks) after(key []byte) int {
 	return sort.Search(len(m), func(i int) bool { return bytes.Compare(m[i].start, key) > 0 })
 }
 
-func (m spanMarks) at(key []byte) int64 {
+// At returns a key's number.
+func (m Marks) At(key []byte) int64 {
 	if i := m.after(key); i > 0 {
 		return m[i-1].number
 	}
 	return 0
 }
 
-func (m spanMarks) highest(span keys.Span) int64 {
-	number := m.at(span.Start)
+// Until returns the next key with another number, after one whose span has an end.
+func (m Marks) Until(key []byte) []byte { return m[m.after(key)].start }
+
+// Spans yields those that have a number, if all have ends.
+func (m Marks) Spans(yield func(keys.Span) bool) {
+	for i, mark := range m {
+		if mark.number != 0 && !yield(keys.Span{Start: mark.start, End: m[i+1].start}) {
+			return
+		}
+	}
+}
+
+// Highest returns the highest number in a span.
+func (m Marks) Highest(span keys.Span) int64 {
+	number := m.At(span.Start)
 	for i := m.after(span.Start); i < len(m) && keys.Before(m[i].start, span.End); i++ {
 		number = max(number, m[i].number)
 	}
 	return number
 }
 
-func (m spanMarks) with(span keys.Span, number int64) spanMarks {
+// With returns a copy in which a span is marked.
+func (m Marks) With(span keys.Span, number int64) Marks {
 	if span.Empty() {
 		return m
 	}
@@ -65,7 +80,7 @@ func (m spanMarks) with(span keys.Span, number int64) spanMarks {
 		if i > 0 && bytes.Equal(next[i-1].start, key) {
 			return i - 1
 		}
-		next = slices.Insert(next, i, spanMark{bytes.Clone(key), next.at(key)})
+		next = slices.Insert(next, i, spanMark{bytes.Clone(key), next.At(key)})
 		return i
 	}
 	from := cut(span.Start)
@@ -80,7 +95,7 @@ func (m spanMarks) with(span keys.Span, number int64) spanMarks {
 }
 
 // above forgets the numbers up to a limit.
-func (m spanMarks) above(limit int64) spanMarks {
+func (m Marks) above(limit int64) Marks {
 	next := slices.Clone(m)
 	for i := range next {
 		if next[i].number <= limit {
@@ -90,7 +105,7 @@ func (m spanMarks) above(limit int64) spanMarks {
 	return next.joined()
 }
 
-func (m spanMarks) joined() spanMarks {
+func (m Marks) joined() Marks {
 	m = slices.CompactFunc(m, func(a, b spanMark) bool { return a.number == b.number })
 	if len(m) > 0 && m[0].number == 0 {
 		return m[1:]

@@ -21,12 +21,12 @@ func equal[T comparable](t *testing.T, got, want T) {
 
 func TestSpanMarksGiveEachKeyItsHighest(t *testing.T) {
 	rnd, points := rand.New(rand.NewPCG(1, 1)), []string{"", "a", "aa", "b", "c", "d", "e", "f"}
-	var marks spanMarks
+	var marks Marks
 	want := make([]int64, len(points))
 	for now := int64(10); now < 5000; now++ {
 		s, number := span(points[rnd.IntN(len(points))], points[rnd.IntN(len(points))]), now-rnd.Int64N(5)
 		limit := now - rnd.Int64N(40)
-		marks = marks.with(s, number).above(limit)
+		marks = marks.With(s, number).above(limit)
 		for i, key := range points {
 			if s.Contains([]byte(key)) {
 				want[i] = max(want[i], number)

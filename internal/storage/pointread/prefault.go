@@ -1,7 +1,8 @@
 package pointread
 
+import "github.com/seamkv/seam/internal/storage/offheap"
+
 const (
-	smallPage, hugePage = 4 << 10, 2 << 20
 	// A ring is made ready for this many times what it has taken so far, once that
 	// is minRingUse.
 	ringAhead, minRingUse = 8, 128 << 10
@@ -9,11 +10,8 @@ const (
 
 // Memory is taken only as it is used, and without these calls it is workers that wait for it.
 
-// Prefault faults in the record of changed keys.
-func (s *Tables) Prefault() { prefault(s.changed.lines) }
-
 // PrefaultIndex faults in the cache's hash table.
-func (c *Cache) PrefaultIndex() { prefault(c.buckets) }
+func (c *Cache) PrefaultIndex() { offheap.Prefault(c.buckets) }
 
 // InUse reports whether the cache has taken in enough to have touched much of its hash table.
 func (c *Cache) InUse() bool {
@@ -42,6 +40,6 @@ func (s *shard) prepareRing() {
 	}
 	s.mu.Unlock()
 	if due {
-		prefaultHuge(s.ring[from:to])
+		offheap.PrefaultHuge(s.ring[from:to])
 	}
 }

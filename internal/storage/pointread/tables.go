@@ -8,32 +8,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // maxDeleted is how many collected versions of a key a lookup steps over before it declines.
 const maxDeleted = 4
 
-// Tables is the direct table reader. It looks up a key that has not changed lately
-// straight in Pebble's tables.
+// Tables is the direct table reader. It looks up a key straight in Pebble's tables.
 //
-// Pebble's iterator searches every memtable and opens a table on every level, which
-// is most of the cost of a key that is not cached. This keeps the tables open, each with a
-// filter and an index in memory. So a key that is nowhere seldom costs a read, and any
-// other costs about one.
+// Pebble's iterator opens a table on every level, which is most of the cost of a key that
+// is not cached. This keeps the tables open, each with a filter and an index in memory. So
+// a key that is nowhere seldom costs a read, and any other costs about one.
 //
-// It knows the tables as they were at the last refresh, when they held every change
-// up to a position in Pebble's sequence. Whoever changes what a key reads as notes
-// a later position for it, before any reader may depend on that. For such a key, in a
-// span that a table clears, and on any error, it declines, and Pebble is asked.
+// It knows the tables as they were at the last refresh, and nothing of the memtables. Whoever
+// changes what they hold refreshes it, before any reader may depend on that. In a span that
+// a table clears, and on any error, it declines, and Pebble is asked.
 type Tables struct {
 	config TablesConfig
 	schema *colblk.KeySchema
-	// flushed is the position up to which the memtables have been flushed.
-	flushed atomic.Int64
-	changed *changed
-	listing atomic.Pointer[listing]
+	// deleting counts the deletions that Pebble may have, though they are not yet listed.
+	deleting atomic.Int32
+	listing  atomic.Pointer[listing]
 
 	summaryBytes, blockReads atomic.Int64
 	sampled                  atomic.Int64 // lookups, since the last listing
@@ -57,14 +52,13 @@ type TablesConfig struct {
 	TimestampOf func(stored []byte) int64
 	// Damaged is told of a table whose filter, index or footer is.
 	Damaged func(error)
-	// SummaryBytes is the most memory for the tables' filters and indexes, and
-	// ChangedBytes is the size of the record of changed keys.
-	SummaryBytes, ChangedBytes int64
+	// SummaryBytes is the most memory for the tables' filters and indexes.
+	SummaryBytes int64
 }
 
 // NewTables returns a reader that declines everything until Refresh.
 func NewTables(config TablesConfig) *Tables {
-	s := &Tables{config: config, schema: config.Options.KeySchemas[config.Options.KeySchema], changed: newChanged(config.ChangedBytes)}
+	s := &Tables{config: config, schema: config.Options.KeySchemas[config.Options.KeySchema]}
 	s.replace(new(listing))
 	s.Reshaped()
 	return s
@@ -74,29 +68,10 @@ func NewTables(config TablesConfig) *Tables {
 // the first refresh may be too early.
 func (s *Tables) Reshaped() { s.due.Store(2) }
 
-// Flushed tells that the tables hold every change up to a position. One goroutine calls it at a time.
-func (s *Tables) Flushed(position int64) { s.flushed.Store(max(s.flushed.Load(), position)) }
-
-// KeysChanged tells of changes to some keys, no later than a position.
-func (s *Tables) KeysChanged(position int64, hashes ...uint64) {
-	s.changed.noteKeys(position, hashes...)
-}
-
-// SpanChanged tells of a change to a whole span, no later than a position.
-func (s *Tables) SpanChanged(span keys.Span, position int64) {
-	s.changed.noteSpan(&s.changed.spans, span, position)
-}
-
-// Deleting tells that Pebble is about to be given deletions which may change what a scan finds.
-// Call done once they have been noted, by SpanChanged or SpanSwept.
+// Deleting tells that Pebble is about to be given deletions which nothing lies over. Call done after the next Refresh.
 func (s *Tables) Deleting() (done func()) {
-	s.changed.deleting.Add(1)
-	return func() { s.changed.deleting.Add(-1) }
-}
-
-// SpanSwept is SpanChanged for scans alone. Lookups are told of each key.
-func (s *Tables) SpanSwept(span keys.Span, position int64) {
-	s.changed.noteSpan(&s.changed.swept, span, position)
+	s.deleting.Add(1)
+	return func() { s.deleting.Add(-1) }
 }
 
 // SummaryBytes is the memory that the filters and indexes take.
@@ -128,13 +103,11 @@ type Lookup struct {
 }
 
 // Seek finds the first entry at or after the target that differs from it only in its
-// timestamp, and returns that, or 0. The key is the user's, and the hash is the one by which
-// changes to the entry are noted. It may decline.
-func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
+// timestamp, and returns that, or 0. It may decline.
+func (s *Tables) Seek(f *Lookup) (ts int64, ok bool) {
 	l := s.pin()
 	defer l.unpin()
-	// Once a listing is replaced, changes that only it lacks may be forgotten.
-	if !l.listed || s.changed.since(l.through, hash, key) || s.listing.Load() != l {
+	if !l.listed {
 		return 0, false
 	}
 	prefix := f.Target[:s.config.Options.Comparer.Split(f.Target)]
@@ -142,6 +115,7 @@ func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
 	if at < 0 {
 		return 0, true
 	}
+	hash := filterHash(prefix)
 	if hash%askedSample == 0 {
 		s.sample(l.stretches[at].tables)
 	}
@@ -149,7 +123,7 @@ func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
 	defer s.account(f)
 	f.from = append(f.from[:0], f.Target...)
 	for range maxDeleted {
-		ts, deleted, err := s.latest(f, l.stretches[at].tables, prefix)
+		ts, deleted, err := s.latest(f, l.stretches[at].tables, prefix, hash)
 		if !deleted || err != nil {
 			return ts, err == nil
 		}
@@ -160,8 +134,8 @@ func (s *Tables) Seek(f *Lookup, hash uint64, key []byte) (ts int64, ok bool) {
 
 // latest finds the latest entry with a prefix, from f.from on. It cannot stop at the first
 // table that has one, since a compaction may cut between two versions and move the newer down.
-func (s *Tables) latest(f *Lookup, tables []*table, prefix []byte) (ts int64, deleted bool, err error) {
-	hash, c := filterHash(prefix), &f.cursor
+func (s *Tables) latest(f *Lookup, tables []*table, prefix []byte, hash uint64) (ts int64, deleted bool, err error) {
+	c := &f.cursor
 	for _, t := range tables {
 		f.touched ^= t.filter.touch(hash)
 	}

@@ -69,7 +69,7 @@ func (im *image) readEngine(left *disk.Disk) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(readRecords(e, 'l', &im.states), readRecords(e, mvcc.Restless, &im.progress), readRecords(e, 'g', &im.tombstones), e.Close())
+	return errors.Join(readRecords(e, 'l', &im.states), readRecords(e, mvcc.Progress, &im.progress), readRecords(e, 'g', &im.tombstones), e.Close())
 }
 
 func readRecords[T any, P interface {

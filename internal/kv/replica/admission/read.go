@@ -200,9 +200,6 @@ func (g *Reading) Refused() bool { return g.View == nil }
 // Slow reports whether Finish has a span to scan.
 func (g *Reading) Slow() bool { return g.pinned != nil }
 
-// PinnedBytes is the memory that a slow read has to itself.
-func (g *Reading) PinnedBytes() int { return g.pinned.OwnBytes() }
-
 // Finish completes the response from the data that was pinned, whatever has
 // become of the replica since.
 func (g *Reading) Finish() error {

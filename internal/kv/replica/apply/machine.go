@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // Machine is a range's replicated state, as of the entry last applied. It belongs to one goroutine.
@@ -18,6 +19,8 @@ type Machine struct {
 	Data  eval.State
 	// Counting is set while a collection has taken over Data.SizeStale.
 	Counting bool
+	// Track is its changes in the engine, marked with their indexes. Each Install begins another.
+	Track *mvcc.Track
 
 	rangeID uint64
 	// span is the descriptor's, without the pointers to follow.
@@ -44,7 +47,7 @@ func (m *Machine) SizeStale() bool { return m.Data.SizeStale || m.Counting }
 // Install replaces the whole state.
 func (m *Machine) Install(state rangestate.State, data eval.State) {
 	m.setState(state)
-	m.Data = data
+	m.Data, m.Track = data, mvcc.NewTrack(recordKey(progressRecord, m.rangeID))
 }
 
 func (m *Machine) setState(s rangestate.State) { m.State, m.span = s, s.Range.Span() }

@@ -16,7 +16,7 @@ import (
 // A replica's records are in the engine's metadata, under a kind and the range's ID.
 const (
 	rangeStateRecord       = 'l'
-	progressRecord         = mvcc.Restless
+	progressRecord         = mvcc.Progress
 	spanDeleteRecord       = 't'
 	holdRecord             = mvcc.Fleeting
 	replicaTombstoneRecord = 'g'
@@ -38,6 +38,7 @@ func appendRecordKey(b []byte, kind byte, rangeID uint64) []byte {
 type MetaWriter interface {
 	SetMeta(key, value []byte)
 	DeleteMeta(key []byte)
+	SetProgress(t *mvcc.Track, record []byte, index uint64)
 }
 
 // MetaList is the MetaWriter that goes with a snapshot.
@@ -49,17 +50,21 @@ func (l *MetaList) SetMeta(key, value []byte) {
 
 func (l *MetaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
 
+func (l *MetaList) SetProgress(t *mvcc.Track, record []byte, _ uint64) { l.SetMeta(t.Key(), record) }
+
+// The progress comes last, since all that is before it in the batch becomes durable with it (R43).
+
 // SaveAll writes every record, as of a position.
 func (m *Machine) SaveAll(w MetaWriter, s *Scratch, at rangestate.Position) {
 	m.saveRangeState(w)
-	m.saveProgress(w, s, at)
 	m.spanDeletes.replace(w, m.rangeID, m.Data.Tombstones)
 	m.saveHolds(w, s, m.Data.Holds)
+	m.saveProgress(w, s, at)
 }
 
 // Save writes what the entries up to a position have changed, in the batch that has their writes (R31).
 func (m *Machine) Save(w MetaWriter, s *Scratch, at rangestate.Position) {
-	if m.State != m.savedState {
+	if m.State != m.savedState || m.State.Legacy != nil { // nothing is deferred that a conversion, which commits in pieces, could overtake
 		m.saveRangeState(w)
 	}
 	if m.Data.Tombstones.Len() != m.spanDeletes.saved.Len() {
@@ -73,8 +78,8 @@ func (m *Machine) Save(w MetaWriter, s *Scratch, at rangestate.Position) {
 
 // SaveCollected writes what a garbage collection has changed.
 func (m *Machine) SaveCollected(w MetaWriter, s *Scratch, at rangestate.Position) {
-	m.saveProgress(w, s, at)
 	m.spanDeletes.update(w, m.rangeID, m.Data.Tombstones)
+	m.saveProgress(w, s, at)
 }
 
 func (m *Machine) saveRangeState(w MetaWriter) {
@@ -85,10 +90,9 @@ func (m *Machine) saveRangeState(w MetaWriter) {
 func (m *Machine) saveProgress(w MetaWriter, scratch *Scratch, at rangestate.Position) {
 	progress := m.progress(at)
 	size := progress.SizeVT()
-	scratch.record = slices.Grow(appendRecordKey(scratch.record[:0], progressRecord, m.rangeID), size)
-	key, value := scratch.record, scratch.record[recordKeySize:][:size]
-	_, _ = progress.MarshalToSizedBufferVT(value) // generated code has no way to fail
-	w.SetMeta(key, value)
+	scratch.record = slices.Grow(scratch.record[:0], size)[:size]
+	_, _ = progress.MarshalToSizedBufferVT(scratch.record) // generated code has no way to fail
+	w.SetProgress(m.Track, scratch.record, at.Index)
 }
 
 // progress returns a value, so that applying an entry need not allocate one.

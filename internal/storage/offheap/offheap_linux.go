@@ -1,4 +1,5 @@
-package pointread
+// Package offheap holds large tables outside the Go heap.
+package offheap
 
 import (
 	"os"
@@ -13,11 +14,13 @@ import (
 // minOffHeap is the smallest table that is worth a mapping of its own.
 const minOffHeap = 1 << 20
 
-// makeTable allocates a table of a type without pointers, which is valid as long
+const hugePage = 2 << 20
+
+// Make allocates a table of a type without pointers, which is valid as long
 // as owner is reachable. A large one stays off the Go heap, where the collector
 // would let several times its size in garbage pile up beside it, and takes
 // memory only as it is used.
-func makeTable[T, Owner any](owner *Owner, n int) []T {
+func Make[T, Owner any](owner *Owner, n int) []T {
 	size := n * int(unsafe.Sizeof(*new(T)))
 	if size < minOffHeap {
 		return make([]T, n)
@@ -30,19 +33,19 @@ func makeTable[T, Owner any](owner *Owner, n int) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n)
 }
 
-// prefault gives a table its memory now, so that no worker has to wait for that. It
+// Prefault gives a table its memory now, so that no worker has to wait for that. It
 // is only advice, which an old kernel does not take.
-func prefault[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_POPULATE_WRITE) }
+func Prefault[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_POPULATE_WRITE) }
 
-// prefaultHuge is prefault with huge pages, for a part of a table that is not yet
+// PrefaultHuge is Prefault with huge pages, for a part of a table that is not yet
 // in use. Whoever touched one while it was being made would wait for all of it.
-func prefaultHuge[T any](table []T) {
+func PrefaultHuge[T any](table []T) {
 	advise(table, hugePage, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE)
-	prefault(table)
+	Prefault(table)
 }
 
-// release gives back a part of a table, which then holds anything.
-func release[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_DONTNEED) }
+// Release gives back a part of a table, which then holds anything.
+func Release[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_DONTNEED) }
 
 // advise covers the whole pages within a table, in steps: one holds up whoever maps memory.
 func advise[T any](table []T, page int, advice ...int) {

@@ -1,0 +1,212 @@
+package mvcc
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/storage/offheap"
+)
+
+const (
+	// A buffer's order is caught up, and its memory made ready, each time that it has grown by this share.
+	tendsPerBuffer = 1024
+	// So much memory is made ready at a time. A buffer that stays smaller takes only what it uses.
+	readyBytes = 4 << 20
+)
+
+// writeBehind holds what is committed and not yet in the tables.
+//
+// Commits fill a buffer. When that is full it is sealed, and flushed to tables in one atomic
+// step (flush.go). It is let go only once every reader can find those, so one that looks at
+// the buffers first and at the tables second misses nothing.
+type writeBehind struct {
+	// list is newest first, and is replaced under mu. All but the first are sealed.
+	list atomic.Pointer[[]*buffer]
+	_    [64]byte
+
+	mu sync.Mutex
+	tracks
+	// sealed is the size of those, and written that of all that this run has buffered.
+	sealed, written int
+	// spare is the next buffer, if it has been made ready.
+	spare *buffer
+	// retired buffers are in the tables, but may still be read.
+	retired []*buffer
+	// tended is the size at which the filling buffer was last tended, and ready how much of its memory is.
+	tended, ready int
+	tending       bool
+	// held is sealed plus the size of the filling buffer.
+	held atomic.Int64
+}
+
+func (w *writeBehind) filling() *buffer { return (*w.list.Load())[0] }
+
+// bufferBytes is the size of a buffer. Commits wait once the buffers hold maxBuffered.
+func (o Options) bufferBytes() int { return int(2 * o.MemTableBytes) }
+func (o Options) maxBuffered() int { return o.bufferBytes() * 7 / 4 }
+
+// buffer commits changes. The sections are in order, and may leave some at the end.
+func (e *Engine) buffer(cs *changes, sections []section) error {
+	if err := e.err(); err != nil {
+		return err
+	}
+	w, size := &e.behind, cs.size()+len(cs.list)*itemHeader+linkSize
+	b := w.filling()
+	for i := range cs.list {
+		prefetch.Value(&b.slots[b.home(cs.list[i].hash)])
+	}
+	for i := range sections {
+		size += linkSize + sections[i].track.itemsSize(sections[i].progress)
+	}
+
+	w.mu.Lock()
+	full := !w.filling().fits(size+w.unstoredBytes, len(cs.list))
+	if full {
+		e.seal(size, len(cs.list))
+	}
+	b = w.filling()
+	from := 0
+	for i := range sections {
+		w.addSection(b, cs, from, &sections[i], e.opts.maxDeferred())
+		from = sections[i].end
+	}
+	w.addChanges(b, cs, from, len(cs.list), &w.untracked)
+	w.publish(b)
+	tend := b.size() >= w.tended+max(e.opts.bufferBytes()/tendsPerBuffer, 32<<10) && !w.tending
+	w.tending = w.tending || tend
+	w.mu.Unlock()
+
+	if full {
+		e.flushSoon()
+	}
+	if tend {
+		e.opts.Go(e.tend)
+	}
+	if w.held.Load() > int64(e.opts.maxBuffered()) {
+		return e.flushSealed()
+	}
+	return nil
+}
+
+func (w *writeBehind) publish(b *buffer) {
+	w.written += int(b.next - b.end.Load())
+	b.publish()
+	w.held.Store(int64(w.sealed + b.size()))
+}
+
+// seal begins a buffer that has room for so many bytes and items at least. The caller holds the lock.
+func (e *Engine) seal(size, items int) {
+	w := &e.behind
+	full, next := w.filling(), w.spare
+	w.endBuffer(full)
+	w.publish(full)
+	if w.spare, w.ready = nil, readyBytes; next == nil || !next.fits(size, items) {
+		next, w.ready = newBuffer(max(size, e.opts.bufferBytes()), items), 0
+	}
+	next.number, w.tended, w.sealed = full.number+1, 0, w.sealed+full.size()
+	list := *w.list.Load()
+	if full.size() == 0 {
+		list = list[1:]
+	}
+	w.list.Store(new(append([]*buffer{next}, list...)))
+}
+
+// tend does ahead of time what readers and writers of the filling buffer would have to.
+func (e *Engine) tend() {
+	w := &e.behind
+	w.mu.Lock()
+	b := w.filling()
+	b.pin()
+	defer b.unpin()
+	size, ready := b.size(), w.ready
+	if size > readyBytes/2 && ready < size+readyBytes/2 {
+		w.ready = max(ready, size) + readyBytes
+	}
+	more, needsSpare := b.memory[min(max(ready, size), w.ready, len(b.memory)):min(w.ready, len(b.memory))], w.spare == nil && size > max(len(b.memory)*7/8, readyBytes)
+	w.mu.Unlock()
+
+	b.lockOrder(b.end.Load())
+	b.order.mu.Unlock()
+	offheap.PrefaultHuge(more)
+	var spare *buffer
+	if needsSpare {
+		spare = newBuffer(e.opts.bufferBytes(), 0)
+		offheap.PrefaultHuge(spare.slots)
+		offheap.PrefaultHuge(spare.memory[:min(readyBytes, len(spare.memory))])
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tending = false; needsSpare {
+		w.spare = spare
+	}
+	if b == w.filling() {
+		w.tended = size
+	}
+}
+
+// pinAll returns a cursor on each buffer as it is now, or nil if the list has been replaced.
+func (w *writeBehind) pinAll(list *[]*buffer, upper []byte) []bufferCursor {
+	layers := make([]bufferCursor, len(*list))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if list != w.list.Load() {
+		return nil
+	}
+	w.pinEach(layers, upper)
+	return layers
+}
+
+func (w *writeBehind) pinEach(layers []bufferCursor, upper []byte) {
+	for i, b := range *w.list.Load() {
+		b.pin()
+		layers[i] = b.cursor(upper)
+	}
+}
+
+// retire lets go of the oldest buffer, which the tables have.
+func (w *writeBehind) retire(b *buffer) {
+	w.mu.Lock()
+	list := *w.list.Load()
+	w.list.Store(new(slices.Clone(list[:len(list)-1])))
+	w.sealed, w.retired = w.sealed-b.size(), append(w.retired, b)
+	w.held.Add(-int64(b.size()))
+	w.keep(b.reached)
+	w.flushes++
+	w.mu.Unlock()
+	b.unpin()
+	w.free()
+}
+
+// free gives back the memory of the retired buffers that nobody reads. That is too slow for a reader to do.
+func (w *writeBehind) free() {
+	var over []*buffer
+	w.mu.Lock()
+	w.retired = slices.DeleteFunc(w.retired, func(b *buffer) bool {
+		if b.pins.Load() > 0 {
+			return false
+		}
+		over = append(over, b)
+		return true
+	})
+	w.mu.Unlock()
+	for _, b := range over {
+		b.release()
+	}
+}
+
+func (b *buffer) release() {
+	offheap.Release(b.memory)
+	offheap.Release(b.slots)
+	runtime.KeepAlive(b)
+}
+
+// bytesWritten counts all that this run has buffered.
+func (w *writeBehind) bytesWritten() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return int64(w.written)
+}

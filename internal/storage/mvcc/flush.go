@@ -1,0 +1,269 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// newTablePrefix begins the names of the tables of a flush, until Pebble has taken them in.
+const newTablePrefix = "NEW-"
+
+// flusher turns sealed buffers into tables, oldest first. Pebble takes in a buffer's tables in one step.
+type flusher struct {
+	// mu is held across each ingest, so they come one at a time.
+	mu sync.Mutex
+	// cuts is where the last flush began its tables. Level 0 is cheaper to compact if the next does the same.
+	cuts [][]byte
+	// fleeting has the fleeting keys that the tables hold.
+	fleeting map[string]bool
+	// waiting counts those who need a flush to end.
+	waiting atomic.Int32
+	count   atomic.Int64
+}
+
+func (e *Engine) flushSoon() {
+	e.opts.Go(func() {
+		e.flusher.mu.Lock()
+		defer e.flusher.mu.Unlock()
+		_ = e.flushThrough(e.behind.filling().number - 1) // an error has failed the engine
+	})
+}
+
+// flushSealed returns once the buffers that were sealed before the call are in tables. Nobody waits for a task to begin.
+func (e *Engine) flushSealed() error {
+	list := *e.behind.list.Load()
+	if len(list) == 1 {
+		return e.err()
+	}
+	defer e.lockFlusher()()
+	return e.flushThrough(list[1].number)
+}
+
+func (e *Engine) lockFlusher() (unlock func()) {
+	e.flusher.waiting.Add(1)
+	e.flusher.mu.Lock()
+	return func() {
+		e.flusher.mu.Unlock()
+		e.flusher.waiting.Add(-1)
+	}
+}
+
+// flush puts all that is committed in tables.
+func (e *Engine) flush() error {
+	e.sealAny()
+	return e.flushSealed()
+}
+
+func (e *Engine) sealAny() {
+	w := &e.behind
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.filling().size()+w.unstoredBytes > 0 {
+		e.seal(0, 0)
+	}
+}
+
+// flushThrough needs the flusher's lock.
+func (e *Engine) flushThrough(number uint64) error {
+	for e.err() == nil {
+		list := *e.behind.list.Load()
+		oldest := list[len(list)-1]
+		if len(list) == 1 || oldest.number > number {
+			break
+		}
+		e.awaitCompactions()
+		err := e.flushBuffer(oldest, false)
+		if pebble.IsCorruptionError(err) && e.err() == nil {
+			err = e.flushBuffer(oldest, true)
+		}
+		if e.failure.Set(err) == nil {
+			e.flusher.count.Add(1)
+			e.janitor.committed(int64(oldest.size()), e.opts.packTableBytes)
+			e.behind.retire(oldest)
+		}
+	}
+	return e.err()
+}
+
+// flushBuffer may be told to write one table that encloses all others. To place any other, Pebble
+// may read the table around it. So that is how a store with a bad page goes on.
+func (e *Engine) flushBuffer(b *buffer, enclosing bool) (err error) {
+	f := &flushJob{e: e, cursor: b.cursor(nil), enclosing: enclosing, fleeting: map[string]bool{}}
+	defer func() {
+		if err != nil {
+			f.discard()
+		}
+	}()
+	if err := f.write(); err != nil {
+		return err
+	}
+	if err := e.ingest(f.paths, keys.Span{}, b.number+1); err != nil {
+		return err
+	}
+	for key, set := range f.fleeting {
+		e.flusher.noteFleeting(key, set)
+	}
+	if len(f.cuts) > 0 {
+		e.flusher.cuts = f.cuts
+	}
+	return nil
+}
+
+func (f *flusher) noteFleeting(key string, set bool) {
+	if set {
+		f.fleeting[key] = true
+	} else {
+		delete(f.fleeting, key)
+	}
+}
+
+func (f *flusher) loadFleeting(db *pebble.DB) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{metaPrefix, Fleeting}, UpperBound: []byte{metaPrefix, Fleeting + 1}})
+	if err != nil {
+		return err
+	}
+	f.fleeting = map[string]bool{}
+	for ok := it.First(); ok; ok = it.Next() {
+		f.fleeting[string(it.Key())] = true
+	}
+	return it.Close()
+}
+
+// flushJob writes the tables of one buffer.
+type flushJob struct {
+	e         *Engine
+	cursor    bufferCursor
+	enclosing bool
+
+	paths []string
+	cuts  [][]byte
+	// The open table begins at from, has size bytes, and is to end at cutAt if that is not nil.
+	table       *sstable.Writer
+	from, cutAt []byte
+	size        int
+	fleeting    map[string]bool
+}
+
+func (f *flushJob) write() error {
+	err := f.begin(nil)
+	if f.enclosing && err == nil {
+		err = f.table.Delete([]byte{dataPrefix - 1}) // before every key
+	}
+	c, receipted := &f.cursor, false
+	for c.seek(nil); err == nil && (c.key != nil || !receipted); {
+		if receipted || c.key != nil && c.key[0] == dataPrefix {
+			err = f.add(c.current())
+			c.step()
+		} else if receipted, err = true, f.cutBefore([]byte{ingestPrefix}); err == nil {
+			err = f.e.writeIngestReceipt(f.table, c.number+1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return f.end(nil)
+}
+
+func (f *flushJob) add(it item) error {
+	key, kind := it.key(), pebble.InternalKeyKindSet
+	switch {
+	case it.op() == opSet && !f.cursor.sets():
+		return nil
+	case it.op() == opSet:
+	case len(it.value()) > 0:
+		kind = pebble.InternalKeyKindDeleteSized
+	default:
+		kind = pebble.InternalKeyKindDelete
+	}
+	if isMeta(key, Fleeting) {
+		if it.op() != opSet && !f.e.flusher.fleeting[string(key)] {
+			return nil
+		}
+		f.fleeting[string(key)] = it.op() == opSet
+	}
+	if err := f.cutBefore(key); err != nil {
+		return err
+	}
+	f.size += int(it.size())
+	return f.table.Raw().Add(pebble.MakeInternalKey(key, 0, kind), it.value(), false)
+}
+
+// cutBefore begins another table if that is due: where the last flush did, unless that makes one far too small or large.
+func (f *flushJob) cutBefore(key []byte) error {
+	target, atCut := int(f.e.tuning.TargetFileSizes[0]), f.cutAt != nil && bytes.Compare(key, f.cutAt) >= 0
+	if atCut {
+		key = f.aimBeyond(key)
+	}
+	if f.enclosing || f.size < target/4 || f.size < target && !atCut {
+		return nil
+	}
+	key = bytes.Clone(key)
+	f.cuts = append(f.cuts, key)
+	if err := f.end(key); err != nil {
+		return err
+	}
+	return f.begin(key)
+}
+
+// aimBeyond aims at the last flush's first cut after a key, and returns the one before that.
+func (f *flushJob) aimBeyond(key []byte) (passed []byte) {
+	cuts := f.e.flusher.cuts
+	i := sort.Search(len(cuts), func(i int) bool { return bytes.Compare(cuts[i], key) > 0 })
+	if f.cutAt = nil; i < len(cuts) {
+		f.cutAt = cuts[i]
+	}
+	if i > 0 {
+		passed = cuts[i-1]
+	}
+	return passed
+}
+
+func (f *flushJob) begin(from []byte) (err error) {
+	if len(f.paths) == 0 {
+		f.aimBeyond(nil)
+	}
+	path := f.e.disk.PathJoin(f.e.dir, fmt.Sprint(newTablePrefix, len(f.paths), ".sst"))
+	f.paths, f.from, f.size = append(f.paths, path), from, 0
+	f.table, err = f.e.createTable(path)
+	return err
+}
+
+// end gives the table its part of the range deletions, which spare the entries beside them.
+func (f *flushJob) end(before []byte) (err error) {
+	table := f.table
+	for span := range f.cursor.clearings.ranges.Spans {
+		if span = span.Intersect(keys.Span{Start: f.from, End: before}); !span.Empty() {
+			err = errors.Join(err, table.DeleteRange(span.Start, span.End))
+		}
+	}
+	f.table = nil
+	return errors.Join(err, table.Close())
+}
+
+func (f *flushJob) discard() {
+	if f.table != nil {
+		_ = f.table.Close() // it is not wanted
+	}
+	for _, path := range f.paths {
+		_ = f.e.disk.Remove(path) // the next Open tries again
+	}
+}
+
+// dropNewTables removes what a flush has left that was cut short.
+func (e *Engine) dropNewTables() {
+	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, newTablePrefix) }) {
+		_ = e.disk.Remove(e.disk.PathJoin(e.dir, name)) // it costs only room
+	}
+}

@@ -1,0 +1,233 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// entries is an iterator, one of Pebble's, or a pointread.Merge.
+type entries interface {
+	SeekGE(stored []byte) bool
+	Next() bool
+	Key() []byte
+	ValueAndErr() ([]byte, error)
+	Error() error
+}
+
+// iterator walks forward through what was committed at one moment: the tables, with the buffers laid over them.
+type iterator struct {
+	pebble *pebble.Iterator
+	// tables is that, or what reads the same tables faster.
+	tables       entries
+	lower, upper []byte
+	// layers is newest first, and tablesKey is nil at the tables' end.
+	layers    []bufferCursor
+	tablesKey []byte
+
+	// key is nil unless it is on an entry, which is from that layer, or from the tables if there is no such layer.
+	key    []byte
+	layer  int
+	passed int // the layers' items
+}
+
+// iterate opens an iterator over all that is committed between two stored keys,
+// and over some further changes, which may be nil.
+func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebble.BlockPropertyFilter) (it *iterator, err error) {
+	it = &iterator{lower: lower, upper: upper}
+	// The tables must have every buffer that is gone, and nothing from after the moment.
+	for {
+		buffers := e.behind.list.Load()
+		if it.pebble, err = e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: filters}); err != nil {
+			return nil, err
+		}
+		if it.layers = e.behind.pinAll(buffers, upper); it.layers != nil {
+			break
+		}
+		_ = it.pebble.Close() // it has read nothing
+	}
+	if it.tables = it.pebble; further != nil {
+		it.lay(further)
+	}
+	if err = e.failure.Incomplete(); err != nil {
+		_ = it.Close()
+		return nil, err
+	}
+	return it, nil
+}
+
+// lay puts the changes that are within the bounds on top.
+func (it *iterator) lay(cs *changes) {
+	var within []*change
+	size := 0
+	for i := range cs.list {
+		c := &cs.list[i]
+		if key := cs.key(c); c.op.clears() || bytes.Compare(key, it.lower) >= 0 && bytes.Compare(key, it.upper) < 0 {
+			within, size = append(within, c), size+itemHeader+int(c.keySize+c.valueSize)
+		}
+	}
+	if len(within) == 0 {
+		return
+	}
+	b := newBuffer(size, len(within))
+	for _, c := range within {
+		b.add(c.op, c.hash, cs.key(c), cs.value(c))
+	}
+	b.publish()
+	it.layers = slices.Insert(it.layers, 0, b.cursor(it.upper))
+}
+
+// cursor is for whoever keeps commits out meanwhile.
+func (b *buffer) cursor(upper []byte) bufferCursor {
+	return bufferCursor{buffer: b, end: b.end.Load(), clearings: b.cleared.Load(), upper: upper}
+}
+
+func (it *iterator) Close() error {
+	unpinAll(it.layers)
+	it.layers, it.key = nil, nil
+	return it.pebble.Close()
+}
+
+func unpinAll(layers []bufferCursor) {
+	for i := range layers {
+		layers[i].unpin()
+	}
+}
+
+func (it *iterator) Valid() bool  { return it.key != nil }
+func (it *iterator) Error() error { return it.tables.Error() }
+
+// Key and the value are valid until the next move.
+func (it *iterator) Key() []byte { return it.key }
+
+func (it *iterator) ValueAndErr() ([]byte, error) {
+	if it.layer < len(it.layers) {
+		return it.layers[it.layer].current().value(), nil
+	}
+	return it.tables.ValueAndErr()
+}
+
+// Value leaves its error to Error.
+func (it *iterator) Value() []byte {
+	value, _ := it.ValueAndErr()
+	return value
+}
+
+func (it *iterator) First() bool { return it.SeekGE(it.lower) }
+
+func (it *iterator) SeekGE(stored []byte) bool {
+	if bytes.Compare(stored, it.lower) < 0 {
+		stored = it.lower
+	}
+	it.seekFrom(0, stored)
+	return it.settle()
+}
+
+func (it *iterator) Next() bool {
+	if it.key == nil {
+		return false
+	}
+	it.pass()
+	return it.settle()
+}
+
+// Last moves to the last entry.
+func (it *iterator) Last() bool {
+	for before := it.upper; ; {
+		var last []byte
+		if it.pebble.SeekLT(before) {
+			last = it.pebble.Key()
+		}
+		for i := range it.layers {
+			if key := it.layers[i].keyBefore(before); bytes.Compare(key, last) > 0 {
+				last = key
+			}
+		}
+		if it.key = nil; bytes.Compare(last, it.lower) < 0 || it.pebble.Error() != nil {
+			return false
+		}
+		before = bytes.Clone(last)
+		it.seekFrom(0, before)
+		if !it.pickFirst() {
+			return false
+		} else if _, cleared := it.clearedAbove(); !cleared && it.isSet() {
+			return true
+		}
+	}
+}
+
+// seekFrom moves the tables, and the layers from one on.
+func (it *iterator) seekFrom(layer int, stored []byte) {
+	for i := layer; i < len(it.layers); i++ {
+		it.layers[i].seek(stored)
+	}
+	it.tablesMoved(bytes.Compare(stored, it.upper) < 0 && it.tables.SeekGE(stored))
+}
+
+func (it *iterator) tablesMoved(ok bool) {
+	if it.tablesKey = nil; ok {
+		it.tablesKey = it.tables.Key()
+	}
+}
+
+// pickFirst takes the first key that any has, from the newest that has it.
+func (it *iterator) pickFirst() bool {
+	if it.key, it.layer = it.tablesKey, len(it.layers); it.key == nil && it.Error() != nil {
+		return false
+	}
+	for i := len(it.layers) - 1; i >= 0; i-- {
+		if key := it.layers[i].key; key != nil && (it.key == nil || bytes.Compare(key, it.key) <= 0) {
+			it.key, it.layer = key, i
+		}
+	}
+	return it.key != nil
+}
+
+func (it *iterator) isSet() bool { return it.layer == len(it.layers) || it.layers[it.layer].sets() }
+
+// clearedAbove returns a newer layer that has cleared the key.
+func (it *iterator) clearedAbove() (layer int, ok bool) {
+	for i := range it.layer {
+		if marks := it.layers[i].clearings.all; len(marks) > 0 && marks.At(it.key) > 0 {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+// pass moves on all that are on the key.
+func (it *iterator) pass() {
+	for i := it.layer; i < len(it.layers); i++ {
+		if c := &it.layers[i]; i == it.layer || bytes.Equal(c.key, it.key) {
+			c.step()
+			it.passed++
+		}
+	}
+	if it.layer == len(it.layers) || bytes.Equal(it.tablesKey, it.key) {
+		it.tablesMoved(it.tables.Next())
+	}
+}
+
+// settle goes on to an entry that nothing deletes.
+func (it *iterator) settle() bool {
+	for it.pickFirst() {
+		if layer, cleared := it.clearedAbove(); cleared {
+			it.seekFrom(layer+1, it.layers[layer].clearings.all.Until(it.key))
+		} else if it.isSet() {
+			return true
+		} else {
+			it.pass()
+		}
+	}
+	return false
+}
+
+// each calls fn for every entry, until that fails, and closes the iterator.
+func (it *iterator) each(fn func(stored, value []byte) error) (err error) {
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = fn(it.Key(), it.Value())
+	}
+	return errors.Join(err, it.Close())
+}

@@ -1,0 +1,220 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+)
+
+// Progress begins the keys of the metadata that tracks keep.
+const Progress = 'p'
+
+// Fleeting begins the keys of metadata that changes with a track's data, and is soon deleted.
+// If it is deleted from the buffer that it was set in, it never reaches a table.
+const Fleeting = 'h'
+
+// A Track is a series of changes that its owner can make again from a log of its own, and
+// a record of how far the series has got. A range's applied entries are one.
+//
+// So the engine need not log them. They become durable with their buffer, and a crash before that
+// takes the track back to an earlier record, with exactly the changes that came before it (R43).
+//
+// That goes only for plain changes: those to data and to fleeting metadata. Any other change that comes
+// with a track's record, or replaces it, ends the deferral of all that the track has so far. Changes that are
+// not deferred become durable in order, by the next SyncUndeferred. Two tracks may touch the same key only
+// with such a change to both between them.
+type Track struct {
+	// The engine's lock guards all but kept.
+
+	// last is where its last deferred link is, and size is what those changes take.
+	last position
+	size int
+	// record is newer than the buffers' if unstored is set. It is overwritten far more often than it is needed.
+	record                []byte
+	mark                  uint64
+	unstored, known, busy bool
+	room                  [96]byte // for the record
+
+	key  []byte // as stored
+	kept atomic.Uint64
+}
+
+// NewTrack returns a track whose record is the metadata under a key, which must begin with Progress.
+// It takes the place of any other with that key when it is first used.
+func NewTrack(key []byte) *Track {
+	t := &Track{key: appendMetaKey(nil, key)}
+	t.record = t.room[:0]
+	return t
+}
+
+// Key is what NewTrack was given.
+func (t *Track) Key() []byte { return t.key[1:] }
+
+// Kept is the mark of the latest record that is known to be durable.
+func (t *Track) Kept() uint64 { return t.kept.Load() }
+
+func (t *Track) itemsSize(record []byte) int { return linkSize + itemHeader + len(t.key) + len(record) }
+
+type trackMark struct {
+	track *Track
+	mark  uint64
+}
+
+// A section is the changes of a batch that are one track's: those since the last section.
+type section struct {
+	track *Track
+	end   int
+	// progress is nil if it leaves the record as it is.
+	progress []byte
+	mark     uint64
+}
+
+// A position is a buffer's number and an offset in it, or 0.
+type position uint64
+
+func (b *buffer) position() position { return position(b.number<<32) | position(b.next) }
+
+// A link is an item that begins some of a track's items. It has the position of the track's last, and its own size.
+const linkSize = itemHeader + 12
+
+func (it item) link() (earlier position, size uint32) {
+	return position(binary.LittleEndian.Uint64(it.value())), binary.LittleEndian.Uint32(it.value()[8:])
+}
+
+// tracks is what the buffers hold that is not yet durable.
+type tracks struct {
+	byKey map[string]*Track
+	// busy has those that have changed in the filling buffer, since they were last all undeferred.
+	busy []*Track
+	// untracked has the changes of no track, which are never deferred.
+	untracked Track
+	// due has the last link of each series that is to be packed, and dueMarks how far that brings the tracks.
+	due      []position
+	dueMarks []trackMark
+	// unstoredBytes is the room that the filling buffer keeps for the tracks' records.
+	unstoredBytes int
+	flushes       uint64
+}
+
+// maxDeferred bounds what one track may leave to pack at once, when a split or a merge is waiting.
+func (o Options) maxDeferred() int { return int(o.MemTableBytes / 16) }
+
+func (ts *tracks) addSection(b *buffer, cs *changes, from int, s *section, maxDeferred int) {
+	t := s.track
+	if !t.known {
+		ts.end(b, t.key)
+		ts.byKey[string(t.key)], t.known = t, true
+	}
+	if !t.busy {
+		ts.busy, t.busy = append(ts.busy, t), true
+	}
+	plain := ts.addChanges(b, cs, from, s.end, t)
+	if s.progress != nil {
+		if t.unstored {
+			ts.unstoredBytes -= t.itemsSize(t.record)
+		}
+		t.record, t.mark, t.unstored = append(t.record[:0], s.progress...), s.mark, true
+		ts.unstoredBytes += t.itemsSize(t.record)
+	}
+	if !plain || t.size > maxDeferred {
+		ts.undefer(b, t)
+	}
+}
+
+// addChanges adds some to a track, and reports whether they are all plain.
+func (ts *tracks) addChanges(b *buffer, cs *changes, from, to int, t *Track) (plain bool) {
+	if plain = true; from == to {
+		return plain
+	}
+	list := cs.list[from:to]
+	for i := range list {
+		key := cs.key(&list[i])
+		if isMeta(key, Progress) {
+			ts.end(b, key)
+		}
+		plain = plain && !list[i].op.clears() && (key[0] == dataPrefix || isMeta(key, Fleeting))
+	}
+	link := t.beginLink(b)
+	for i := range list {
+		c := &list[i]
+		b.add(c.op, c.hash, cs.key(c), cs.value(c))
+	}
+	t.endLink(b, link)
+	return plain
+}
+
+func isMeta(stored []byte, kind byte) bool {
+	return len(stored) > 1 && stored[0] == metaPrefix && stored[1] == kind
+}
+
+func (t *Track) beginLink(b *buffer) position {
+	var value [linkSize - itemHeader]byte
+	binary.LittleEndian.PutUint64(value[:], uint64(t.last))
+	link := b.position()
+	b.add(opLink, 0, nil, value[:])
+	return link
+}
+
+func (t *Track) endLink(b *buffer, link position) {
+	size := b.next - uint32(link)
+	binary.LittleEndian.PutUint32(b.item(uint32(link)).value()[8:], size)
+	t.last, t.size = link, t.size+int(size)
+}
+
+// store puts a track's record in the buffer.
+func (ts *tracks) store(b *buffer, t *Track) {
+	if t.unstored {
+		link := t.beginLink(b)
+		b.add(opSet, 0, t.key, t.record)
+		t.endLink(b, link)
+		t.unstored, ts.unstoredBytes = false, ts.unstoredBytes-t.itemsSize(t.record)
+	}
+}
+
+// undefer has all of a track's changes packed by the next sync.
+func (ts *tracks) undefer(b *buffer, t *Track) {
+	if ts.store(b, t); t.last != 0 {
+		ts.due, ts.dueMarks = append(ts.due, t.last), append(ts.dueMarks, trackMark{t, t.mark})
+		t.last, t.size = 0, 0
+	}
+}
+
+// end comes before any other change to a track's record.
+func (ts *tracks) end(b *buffer, key []byte) {
+	if t := ts.byKey[string(key)]; t != nil {
+		ts.undefer(b, t)
+		delete(ts.byKey, string(key))
+		t.known = false
+	}
+}
+
+func (ts *tracks) storeAll(b *buffer) {
+	for _, t := range ts.busy {
+		ts.store(b, t)
+	}
+}
+
+func (ts *tracks) undeferAll(b *buffer) {
+	for _, t := range ts.busy {
+		ts.undefer(b, t)
+		t.busy = false
+	}
+	clear(ts.busy)
+	ts.busy = ts.busy[:0]
+}
+
+// endBuffer gives a buffer the records that go with its changes.
+func (ts *tracks) endBuffer(b *buffer) {
+	b.reached = make([]trackMark, len(ts.busy))
+	for i, t := range ts.busy {
+		ts.store(b, t)
+		b.reached[i], t.busy, t.size = trackMark{t, t.mark}, false, 0
+	}
+	clear(ts.busy)
+	ts.busy = ts.busy[:0]
+}
+
+func (ts *tracks) keep(marks []trackMark) {
+	for _, m := range marks {
+		m.track.kept.Store(max(m.track.kept.Load(), m.mark))
+	}
+}
