@@ -53,6 +53,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "data", "", "the `DIR` that holds the node's data")
+	f.StringVar(&cfg.LogDir, "log-dir", "", "a `DIR` on another disk for the Raft log, whose syncs then do not wait behind compactions")
 	f.StringVar(&cfg.Listen, "listen", "", "the `HOST:PORT` for peers, Go clients and the etcd API")
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` that others dial, if it is not --listen")
 	// --http, --cluster, --zone, --certs and --insecure are off by default. Their fields in node.Config say what each
@@ -70,7 +71,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("listen"),
-		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("certs"), cmd.MarkFlagDirname("sync-counter-dir"), f.MarkHidden("witness-dir")))
+		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("log-dir"), cmd.MarkFlagDirname("certs"), cmd.MarkFlagDirname("sync-counter-dir"), f.MarkHidden("witness-dir")))
 	suggest(cmd, "log-format", "text", "json")
 	suggest(cmd, "log-level", "debug", "info", "warn", "error")
 	return cmd

@@ -26,6 +26,11 @@ import (
 type Config struct {
 	// Dir is the data folder. It is created if need be.
 	Dir string
+	// LogDir is a folder for the Raft log, on another disk.
+	//
+	// It is empty by default, as most machines have one disk. Set it where there are two, so that the log's syncs
+	// do not wait behind compactions. No gain was measured, for want of a second disk (journal/log-disk.md).
+	LogDir string
 	// Listen is where peers and clients connect. Port 0 picks a free one.
 	Listen string
 	// Advertise is the address that others dial. It defaults to Listen, with this

@@ -41,16 +41,16 @@ func (n *Node) takeFolder() error {
 	}
 	n.lock = lock
 	if _, err := n.cfg.FS.Stat(n.path(storeFolder)); err != nil {
-		n.syncParents()
+		n.syncParents(n.cfg.Dir)
 	}
 	n.undeclared = loadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})
 	n.fitToDisk()
 	return nil
 }
 
-// syncParents makes the way to a new data folder outlast a power cut. A parent that refuses is not one that the node has just made.
-func (n *Node) syncParents() {
-	for dir := n.cfg.Dir; dir != n.cfg.FS.PathDir(dir); {
+// syncParents makes the way to a new folder outlast a power cut. A parent that refuses is not one that the node has just made.
+func (n *Node) syncParents(dir string) {
+	for dir != n.cfg.FS.PathDir(dir) {
 		dir = n.cfg.FS.PathDir(dir)
 		_ = n.syncDir(dir)
 	}
@@ -68,8 +68,12 @@ func (n *Node) syncDir(path string) error {
 // engine sets aside room for several write buffers, each a 32nd of node.memory.
 func (n *Node) fitToDisk() {
 	s, total := &n.cfg.Settings, int64(n.diskUsage().TotalBytes)
-	if total > 0 && (total < s.NodeMemory || total/4 < s.LogMaxBytes || total/8 < s.SnapshotBudget) {
-		s.NodeMemory, s.LogMaxBytes, s.SnapshotBudget = min(s.NodeMemory, total), min(s.LogMaxBytes, total/4), min(s.SnapshotBudget, total/8)
+	forLogs := total / 4
+	if own := n.logDiskUsage().TotalBytes; own > 0 {
+		forLogs = int64(own / 4)
+	}
+	if total > 0 && (total < s.NodeMemory || forLogs < s.LogMaxBytes || total/8 < s.SnapshotBudget) {
+		s.NodeMemory, s.LogMaxBytes, s.SnapshotBudget = min(s.NodeMemory, total), min(s.LogMaxBytes, forLogs), min(s.SnapshotBudget, total/8)
 		n.cfg.Logger.Info("lowered settings to suit a small disk", "node.memory", s.NodeMemory, "log.max-bytes", s.LogMaxBytes, "snapshot.max-staged-bytes", s.SnapshotBudget)
 	}
 }
@@ -125,6 +129,10 @@ func (in *instance) watchSpace() {
 	}
 }
 
+func reservesFree(usage vfs.DiskUsage) float64 {
+	return float64(usage.AvailBytes) / float64(storeenv.Reserve(usage.TotalBytes))
+}
+
 // checkSpace tells the store how much room it has, and returns that in bytes.
 func (in *instance) checkSpace() uint64 {
 	usage, was := in.n.diskUsage(), in.space.Space
@@ -133,6 +141,9 @@ func (in *instance) checkSpace() uint64 {
 	}
 	usage.AvailBytes -= min(usage.AvailBytes, uint64(in.store.Owed()))
 	in.store.SetFree(usage.AvailBytes, usage.TotalBytes)
+	if log := in.n.logDiskUsage(); log.TotalBytes > 0 && reservesFree(log) < reservesFree(usage) {
+		usage = log
+	}
 	if in.space = spaceLeft(usage, in.space, in.store.Lagging(), time.Now()); in.space.Space == was {
 		return usage.AvailBytes
 	}

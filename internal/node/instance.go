@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -40,6 +41,7 @@ type instance struct {
 	id          uint64
 	store       *store.Running
 	syncCounter *synccounter.File
+	logLock     io.Closer // nil unless the log is elsewhere
 	space       spaceVerdict
 	troubles    troubles
 	census      census
@@ -83,6 +85,9 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		return nil, fmt.Errorf("it is from another cluster: it belongs to %s, and --cluster is %s", id.Cluster, cfg.Cluster)
 	}
 	if err := (membership.Folder{FS: cfg.FS, Dir: cfg.Dir}).RaiseFormat(saved, cfg.Settings.NodeMaxVersion); err != nil {
+		return nil, err
+	}
+	if in.logLock, err = n.placeLog(); err != nil {
 		return nil, err
 	}
 	in.store, err = store.Start(store.Config{
@@ -137,6 +142,9 @@ func (in *instance) startUpkeep() {
 
 // shutDown stops all that calls the store, and then the store.
 func (in *instance) shutDown() (err error) {
+	if in.logLock != nil {
+		defer in.logLock.Close()
+	}
 	if in.store != nil {
 		in.store.Engine().Interrupt() // or some of them might wait for compactions that keep failing
 	}

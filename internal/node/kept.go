@@ -52,7 +52,7 @@ func (in *instance) reviewKept() {
 	for i, k := range all {
 		if quarantine.Due(all, i, time.Now(), short) {
 			if err = errRecovered; !recovered {
-				err = n.folder().Delete(k, tiling(), soundIn(in.cluster()))
+				err = n.withItsLog(k.Path, func() error { return n.folder().Delete(k, tiling(), soundIn(in.cluster())) })
 			}
 			if err == nil {
 				n.cfg.Logger.Info("deleted what was kept, as its ranges are fully replicated", "path", k.Path)

@@ -37,7 +37,7 @@ var (
 )
 
 func (n *Node) folder() quarantine.Folder {
-	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder), Counted: n.countedSyncs}
+	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder), LogDir: n.cfg.LogDir, Counted: n.countedSyncs}
 }
 
 // condemn returns nil unless an error shows that the store must never run again.
@@ -61,7 +61,7 @@ func (n *Node) open() error {
 		in, err = n.startInstance()
 	}
 	if errors.Is(err, errUnused) {
-		if err = n.discardUnused(); err == nil {
+		if err = n.withItsLog(n.path(storeFolder), n.discardUnused); err == nil {
 			in, err = n.startInstance()
 		}
 	}

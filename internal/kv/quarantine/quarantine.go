@@ -25,6 +25,8 @@ type Folder struct {
 	FS vfs.FS
 	// Store is the path of the store's own folder.
 	Store string
+	// LogDir is on the disk of its log, if that is another.
+	LogDir string
 	// Counted returns how many syncs the machine's sync counter has for a store, or 0. Only mending asks.
 	Counted func(store uint64) (syncs uint64)
 }
@@ -85,10 +87,13 @@ func (f Folder) read(path string, offset, length int64) error {
 	return err
 }
 
-// works reports whether a new file can be written, synced and read back from the disk itself.
+// works reports whether a new file can be written, synced and read back from the disk itself, on each of them.
 func (f Folder) works() bool {
+	return f.probe(f.Store+".probe") && (f.LogDir == "" || f.probe(f.FS.PathJoin(f.LogDir, "log.probe")))
+}
+
+func (f Folder) probe(path string) bool {
 	const text = "probe\n"
-	path := f.Store + ".probe"
 	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false

@@ -20,8 +20,9 @@ import (
 // A store's folder holds its two halves, and the snapshots that it is receiving.
 const (
 	stagingFolder = "staging"
-	logFolder     = "log"
-	stateFolder   = "state"
+	// LogFolder may be a link to another disk.
+	LogFolder   = "log"
+	stateFolder = "state"
 	// markFile says how far the log was synced while some range had no other voter.
 	markFile = "SYNCED"
 )
@@ -65,7 +66,7 @@ func Prove(disk vfs.FS, dir string, counted func(store uint64) (syncs uint64)) e
 }
 
 func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
-	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, logFolder), disk.PathJoin(dir, markFile))
+	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile))
 	if err != nil {
 		return classify(err)
 	}
@@ -79,7 +80,7 @@ func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
 // Replayed returns the paths of the files that Open reads from end to end: the logs, the
 // mark and the manifests. Only these can end in a write that failed.
 func Replayed(disk vfs.FS, dir string) (paths []string, err error) {
-	for _, folder := range []string{"", logFolder, stateFolder} {
+	for _, folder := range []string{"", LogFolder, stateFolder} {
 		names, err := disk.List(disk.PathJoin(dir, folder))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, &ReadError{Path: disk.PathJoin(dir, folder), Err: err}

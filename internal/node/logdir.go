@@ -1,0 +1,88 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/kv/store"
+)
+
+// With --log-dir a store's log is a folder there, and the store has a link to it. So whatever opens
+// a store finds its log. The folder's name is random, so no other disk has it. That the log is the
+// store's own, and recent enough, is the store's to prove as ever (R21).
+
+func logLink(storeDir string) string { return filepath.Join(storeDir, store.LogFolder) }
+
+// placeLog gives a new store a log in --log-dir. It refuses a store whose log is away, which is no proof of damage.
+func (n *Node) placeLog() (lock io.Closer, err error) {
+	link := logLink(n.path(storeFolder))
+	target, err := os.Readlink(link)
+	switch _, absent := os.Lstat(link); {
+	case err != nil && n.cfg.LogDir == "":
+		return nil, nil
+	case errors.Is(absent, fs.ErrNotExist):
+		if target, err = n.linkNewLog(link); err != nil {
+			return nil, fmt.Errorf("--log-dir: %w", err)
+		}
+	case err != nil:
+		return nil, fmt.Errorf("its log is in %s, and not in --log-dir: move that folder to %s, and link it with \"ln -s %[2]s %[1]s\"", link, filepath.Join(n.cfg.LogDir, newLogName()))
+	case !filepath.IsAbs(target):
+		target = filepath.Join(filepath.Dir(link), target)
+	}
+	if _, err := os.Stat(target); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("its log, %s, is missing: mount that disk; if it is lost and the other nodes are well, start this one with an empty data folder", target)
+	} else if err != nil {
+		return nil, err
+	}
+	if n.cfg.LogDir != "" && !n.inLogDir(target) {
+		return nil, fmt.Errorf("its log is %s, which is not in --log-dir %s", target, n.cfg.LogDir)
+	}
+	if lock, err = n.cfg.FS.Lock(filepath.Join(target, lockFile)); err != nil && !errors.As(err, new(*fs.PathError)) {
+		return nil, fmt.Errorf("its log, %s, is in use by another node: this folder may be a copy of that node's", target)
+	}
+	return lock, err
+}
+
+func newLogName() string { return "log-" + rand.Text()[:12] }
+
+func (n *Node) linkNewLog(link string) (target string, err error) {
+	if target, err = filepath.Abs(filepath.Join(n.cfg.LogDir, newLogName())); err != nil {
+		return "", err
+	}
+	if err := errors.Join(os.MkdirAll(target, 0o700), os.MkdirAll(filepath.Dir(link), 0o700)); err != nil {
+		return "", err
+	}
+	n.syncParents(target) // first, or a power cut could leave a link to nothing
+	return target, os.Symlink(target, link)
+}
+
+func (n *Node) inLogDir(path string) bool {
+	parent, _ := os.Stat(filepath.Dir(path))
+	dir, _ := os.Stat(n.cfg.LogDir)
+	return os.SameFile(parent, dir)
+}
+
+// withItsLog runs remove on a store that is no longer used, and then deletes the log that it had in --log-dir.
+func (n *Node) withItsLog(storeDir string, remove func() error) error {
+	target, _ := os.Readlink(logLink(storeDir))
+	present, _ := os.Readlink(logLink(n.path(storeFolder)))
+	if err := remove(); err != nil || target == "" || !n.inLogDir(target) || target == present && storeDir != n.path(storeFolder) {
+		return err
+	}
+	return os.RemoveAll(target)
+}
+
+// logDiskUsage returns zeros unless the log has a folder of its own.
+func (n *Node) logDiskUsage() (usage vfs.DiskUsage) {
+	if n.cfg.LogDir != "" {
+		usage, _ = n.cfg.FS.GetDiskUsage(n.cfg.LogDir)
+	}
+	return usage
+}

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// startWithLogDirs returns each node's last configuration too.
+func startWithLogDirs(t *testing.T, nodes int) (*testcluster.Cluster, []node.Config) {
+	root, configs := t.TempDir(), make([]node.Config, nodes)
+	return testcluster.Start(t, testcluster.Config{Nodes: nodes, Prepare: func(i int, cfg *node.Config) {
+		cfg.LogDir = filepath.Join(root, string(rune('a'+i)))
+		configs[i] = *cfg
+	}}), configs
+}
+
+func logOf(t *testing.T, cfg node.Config) string {
+	target, err := os.Readlink(filepath.Join(cfg.Dir, "store", "log"))
+	must(t, err)
+	return target
+}
+
+func TestLogThatIsAwayIsRefusedAndNothingIsLost(t *testing.T) {
+	t.Parallel()
+	cluster, configs := startWithLogDirs(t, 1)
+	cfg := configs[0]
+	_, err := connect(t, cluster.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte("v"))
+	must(t, err)
+	refused := func(cfg node.Config, want string) {
+		t.Helper()
+		if n, err := node.Start(cfg); err == nil {
+			n.Close()
+			t.Fatalf("it started, want %q", want)
+		} else if !strings.Contains(err.Error(), want) {
+			t.Fatalf("got %v, want %q", err, want)
+		}
+	}
+	twin := cfg
+	twin.Dir = t.TempDir()
+	must(t, os.Mkdir(filepath.Join(twin.Dir, "store"), 0o700))
+	must(t, os.Symlink(logOf(t, cfg), filepath.Join(twin.Dir, "store", "log")))
+	refused(twin, "in use by another node")
+
+	cluster.Kill(0)
+	must(t, os.Rename(cfg.LogDir, cfg.LogDir+".away"))
+	refused(cfg, "is missing")
+	must(t, os.MkdirAll(filepath.Join(cfg.LogDir, "log-OFANOTHERONE"), 0o700))
+	refused(cfg, "is missing")
+	must(t, os.RemoveAll(cfg.LogDir))
+	must(t, os.Rename(cfg.LogDir+".away", cfg.LogDir))
+	other := cfg
+	other.LogDir = t.TempDir()
+	refused(other, "not in --log-dir")
+
+	cluster.Restart(0)
+	if item, err := connect(t, cluster.Endpoints(), nil).Get(t.Context(), []byte("k")); err != nil || string(item.Value) != "v" {
+		t.Fatalf("got %v, %v", item, err)
+	}
+}
+
+func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]int{"stale": 2, "swapped": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, configs := startWithLogDirs(t, 3)
+			cluster.WaitHealthy()
+			cluster.Kill(source)
+			wrong := filepath.Join(t.TempDir(), "log")
+			must(t, os.CopyFS(wrong, os.DirFS(logOf(t, configs[source]))))
+			cluster.Restart(source)
+			cluster.WaitHealthy()
+			cluster.Stop(2)
+			log := logOf(t, configs[2])
+			must(t, os.RemoveAll(log))
+			must(t, os.Rename(wrong, log))
+			cluster.Restart(2)
+			if _, err := os.Stat(filepath.Join(configs[2].Dir, "store.aside")); err != nil || logOf(t, configs[2]) == log {
+				t.Fatalf("the store was not replaced: %v", err)
+			}
+		})
+	}
+}
