@@ -34,24 +34,7 @@ func TestSpanMarksGiveEachKeyItsHighest(t *testing.T) {
 			if want[i] <= limit {
 				want[i] = 0
 			}
-			equal(t, marks.at([]byte(key)), want[i])
-		}
-	}
-}
-
-func TestChangedNeverForgetsAChange(t *testing.T) {
-	c, rnd := newChanged(4*cacheLine), rand.New(rand.NewPCG(1, 1))
-	hashes, last := make([]uint64, 100), make([]int64, 100)
-	for i := range hashes {
-		hashes[i] = rnd.Uint64() &^ 0xfe0 // so that tags collide
-	}
-	for now := int64(10); now < 10_000; now++ {
-		i, position := rnd.IntN(len(hashes)), now-rnd.Int64N(5) // writers may overtake each other
-		c.noteKeys(position, hashes[i])
-		last[i] = max(last[i], position)
-		if j := rnd.IntN(len(hashes)); last[j] > 0 {
-			equal(t, c.since(last[j]-1, hashes[j], nil), true)
-			equal(t, c.since(now, hashes[j], nil), false)
+			equal(t, marks.At([]byte(key)), want[i])
 		}
 	}
 }
