@@ -57,6 +57,9 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [version-layout](version-layout.md) | How are versions stored, and found? |
 | [engine-tuning](engine-tuning.md) | Where did Pebble stall? |
 | [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
+| [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
+| [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
+| [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
 | [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | What does a request that needs the disk delay? |
 | [table-summaries](table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |

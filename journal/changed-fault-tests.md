@@ -1162,3 +1162,21 @@ These changed with [frames](frames.md), and await a second reader.
 | The mutants `replaced`, `fsync leader`, `fsync follower`, `R17 durable`, `gc-threshold` | Their guards moved, and each names the test that it named before. `fsync follower-by-message` has the old place. |
 | The mutant `R19 queued` | `returning_disks` is unchanged, but no longer catches it: its acknowledgement is now a number, which means nothing on the link to the next boot. `TestWhatWaitedWhileItsBootEndedIsDropped` does. |
 | `five_replicas` asks the leader once for the merge that a policy forbids | It requires the same refusal. It used to retry, and show whichever answer its last attempt happened to get. With fewer attempts the merged range ends with another leader. |
+
+## Straight to tables
+
+These changed with [straight-to-tables](straight-to-tables.md), and await a second reader. All but the last are in `storage/mvcc`.
+
+| change | why |
+| --- | --- |
+| The helper `drain` packs all that is committed, and does not sync it | It gave Pebble all that was committed, and did not sync it. |
+| `TestLostIngestIsFound` loses the first, a middle and the last of three ingests | Ingests have receipts in place of slips. `TestLostIngestOfAnOldFolderIsFound` has the old cases. |
+| The tests of a wedged engine put an ingest behind a memtable by hand | No install does so any more, but a folder of 9dd52c34 may hold one. |
+| `TestInterruptFreesAWriterThatWaitsForCompactions` flushes, where it synced | A sync no longer adds to level 0, so it does not wait. |
+| `TestCrashKeepsDeletionsInOrderWithBufferedCommits` syncs what is not deferred | Nothing becomes durable by chance now. `TestCrashTakesEachTrackBackToARecordWithItsChanges` cuts the power while changes are deferred. |
+| `TestRecoveryNeedsNoLogOnceItHasBegunAnother` syncs after a cut, and does not take a flush's link for the start of an install | A cut writes nothing to the log now, and flushes link tables too. |
+| `TestMisplacedBlockOfALogIsDamage` has eight times the memory | Pebble's memtable is an eighth of what it was. |
+| `TestCorruptTableIsNeverServed` and `TestTableInAnothersPlaceIsFound` pick their tables by their keys | Receipts have tables of their own. |
+| `TestDirectReaderDeclinesWhatHasChangedSinceItsListing` is `TestLookupsFindWhatHasChangedSinceTheListing` | It requires the same answers, but no longer that Pebble gives them. |
+| `TestPacksAreBounded`, the test of the record of changed keys, and the mutants `R16 sync-first`, `pack through`, `pack delete`, `R31 fleeting-packed`, `shortcut swept` and `shortcut cleared` are gone | So are their mechanisms. |
+| `bug_range_id_given_twice` | The random range ID in its transcript is another. |

@@ -38,7 +38,7 @@ type Host interface {
 	// Schedule asks for Advance, Apply and Publish.
 	Schedule(*Replica)
 	Scratch() *apply.Scratch
-	// AfterSync waits until all that is committed to the engine is durable, but for the plain writes that it defers (R43).
+	// AfterSync waits until all that is committed to the engine is durable, but for the plain writes that it defers (R17).
 	AfterSync(func())
 	// Checkpoint calls Checkpointed, in no hurry, once the engine may have kept more of a track.
 	Checkpoint(*Replica, *mvcc.Track)

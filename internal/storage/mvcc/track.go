@@ -16,7 +16,7 @@ const Fleeting = 'h'
 // a record of how far the series has got. A range's applied entries are one.
 //
 // So the engine need not log them. They become durable with their buffer, and a crash before that
-// takes the track back to an earlier record, with exactly the changes that came before it (R43).
+// takes the track back to an earlier record, with exactly the changes that came before it (R17).
 //
 // That goes only for plain changes: those to data and to fleeting metadata. Any other change that comes
 // with a track's record, or replaces it, ends the deferral of all that the track has so far. Changes that are

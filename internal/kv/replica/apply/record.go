@@ -52,7 +52,7 @@ func (l *MetaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
 
 func (l *MetaList) SetProgress(t *mvcc.Track, record []byte, _ uint64) { l.SetMeta(t.Key(), record) }
 
-// The progress comes last, since all that is before it in the batch becomes durable with it (R43).
+// The progress comes last, since all that is before it in the batch becomes durable with it (R17).
 
 // SaveAll writes every record, as of a position.
 func (m *Machine) SaveAll(w MetaWriter, s *Scratch, at rangestate.Position) {
