@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 
 const (
 	maxResponseBytes = 256 << 20
-	keptBodyBytes    = 4 << 20
 	readBuffer       = 32 << 10
 	verifyEvery      = 2 * time.Second
 )
@@ -32,9 +30,6 @@ var (
 	errOtherProtocol = errors.New("what answers there is not a node's --listen port; " + useTCP)
 	errNeverAnswered = fmt.Errorf("%w, though the connection was accepted; %s", errSilent, useTCP)
 )
-
-// bodyPool has room for the frames that a link's own buffer cannot hold. Nothing that is decoded refers to it.
-var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 
 const useTCP = "this client does not speak HTTP or gRPC, so any proxy on the way must pass plain TCP"
 
@@ -143,20 +138,10 @@ func (l *link) askRoutes(lifetime context.Context, req *seampb.RoutesRequest, an
 
 // receive puts the next batch in the place of the last.
 func (l *link) receive(batch *seampb.ResponseBatch) error {
-	var room *[]byte
-	defer func() {
-		if room != nil && cap(*room) <= keptBodyBytes {
-			bodyPool.Put(room)
-		}
-	}()
+	var spare frame.Spare // nothing that is decoded refers to it
+	defer spare.Release()
 	for {
-		body, err := frame.ReadInto(l.in, maxResponseBytes, func(size int) []byte {
-			if room == nil {
-				room = bodyPool.Get().(*[]byte)
-			}
-			*room = slices.Grow((*room)[:0], size)
-			return (*room)[:size]
-		})
+		body, err := spare.Read(l.in, maxResponseBytes)
 		if errors.Is(err, io.EOF) {
 			return errHungUp
 		} else if err != nil {

@@ -123,6 +123,12 @@ func (x *Map[V]) Overlapping(span Span) iter.Seq[Piece[V]] {
 // by others, which cover the same keys.
 func (x *Map[V]) With(span Span, replacement []Piece[V]) *Map[V] {
 	first, last := x.firsts.floor(span.Start, false), len(x.leaves)-1
+	if j := x.leaves[first].starts.floor(span.Start, false); len(replacement) == 1 && x.piece(first, j).Covers(replacement[0].Span) {
+		l, leaves := *x.leaves[first], slices.Clone(x.leaves) // only a value changes, as when a range gets a new leader
+		l.values, leaves[first] = slices.Clone(l.values), &l
+		l.values[j] = replacement[0].Value
+		return &Map[V]{x.firsts, leaves}
+	}
 	if len(span.End) > 0 {
 		last = x.firsts.floor(span.End, true)
 	}

@@ -70,28 +70,37 @@ func (r *Room) decode(data []byte) bool {
 		_, ok = cut(p.inner, &readFields, 0, 0)
 		ok = ok && r.read.UnmarshalVTUnsafe(p.inner) == nil
 	case writeField:
-		r.request.Write = &r.write
-		ok = r.decodeWrite(p.inner)
+		r.request.Write = &r.write.Write
+		ok = r.write.decodePlain(p.inner)
 	}
 	return ok && p.field != 0 && !p.again && r.request.UnmarshalVTUnsafe(p.after) == nil && !r.request.Write.DeletesSpan()
 }
 
-func (r *Room) decodeWrite(data []byte) bool {
-	p, ok := cut(data, &writeFields, mutationField, mutationField)
-	r.write.Mutation = &r.mutation
-	return ok && p.field != 0 && !p.again &&
-		r.write.UnmarshalVTUnsafe(p.before) == nil && r.decodeMutation(p.inner) && r.write.UnmarshalVTUnsafe(p.after) == nil
+// Decode fills in an empty write, plain or not, which then points into data. It always has a mutation.
+func (w *Write) Decode(data []byte) error {
+	if w.decodePlain(data) {
+		return nil
+	}
+	*w = Write{}
+	w.Mutation = &w.mutation
+	return w.UnmarshalVTUnsafe(data)
 }
 
-func (r *Room) decodeMutation(data []byte) bool {
+func (w *Write) decodePlain(data []byte) bool {
+	p, ok := cut(data, &writeFields, mutationField, mutationField)
+	w.Mutation = &w.mutation
+	return ok && p.field != 0 && !p.again && w.UnmarshalVTUnsafe(p.before) == nil && w.decodeMutation(p.inner) && w.UnmarshalVTUnsafe(p.after) == nil
+}
+
+func (w *Write) decodeMutation(data []byte) bool {
 	p, ok := cut(data, &mutationFields, conditionsField, conditionsField)
-	if !ok || r.mutation.UnmarshalVTUnsafe(p.before) != nil {
+	if !ok || w.mutation.UnmarshalVTUnsafe(p.before) != nil {
 		return false
 	} else if p.field == 0 {
 		return true
 	}
-	r.first[0], r.mutation.Conditions = &r.condition, r.first[:]
-	return r.condition.UnmarshalVTUnsafe(p.inner) == nil && r.mutation.UnmarshalVTUnsafe(p.after) == nil
+	w.first[0], w.mutation.Conditions = &w.condition, w.first[:]
+	return w.condition.UnmarshalVTUnsafe(p.inner) == nil && w.mutation.UnmarshalVTUnsafe(p.after) == nil
 }
 
 // pieces is a message, cut around one field. If field is 0, it is all in before.

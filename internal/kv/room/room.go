@@ -26,18 +26,23 @@ type Request struct {
 
 // A Room is the memory of one request and, if that is a read, of its response.
 type Room struct {
-	request   seampb.Request
-	read      seampb.Read
-	reply     Reply
-	claim     claim
-	write     seampb.Write
-	mutation  seampb.Mutation
-	condition seampb.Condition
-	first     [1]*seampb.Condition
+	request seampb.Request
+	read    seampb.Read
+	reply   Reply
+	claim   claim
+	write   Write
 	// bytes has the request's encoding, which its strings point into, and then the value that was read.
 	// What does not fit has memory of its own.
 	used  int
 	bytes [512]byte
+}
+
+// A Write is a write, with memory for the messages that most hold.
+type Write struct {
+	seampb.Write
+	mutation  seampb.Mutation
+	condition seampb.Condition
+	first     [1]*seampb.Condition
 }
 
 // A Reply is a response to a read, with memory for its item.
@@ -89,7 +94,7 @@ func (r *Room) wipe() {
 		r.read, r.reply = seampb.Read{}, Reply{}
 	}
 	if r.request.Write != nil {
-		r.write, r.mutation, r.condition, r.first[0] = seampb.Write{}, seampb.Mutation{}, seampb.Condition{}, nil
+		r.write = Write{}
 	}
 	r.request, r.used = seampb.Request{}, 0
 	clear(r.bytes[:])

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/room"
 )
 
 // Writes carry their proposer's checksum. Those of the network and the log are taken anew at each
@@ -36,25 +36,22 @@ func Intact(data []byte) bool {
 // replicas in three decode every write only to apply it.
 type WritesDecoder struct {
 	entry Writes
-	slab  []decodedWrite
+	// The first of rooms are those of the entry's writes.
+	rooms []*room.Write
 }
 
-type decodedWrite struct {
-	write    seampb.Write
-	mutation seampb.Mutation
-}
-
-// maxIdleSlab is the most writes whose room a decoder keeps.
-const maxIdleSlab = 1024
+// maxIdleRooms is the most writes whose room a decoder keeps.
+const maxIdleRooms = 1024
 
 var errMalformed = errors.New("malformed writes")
 
 // Decode returns writes that alias data, and are valid until the next call.
 func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
-	clear(d.slab)
-	d.slab, d.entry = d.slab[:0], Writes{Writes: d.entry.Writes[:0]}
-	if cap(d.slab) > maxIdleSlab {
-		d.slab, d.entry.Writes = nil, nil
+	for _, w := range d.rooms[:len(d.entry.Writes)] {
+		*w = room.Write{}
+	}
+	if d.entry = (Writes{Writes: d.entry.Writes[:0]}); len(d.rooms) > maxIdleRooms {
+		d.rooms, d.entry.Writes = nil, nil
 	}
 	for len(data) > 0 {
 		field, kind, n := protowire.ConsumeField(data)
@@ -69,11 +66,6 @@ func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 	if len(d.entry.unknownFields) > 0 {
 		return nil, errors.New("the entry has fields that this version of Seam does not know")
 	}
-	for i := range d.slab {
-		s := &d.slab[i]
-		s.write.Mutation = &s.mutation // the slab may have moved
-		d.entry.Writes = append(d.entry.Writes, &s.write)
-	}
 	return &d.entry, nil
 }
 
@@ -84,8 +76,10 @@ func (d *WritesDecoder) decodeField(field protowire.Number, kind protowire.Type,
 	}
 	_, _, tag := protowire.ConsumeTag(data)
 	body, _ := protowire.ConsumeBytes(data[tag:])
-	d.slab = append(d.slab, decodedWrite{})
-	s := &d.slab[len(d.slab)-1]
-	s.write.Mutation = &s.mutation
-	return s.write.UnmarshalVTUnsafe(body)
+	if len(d.rooms) == len(d.entry.Writes) {
+		d.rooms = append(d.rooms, new(room.Write))
+	}
+	w := d.rooms[len(d.entry.Writes)]
+	d.entry.Writes = append(d.entry.Writes, &w.Write)
+	return w.Decode(body)
 }

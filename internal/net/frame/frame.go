@@ -14,6 +14,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 )
 
 // HeaderSize is what a frame adds to its body.
@@ -146,8 +147,16 @@ func ReadGrowing(r *bufio.Reader, limit int, grew func(more int)) ([]byte, error
 	return verified(body, sum)
 }
 
-// ReadInto is Read, except that a body which r cannot hold goes where room says.
-func ReadInto(r *bufio.Reader, limit int, room func(size int) []byte) ([]byte, error) {
+// A Spare has memory for the bodies that a reader's own buffer cannot hold. It is shared between connections, so idle ones keep none.
+type Spare struct{ body *[]byte }
+
+var spares = sync.Pool{New: func() any { return new([]byte) }}
+
+// keptBytes is the most that a spare keeps.
+const keptBytes = 4 << 20
+
+// Read returns the next frame's body, which is valid until r is used again, or until Release.
+func (s *Spare) Read(r *bufio.Reader, limit int) ([]byte, error) {
 	size, sum, err := peekHeader(r, limit)
 	if err != nil {
 		return nil, err
@@ -155,7 +164,19 @@ func ReadInto(r *bufio.Reader, limit int, room func(size int) []byte) ([]byte, e
 		return Read(r, limit)
 	}
 	r.Discard(HeaderSize)
-	return readBody(r, room(size), sum)
+	if s.body == nil {
+		s.body = spares.Get().(*[]byte)
+	}
+	*s.body = slices.Grow((*s.body)[:0], size)
+	return readBody(r, (*s.body)[:size], sum)
+}
+
+// Release follows the use of a body.
+func (s *Spare) Release() {
+	if s.body != nil && cap(*s.body) <= keptBytes {
+		spares.Put(s.body)
+	}
+	s.body = nil
 }
 
 // ReadExactly is Read for a connection of which not a byte more may be taken.

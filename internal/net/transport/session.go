@@ -162,8 +162,9 @@ var errNonsense = errors.New("bad frame")
 
 // serve passes on the data that arrives, until the connection ends. It says why, and end must follow.
 func (s *session) serve(receive func(from uint64, frame []byte) error) error {
-	for frames := bufio.NewReaderSize(s, readBuffer); ; {
-		body, err := s.next(frames)
+	var spare frame.Spare
+	for frames := bufio.NewReaderSize(s, readBuffer); ; spare.Release() {
+		body, err := s.next(frames, &spare)
 		switch kind, data := frame.Cut(body); {
 		case errors.Is(err, frame.ErrOversized), errors.Is(err, frame.ErrDamaged):
 		case err != nil:
@@ -181,7 +182,7 @@ func (s *session) serve(receive func(from uint64, frame []byte) error) error {
 	}
 }
 
-func (s *session) next(frames *bufio.Reader) ([]byte, error) {
+func (s *session) next(frames *bufio.Reader, spare *frame.Spare) ([]byte, error) {
 	s.inFrame = false
 	size, err := frame.NextSize(frames, maxFrame)
 	if err != nil {
@@ -190,7 +191,7 @@ func (s *session) next(frames *bufio.Reader) ([]byte, error) {
 	if s.inFrame = size > 0; s.inFrame {
 		s.heard(true)
 	}
-	return frame.Read(frames, maxFrame)
+	return spare.Read(frames, maxFrame)
 }
 
 func (s *session) end() {

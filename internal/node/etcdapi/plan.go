@@ -142,7 +142,11 @@ func (a outcome) then(b outcome) (outcome, error) {
 // idle reports whether the plan does nothing, whatever the key's state.
 func (p plan) idle() bool { return len(p) == 1 && p[0].kind == seampb.Mutation_NONE && !p[0].fails }
 
+// chain leaves out a last outcome that writes nothing, which is then known by [client.ErrConditionFailed].
 func (p plan) chain() (first *seampb.Mutation) {
+	if last := len(p) - 1; last > 0 && (p[last].fails || p[last].kind == seampb.Mutation_NONE) {
+		p = p[:last]
+	}
 	for _, o := range slices.Backward(p) {
 		first = &seampb.Mutation{Conditions: o.conditions, Otherwise: first}
 		if !o.fails {

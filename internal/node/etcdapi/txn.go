@@ -206,7 +206,7 @@ func (s *kvServer) txnStep(t *txn, r *pb.TxnRequest) (st step[*pb.TxnResponse], 
 		st.op = client.OpGet(t.key, client.Covering())
 	}
 	st.respond = func(ctx context.Context, result client.Result, err error) (*pb.TxnResponse, error) {
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 			return nil, statusOf(ctx, err)
 		}
 		t.header, t.before = s.node.header(result.Timestamp), foundIn(result)

@@ -63,3 +63,11 @@ func (p *Proposal) answer() {
 	*p = Proposal{writes: wire.Writes{Writes: p.writes.Writes[:0]}, calls: p.calls[:0], responses: p.responses[:0], items: p.items[:0]}
 	proposals.Put(p)
 }
+
+// reuse returns a list of calls, in the memory of one that has been dealt with if that is worth keeping.
+func reuse(spent, calls []Call) []Call {
+	if clear(spent); cap(spent) > keptCalls || len(calls) > cap(spent) {
+		return calls
+	}
+	return append(spent[:0], calls...)
+}

@@ -166,7 +166,9 @@ func (q *Queue) park(c Call, why string) {
 	case len(q.parked) >= maxWaiting:
 		q.refuse(c, seampb.Error_OVERLOADED, why)
 	default:
-		c.Keep() // what it waits for may have noted its key
+		if c.waiting != nil { // what it waits for may have noted its key
+			c.Keep()
+		}
 		q.parked = append(q.parked, c)
 	}
 }
@@ -198,6 +200,7 @@ func (q *Queue) Unpark() {
 	for _, c := range calls {
 		q.Handle(c)
 	}
+	q.parked = reuse(calls, q.parked)
 }
 
 // StartOver handles every waiting call again, after a change of term or leader.

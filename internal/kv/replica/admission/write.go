@@ -75,7 +75,7 @@ func (q *Queue) FlushWrites() {
 func (q *Queue) proposeWaitingWrites() {
 	calls, now := q.writes, q.env.Peers.Now()
 	q.writes = nil
-	defer q.reuseList(calls)
+	defer func(taken []Call) { q.writes = reuse(taken, q.writes) }(calls)
 	calls = slices.DeleteFunc(calls, func(c Call) bool {
 		if q.disputes(c.Request) { // it was admitted before the verdict
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
@@ -116,13 +116,6 @@ func (q *Queue) proposeWaitingWrites() {
 			continue
 		}
 		q.await(index, p, batch...)
-	}
-}
-
-// reuseList takes back the memory of the writes that were waiting, none of which is left in it.
-func (q *Queue) reuseList(calls []Call) {
-	if clear(calls); q.writes == nil && cap(calls) <= keptCalls {
-		q.writes = calls[:0]
 	}
 }
 
