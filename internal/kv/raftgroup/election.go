@@ -189,6 +189,9 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 		return
 	case g.upToDate(m):
 		g.campaignAt = max(g.campaignAt, g.clock.Now()+campaignStagger) // let it win
+		if g.campaigns == 1 && m.From > g.id && m.Term == g.ballots.preVotes.term {
+			g.ballots.preVotes = ballot{} // their first pre-votes have crossed, and both would vote for themselves
+		}
 	case g.campaigns == 0:
 		g.campaignAt = g.clock.Now() // it cannot win without this replica's log
 		g.clock.WakeIn(0)
