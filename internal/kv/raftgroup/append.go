@@ -74,12 +74,8 @@ func (g *Group) appendToLog(first, term uint64, entries ...[]byte) {
 	if g.noteAppended(first, term, entries) {
 		g.owner.Publish()
 	}
-	if run := g.run; run != nil && slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.index >= first && c.GetMembers() != nil }) {
-		g.host.AfterLog(func() { // a forced removal must see the change, even if it is never applied
-			if g.run == run {
-				g.owner.Publish()
-			}
-		})
+	if g.run != nil && slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.index >= first && c.GetMembers() != nil }) {
+		g.afterLog(g.owner.Publish) // a forced removal must see the change, even if it is never applied
 	}
 }
 

@@ -23,7 +23,7 @@ func (g *Group) commit(index uint64) {
 // whatever is committed (R2).
 func (g *Group) countAcks() {
 	l := g.leader
-	words := append(make([]quorum.Word, 0, 4), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.stable})
+	words := append(make([]quorum.Word, 0, 8), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.stable})
 	for _, f := range l.followers {
 		words = append(words, quorum.Word{Replica: f.replica, Incarnation: f.incarnation, Index: f.match})
 	}

@@ -87,32 +87,37 @@ type Owner interface {
 
 // Group is a replica's log, and its part in the elections and the replication that fill it.
 type Group struct {
+	steady
+	// room is where run points, so that a replica is one object in memory.
+	room run
+
+	awaited   atomic.Pointer[wait]
+	condition condition
+	phase     phase
+	// reloaded is set if the replica had data when the store started.
+	reloaded bool
+	// early holds the first messages that come while there is no run.
+	early []received
+}
+
+// steady is the part of a group that every entry uses.
+type steady struct {
+	shared
+	// run is nil unless the phase is running or halting.
+	*run
+	// runs counts them. cuts counts those too, and the times that the log has lost its tail.
+	runs, cuts uint32
+
 	env     *storeenv.Env
 	host    Host
 	owner   Owner
 	clock   *storeenv.Alarm
 	rangeID uint64
-	shared
-
-	// lastTerm and lastIndex are where the log ends, for operators' commands.
-	lastTerm, lastIndex atomic.Uint64
-	awaited             atomic.Pointer[wait]
-	condition           condition
-
-	phase phase
-	// reloaded is set if the replica had data when the store started.
-	reloaded bool
-	// run is nil unless the phase is running or halting.
-	*run
-	// cuts counts the times that the log has lost its tail, or a run has begun.
-	cuts     uint32
-	haltedBy string
-	paused   *pause
-	// early holds the first messages that come while there is no run.
-	early []received
 
 	log  *raftlog.Range
 	meta raftlog.Meta
+	// lastTerm and lastIndex are where the log ends, for operators' commands.
+	lastTerm, lastIndex atomic.Uint64
 	// changes are the structural entries in the log that are not yet applied.
 	changes []loggedChange
 	// state is as of applied. durable is the index up to which it would survive a power cut.
@@ -121,6 +126,8 @@ type Group struct {
 	durable uint64
 	// appliedMembers follows from state and changes. members, by which Raft counts, differs only if the replica is paused.
 	members, appliedMembers *quorum.Config
+	haltedBy                string
+	paused                  *pause
 }
 
 // shared is what a read uses of a group, on any goroutine.

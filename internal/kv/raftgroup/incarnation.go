@@ -127,12 +127,11 @@ func (g *Group) recordable() []quorum.Word {
 // RecordApplied is called when a record of incarnations has been applied, after SetState.
 func (g *Group) RecordApplied(record *wire.Incarnations) {
 	g.saveMeta() // or a restart would not know that it is committed
-	if run := g.run; record.Of(g.id) == g.env.Incarnation {
-		run.unsyncedRecords++
-		g.host.AfterLog(func() {
-			if run.unsyncedRecords--; g.run == run {
-				g.owner.Publish()
-			}
+	if record.Of(g.id) == g.env.Incarnation {
+		g.unsyncedRecords++
+		g.afterLog(func() {
+			g.unsyncedRecords--
+			g.owner.Publish()
 		})
 	}
 	if g.awaited.Store(nil); g.Leads() {

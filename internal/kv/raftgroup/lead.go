@@ -46,6 +46,10 @@ type leader struct {
 	awaitsReplay bool
 	// keptUntold is set if a link has told one follower of a commit that another still lacked.
 	keptUntold bool
+	// The term's first two followers lie in room, and the list in listRoom.
+	roomUsed int
+	listRoom [4]*follower
+	room     [2]follower
 }
 
 type follower struct {
@@ -76,6 +80,7 @@ type follower struct {
 func (g *Group) beginLeading() {
 	first := g.log.LastIndex() + 1
 	g.leader = &leader{since: g.clock.Now(), firstIndex: first, hurry: first}
+	g.leader.followers = g.leader.listRoom[:0]
 	g.appendToLog(first, g.meta.Term, g.firstEntry())
 	g.owner.Elected()
 	g.env.Counters.Elections.Add(1)
@@ -89,9 +94,7 @@ func (g *Group) trackMembers() {
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
 		if m.Replica != g.id && l.follower(m.Replica) == nil {
-			l.followers = append(l.followers, &follower{
-				replica: m.Replica, store: m.Store, flow: flow{next: g.log.LastIndex()}, advancedAt: g.clock.Now(),
-			})
+			*l.addFollower() = follower{replica: m.Replica, store: m.Store, flow: flow{next: g.log.LastIndex()}, advancedAt: g.clock.Now()}
 		}
 	}
 	if !g.isVoter(l.transferee) {
@@ -100,6 +103,16 @@ func (g *Group) trackMembers() {
 	g.countQuorum()
 	g.reviewIncarnations()
 	g.watchFollowers()
+}
+
+func (l *leader) addFollower() (f *follower) {
+	if l.roomUsed < len(l.room) {
+		f, l.roomUsed = &l.room[l.roomUsed], l.roomUsed+1
+	} else {
+		f = new(follower)
+	}
+	l.followers = append(l.followers, f)
+	return f
 }
 
 func (l *leader) follower(replica uint64) *follower {

@@ -21,10 +21,10 @@ type patience struct {
 
 // holdCampaign follows a step of an election: asking for votes, or granting a vote or a pre-vote.
 func (g *Group) holdCampaign() {
-	run, since := g.run, g.clock.Now()
-	run.unsyncedSteps++
-	g.host.AfterLog(func() {
-		if run.unsyncedSteps--; g.run == run && g.lead == 0 {
+	since := g.clock.Now()
+	g.unsyncedSteps++
+	g.afterLog(func() {
+		if g.unsyncedSteps--; g.lead == 0 {
 			g.noteStep(since)
 			g.clock.WakeAt(max(g.campaignAt, g.heldUntil))
 		}

@@ -50,27 +50,41 @@ const haltedCheck = 5 * time.Second
 
 // A run is all that Raft keeps only in memory. A snapshot ends it and starts another.
 type run struct {
+	pulse
+	election
+	// unsyncedRecords counts the applied records of this incarnation that the log does not yet show to be committed.
+	unsyncedRecords int
+	// unlisted are the stores of senders that the descriptor does not list.
+	unlisted map[uint64]uint64
+	// unsyncedSteps counts the steps of elections that wait for the log.
+	unsyncedSteps int
+	ballots       ballots
+	survey        *survey
+}
+
+// pulse is the part of a run that every entry uses.
+type pulse struct {
 	// lead is the leader's replica ID, or 0.
 	lead uint64
 	// leader is set while this replica leads.
 	leader *leader
 	// stable is the index up to which the log is durable.
 	stable uint64
-	// unsyncedRecords counts the applied records of this incarnation that the log does not yet show to be committed.
-	unsyncedRecords int
 	// takenBytes is what the entries taken since FinishApplying weigh.
 	takenBytes int
 	// kept is the index up to which the leader says that nobody needs the log.
-	kept uint64
-	// unlisted are the stores of senders that the descriptor does not list.
-	unlisted map[uint64]uint64
+	kept  uint64
+	stuck *stuckCommit
+}
 
-	election
-	// unsyncedSteps counts the steps of elections that wait for the log.
-	unsyncedSteps int
-	ballots       ballots
-	survey        *survey
-	stuck         *stuckCommit
+// afterLog calls then once all that is logged so far is durable, unless the run has ended.
+func (g *Group) afterLog(then func()) {
+	runs := g.runs
+	g.host.AfterLog(func() {
+		if g.run != nil && g.runs == runs {
+			then()
+		}
+	})
 }
 
 // Running reports whether Raft runs.
@@ -88,7 +102,8 @@ func (g *Group) start(campaignDelay time.Duration) {
 		return
 	}
 	g.become(running)
-	g.run, g.cuts = &run{stable: g.log.LastIndex()}, g.cuts+1
+	g.room = run{pulse: pulse{stable: g.log.LastIndex()}}
+	g.run, g.runs, g.cuts = &g.room, g.runs+1, g.cuts+1
 	g.campaignAt = g.clock.Now() + campaignDelay
 	g.promised.Store(g.meta.Term)
 	g.committed.Store(g.meta.Commit)

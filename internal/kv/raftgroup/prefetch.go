@@ -2,45 +2,30 @@ package raftgroup
 
 import "github.com/seamkv/seam/internal/base/prefetch"
 
+// PrefetchDepth is how many calls of Prefetch, with depths from 0 up, fetch all that an entry uses. An acknowledgement needs ackDepth of them.
+const PrefetchDepth, ackDepth = 3, 2
+
 // Prefetch fetches what is so many pointers away from the group, and is used for every entry.
 func (g *Group) Prefetch(depth int) {
-	if g.run == nil {
-		return
-	}
-	switch depth {
-	case 1:
-		prefetch.Value(g.run)
+	switch {
+	case g == nil: // or the compiler would find that out by a load, and wait for it
+	case depth == 0:
+		prefetch.Value(&g.steady)
+		prefetch.Value(&g.room.pulse)
+		prefetch.Value(&g.room.heardAt)
+	case g.run == nil:
+	case depth == 1:
 		prefetch.Value(g.log)
 		prefetch.Value(g.members)
-	case 2:
 		prefetch.Value(g.leader)
-		g.log.PrefetchEnds()
-	case 3:
-		if g.log.PrefetchEntry(); g.leader != nil {
+	case depth == 2:
+		if g.log.PrefetchEnds(); g.leader != nil && len(g.leader.followers) > len(g.leader.room) {
 			for _, f := range g.leader.followers {
 				prefetch.Value(f)
 			}
 		}
-	case 4:
-		if g.leader != nil {
-			for _, f := range g.leader.followers {
-				prefetch.Next(f.inFlight)
-			}
-		}
 	}
 }
-
-const AckDepth, NoticeDepth = 5, 3
-
-func (g *Group) PrefetchForAck(depth int) {
-	if depth == 0 {
-		prefetch.Value(g)
-	} else {
-		g.Prefetch(depth)
-	}
-}
-
-func (g *Group) PrefetchForNotice(depth int) { g.PrefetchForAck(depth) }
 
 // PrefetchShared fetches what other goroutines read of the group. It may be called from anywhere.
 func (g *Group) PrefetchShared() { prefetch.Value(&g.shared) }

@@ -24,6 +24,8 @@ type flow struct {
 	probed        bool
 	inFlight      []flight
 	inFlightBytes int
+	// room holds inFlight for as long as that is short.
+	room [2]flight
 }
 
 type flight struct {
@@ -36,6 +38,9 @@ func (f *flow) blocked() bool {
 }
 
 func (f *flow) sent(last uint64, bytes int) {
+	if len(f.inFlight) == 0 {
+		f.inFlight = f.room[:0]
+	}
 	if f.probed = !f.flowing; f.flowing {
 		f.next, f.inFlight, f.inFlightBytes = last+1, append(f.inFlight, flight{last, bytes}), f.inFlightBytes+bytes
 	}

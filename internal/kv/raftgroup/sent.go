@@ -57,7 +57,7 @@ func (l *Link) takeAcks(lo, hi uint64) {
 	}
 	l.answered = max(l.answered, hi)
 	at, answer := int(lo-l.first), wire.Message{Kind: wire.Message_APPEND_RESPONSE}
-	prefetch.Each(l.sent[at:hi-l.first], AckDepth, func(s *sentAppend, depth int) { s.g.PrefetchForAck(depth) }, func(s *sentAppend) {
+	prefetch.Each(l.sent[at:hi-l.first], ackDepth, func(s *sentAppend, depth int) { s.g.Prefetch(depth) }, func(s *sentAppend) {
 		if s.acked = true; s.stillLeads() {
 			answer.From, answer.Index = s.replica, s.last
 			if s.g.stepFromFollower(l.Peer, &answer); at < l.reviewed {

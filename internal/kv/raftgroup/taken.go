@@ -44,7 +44,7 @@ func (l *Link) takeNotices(lo, hi uint64, kept bool) {
 	}
 	run := l.taken[find(l.taken, lo):]
 	notice := wire.Message{Kind: wire.Message_NOTICE}
-	prefetch.Each(run[:find(run, hi)], NoticeDepth, func(t *takenAppend, depth int) { t.g.PrefetchForNotice(depth) }, func(t *takenAppend) {
+	prefetch.Each(run[:find(run, hi)], ackDepth, func(t *takenAppend, depth int) { t.g.Prefetch(depth) }, func(t *takenAppend) {
 		g := t.g
 		if notice.From, notice.Term, notice.Commit, notice.ToIncarnation = t.replica, t.term, t.last, g.env.Incarnation; kept {
 			notice.Kept = t.last

@@ -54,11 +54,9 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 	if b := g.ballots.grantedBy(response); b.term != term { // or it only asks again
 		*b = ballot{term: term}
 	}
-	run, last := g.run, g.lastEntry()
-	g.host.AfterLog(func() { // its own vote counts like any other
-		if g.run == run {
-			g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
-		}
+	last := g.lastEntry()
+	g.afterLog(func() { // its own vote counts like any other
+		g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
 	})
 	for i, member := range g.members.Members {
 		if member.Replica != g.id && g.members.Voters().Has(i) {

@@ -1,10 +1,13 @@
 package readindex
 
 import (
+	"sync"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -65,15 +68,22 @@ func (out *outcome) giveUp(store uint64, reads []*Read) {
 	}
 }
 
+var spareReplies = sync.Pool{New: func() any { return new(admission.Replies) }}
+
 // carryOut lets go of each response, since a round that nobody answers keeps its reads.
 func (c *Confirmer) carryOut(out *outcome) {
 	for _, b := range out.questions {
 		c.host.Send(b)
 	}
-	for _, read := range out.confirmed {
-		c.release(read)
-		read.Call.Respond(read.Response)
-		read.Reading = replica.Reading{}
+	if len(out.confirmed) > 0 {
+		replies := spareReplies.Get().(*admission.Replies)
+		for _, read := range out.confirmed {
+			c.release(read)
+			replies.Add(read.Call, read.Response)
+			read.Reading = replica.Reading{}
+		}
+		replies.Send()
+		spareReplies.Put(replies)
 	}
 	for _, read := range out.refused {
 		r := read.Replica

@@ -152,8 +152,8 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 	r.changed = false
 	r.raft.ReleaseApplied()
 	r.checkpoint()
-	r.checker.TakeDigest()
 	if changed {
+		r.checker.TakeDigest()
 		r.checker.TakeVerdict(before.RangeState)
 	}
 	r.meter.Sample(r.host.Now(), &r.env.Env)

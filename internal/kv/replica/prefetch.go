@@ -1,29 +1,52 @@
 package replica
 
-import "github.com/seamkv/seam/internal/base/prefetch"
+import (
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+)
 
-// PrefetchDepth is how many calls of Prefetch, with depths from 0 up, fetch all that a write or a
-// message will use, and ReadPrefetchDepth is the same for PrefetchForRead.
-const PrefetchDepth, ReadPrefetchDepth = 5, 3
+// PrefetchDepth is how many calls of Prefetch or PrefetchForAppend, with depths from 0 up, fetch all
+// that will be used, and ReadPrefetchDepth is the same for PrefetchForRead.
+const PrefetchDepth, ReadPrefetchDepth = raftgroup.PrefetchDepth, 3
 
-// Prefetch fetches what is so many pointers away from the replica. Call it on the worker.
+// Prefetch fetches what is so many pointers away from the replica, and is used to take a write or apply one. Call it on the worker.
 func (r *Replica) Prefetch(depth int) {
-	switch depth {
-	case 0:
-		prefetch.Value(r)
+	if r == nil { // or the compiler would find that out by a load, and wait for it
 		return
+	}
+	switch r.raft.Prefetch(depth); depth {
+	case 0:
+		prefetch.Value(&r.front)
+		prefetch.Value(&r.requests)
+		prefetch.Value(&r.machine)
+		prefetch.Value(&r.turn)
 	case 1:
 		prefetch.Value(r.View())
 		prefetch.Value(r.machine.State.RangeState)
 		prefetch.Slice(r.machine.Span().Start)
 		prefetch.Slice(r.machine.Span().End)
-		r.requests.Prefetch()
+		if r.leading != nil {
+			r.requests.Prefetch()
+			r.leading.Prefetch()
+		}
 	}
-	r.raft.Prefetch(depth)
+}
+
+// PrefetchForAppend is Prefetch for a follower that only logs an entry. The replica may be nil.
+func (r *Replica) PrefetchForAppend(depth int) {
+	if r == nil {
+		return
+	}
+	if r.raft.Prefetch(depth); depth == 0 {
+		prefetch.Value(&r.gate)
+	}
 }
 
 // PrefetchForRead is Prefetch for what Read uses. It may be called from anywhere.
 func (r *Replica) PrefetchForRead(depth int) {
+	if r == nil {
+		return
+	}
 	switch depth {
 	case 0:
 		prefetch.Value(&r.front)

@@ -23,9 +23,25 @@ type Replica struct {
 
 	// The rest belongs to the worker.
 
-	clock   storeenv.Alarm
 	raft    raftgroup.Group
 	machine apply.Machine
+	turn
+
+	snapshots uint32
+	// dismissedAt is when it was first to be removed, or 0.
+	dismissedAt time.Duration
+	counted     counted
+
+	checker  *consistency.Checker
+	handover *consistency.Handover
+}
+
+// turn is the rest of what a round uses of a replica that has entries to apply.
+type turn struct {
+	// Queued is the worker's mark that the replica is in its list for the round.
+	Queued bool
+	clock  storeenv.Alarm
+	gc     collector
 	// leading is valid only while the replica leads.
 	leading *controller.Controller
 
@@ -36,18 +52,6 @@ type Replica struct {
 	// checkpointing is set while it waits to hear that the engine has made more of its state durable.
 	checkpointing bool
 	ahead         lookahead
-
-	snapshots uint32
-	// dismissedAt is when it was first to be removed, or 0.
-	dismissedAt time.Duration
-	counted     counted
-
-	gc       collector
-	checker  *consistency.Checker
-	handover *consistency.Handover
-
-	// Queued is the worker's mark that the replica is in its list for the round.
-	Queued bool
 }
 
 // front is the part of a replica that a read uses, on any goroutine.

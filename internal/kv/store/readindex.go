@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -22,14 +23,21 @@ func (s forReads) CheckLeadership(r *replica.Replica) {
 // answerReadIndex answers a peer's claims to lead. It is the other end of package readindex.
 func (s *Store) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest) {
 	answer := &wire.ReadIndexResponse{Round: c.Round}
-	s.index.mu.RLock()
-	for i := range len(c.Claims) / 3 {
-		rangeID, id, term := c.Claims[3*i], c.Claims[3*i+1], c.Claims[3*i+2]
-		if r := s.index.replicas[rangeID]; r == nil || r.ID() != id || !r.Raft().ConfirmsTerm(term) {
-			answer.Denied = append(answer.Denied, uint32(i))
+	for first := 0; first < len(c.Claims)/3; first += prefetch.Group {
+		claims, replicas := c.Claims[3*first:], make([]*replica.Replica, 0, prefetch.Group)
+		s.index.mu.RLock()
+		for i := range min(len(claims)/3, prefetch.Group) {
+			if replicas = append(replicas, s.index.replicas[claims[3*i]]); replicas[i] != nil {
+				replicas[i].Raft().PrefetchShared()
+			}
+		}
+		s.index.mu.RUnlock()
+		for i, r := range replicas {
+			if id, term := claims[3*i+1], claims[3*i+2]; r == nil || r.ID() != id || !r.Raft().ConfirmsTerm(term) {
+				answer.Denied = append(answer.Denied, uint32(first+i))
+			}
 		}
 	}
-	s.index.mu.RUnlock()
 	s.send(&wire.Batch{To: from.Store, ToBoot: from.Boot, ReadIndexResponse: answer})
 }
 

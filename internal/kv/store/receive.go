@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -139,7 +140,7 @@ func (w *worker) stepAll(messages []delivery) {
 		return
 	}
 	w.store.index.addressees(messages)
-	eachPrefetched(messages, func(d delivery) *replica.Replica { return d.to }, func(d delivery) {
+	prefetch.Each(messages, replica.PrefetchDepth, func(d *delivery, depth int) { d.to.PrefetchForAppend(depth) }, func(d *delivery) {
 		if d.WellFormed() {
 			w.step(d.from, d.to, d.Message)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
@@ -166,10 +167,14 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	since := w.takeInputs()
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
-	for _, r := range w.active {
-		r.Queued = false
-		r.Raft().Advance()
-	}
+	prefetch.Each(w.active, replica.PrefetchDepth, func(r **replica.Replica, depth int) {
+		if (*r).Raft().CanApply() { // the others have just been fetched for their calls
+			(*r).Prefetch(depth)
+		}
+	}, func(r **replica.Replica) {
+		(*r).Queued = false
+		(*r).Raft().Advance()
+	})
 	w.flush() // the followers and the disk get to work while this store applies
 	awaited := 0
 	for i, r := range w.active {

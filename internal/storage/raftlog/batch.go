@@ -86,7 +86,7 @@ func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
 		b.records = appendEntry(b.records, e)
 		s := newSlot(uint64(at), b.records[at:])
 		r.push(term, s)
-		r.cache.push(e)
+		r.keep(e)
 		cost, size = cost+s.cost(), size+int64(len(e))
 	}
 	r.unplaced += len(entries)

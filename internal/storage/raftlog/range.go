@@ -67,10 +67,16 @@ type Range struct {
 	// floor is a position from which the queued stream is enough to recover
 	// this range. It may rise to nextFloor once a new state record is queued.
 	floor, nextFloor uint64
+
+	// terms and cache lie here for as long as they are short, which spares a cache miss for each.
+	termsRoom [2]entryID
+	cacheRoom [2][]byte
 }
 
 func newRange(l *Log, id uint64) *Range {
-	return &Range{log: l, id: id, terms: []entryID{{}}}
+	r := &Range{log: l, id: id}
+	r.terms = r.termsRoom[:1]
+	return r
 }
 
 // ID returns the range's ID.
@@ -151,14 +157,7 @@ func limit[T any](entries []T, maxSize uint64, size func(T) int) []T {
 
 // PrefetchEnds fetches into the processor's cache the memory that appending and applying use.
 func (r *Range) PrefetchEnds() {
-	prefetch.Slice(r.terms[len(r.terms)-1:])
-	prefetch.Next(r.slots.buf)
-	prefetch.Slice(r.cache.buf[r.cache.head:cap(r.cache.buf)])
-}
-
-// PrefetchEntry fetches the first entry that is not released, once PrefetchEnds has had time.
-func (r *Range) PrefetchEntry() {
-	if r.cache.len() > 0 {
+	if prefetch.Next(r.slots.buf); r.cache.len() > 0 {
 		prefetch.Slice(r.cache.all()[0])
 	}
 }
@@ -221,6 +220,7 @@ func (r *Range) cutAfter(index uint64) {
 func (r *Range) restart(base entryID) {
 	r.discount(r.slots.all())
 	r.uncache(r.cache.all())
+	clear(r.cacheRoom[:])
 	r.slots, r.cache = deque[slot]{}, deque[[]byte]{}
 	r.unplaced, r.released = 0, 0
 	r.base = base
@@ -241,6 +241,16 @@ func (r *Range) discount(slots []slot) {
 		cost += s.cost()
 	}
 	r.log.live.Add(-cost)
+}
+
+// keep adds the last entry to the cache.
+func (r *Range) keep(entry []byte) {
+	if r.cache.len() == 0 {
+		r.cache = deque[[]byte]{buf: r.cacheRoom[:0]}
+	}
+	if r.cache.push(entry); len(r.cache.buf) == len(r.cacheRoom)+1 { // it has moved out
+		clear(r.cacheRoom[:])
+	}
 }
 
 func (r *Range) uncache(entries [][]byte) {
