@@ -1161,6 +1161,7 @@ These changed with [frames](frames.md), and await a second reader.
 | `FuzzReceive` hands its batch straight to the receiver, and has frames among its seeds | Unpacking would have dropped a malformed frame. |
 | The mutants `replaced`, `fsync leader`, `fsync follower`, `R17 durable`, `gc-threshold` | Their guards moved, and each names the test that it named before. `fsync follower-by-message` has the old place. |
 | The mutant `R19 queued` | `returning_disks` is unchanged, but no longer catches it: its acknowledgement is now a number, which means nothing on the link to the next boot. `TestWhatWaitedWhileItsBootEndedIsDropped` does. |
+| `txn_one_decision` asks the leader once for the reads that a dead caller holds up | The limit of 300 ms is the same. The store answered after 155 ms, but the simulated client had by chance given up on that attempt, and was pausing before the next. |
 | `five_replicas` asks the leader once for the merge that a policy forbids | It requires the same refusal. It used to retry, and show whichever answer its last attempt happened to get. With fewer attempts the merged range ends with another leader. |
 
 ## Straight to tables

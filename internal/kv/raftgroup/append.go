@@ -70,6 +70,9 @@ func (g *Group) appendToLog(first, term uint64, entries ...[]byte) {
 	batch.Append(g.log, first, term, entries...)
 	batch.SetCommit(g.log, g.meta.Commit)
 	g.host.Logged(Appended{g, g.log.LastIndex(), g.cuts})
+	if g.Leads() {
+		g.awaitLogIfAlone()
+	}
 
 	if g.noteAppended(first, term, entries) {
 		g.owner.Publish()

@@ -13,6 +13,9 @@ func (g *Group) commit(index uint64) {
 		g.meta.Commit = index
 		g.committed.Store(index)
 		g.owner.Schedule()
+		if index > g.stable {
+			g.host.AwaitLog()
+		}
 	}
 }
 
@@ -26,11 +29,22 @@ func (g *Group) countAcks() {
 	words := append(make([]quorum.Word, 0, 8), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.stable})
 	for _, f := range l.followers {
 		words = append(words, quorum.Word{Replica: f.replica, Incarnation: f.incarnation, Index: f.match})
+		if f.match > g.stable {
+			g.host.AwaitLog()
+		}
 	}
+	g.awaitLogIfAlone()
 	for _, w := range words {
 		if w.Index > g.meta.Commit && w.Index >= l.firstIndex && w.Index <= g.stable && g.enough(words, w.Index) {
 			g.commit(w.Index)
 		}
+	}
+}
+
+// awaitLogIfAlone is for a leader that needs no acknowledgement, and so would have no other reason to count.
+func (g *Group) awaitLogIfAlone() {
+	if g.members.Voters().Len() == 1 && g.stable < g.log.LastIndex() {
+		g.host.AwaitLog()
 	}
 }
 

@@ -30,6 +30,8 @@ type Host interface {
 	// AfterLog waits until LogBatch, and all before it, is durable. Logged is the same for a call of Appended.Durable.
 	AfterLog(func())
 	Logged(Appended)
+	// AwaitLog asks for those calls as soon as they can be made. Otherwise they may wait for the next round.
+	AwaitLog()
 	LogBatch() *raftlog.Batch
 
 	// ReplayAllowance is how many more entries the round may read for followers that

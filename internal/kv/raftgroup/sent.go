@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -65,6 +66,16 @@ func (l *Link) takeAcks(lo, hi uint64) {
 			}
 		}
 		at++
+	})
+}
+
+// AwaitsAcks reports whether an acknowledgement should be taken at once. One that comes after its entry is committed
+// can wait for the next round, unless its range is being watched or handed over.
+func (l *Link) AwaitsAcks() bool {
+	const few = 8
+	owed := l.sent[max(l.forgotten, int(max(l.answered, l.first)-l.first)):]
+	return len(owed) > few || slices.ContainsFunc(owed, func(s sentAppend) bool {
+		return s.stillLeads() && (s.last > s.g.meta.Commit || s.g.leader.checkAt != 0 || s.g.leader.transferee != 0)
 	})
 }
 

@@ -100,13 +100,23 @@ type steppedStore struct {
 	fs     vfs.FS
 	due    [4]time.Duration
 	failed atomic.Pointer[error]
+	wakes  [4]int
+	// stalled, if it is set, takes the log's tasks.
+	stalled *[]func()
 }
 
-func (s *steppedStore) Wall() int64          { return int64(1000*time.Hour + s.c.now) }
-func (s *steppedStore) Mono() time.Duration  { return s.c.now }
-func (s *steppedStore) Wake(loop int)        { s.due[loop] = 0 }
-func (s *steppedStore) Go(_ Task, fn func()) { s.c.tasks = append(s.c.tasks, fn) }
-func (s *steppedStore) Fail(err error)       { s.failed.Store(&err) }
+func (s *steppedStore) Wall() int64         { return int64(1000*time.Hour + s.c.now) }
+func (s *steppedStore) Mono() time.Duration { return s.c.now }
+func (s *steppedStore) Wake(loop int)       { s.due[loop], s.wakes[loop] = 0, s.wakes[loop]+1 }
+func (s *steppedStore) Fail(err error)      { s.failed.Store(&err) }
+
+func (s *steppedStore) Go(task Task, fn func()) {
+	if task == TaskLog && s.stalled != nil {
+		*s.stalled = append(*s.stalled, fn)
+	} else {
+		s.c.tasks = append(s.c.tasks, fn)
+	}
+}
 
 // failure may be set by one of the engine's own goroutines.
 func (s *steppedStore) failure() error {

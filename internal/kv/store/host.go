@@ -33,8 +33,8 @@ func (w *worker) Post(fn func()) {
 	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
 }
 
-func (w *worker) AfterLog(fn func())          { w.afterLog = append(w.afterLog, fn) }
-func (w *worker) Logged(a raftgroup.Appended) { w.appended = append(w.appended, a) }
+func (w *worker) AfterLog(fn func())          { w.logWrite.callbacks = append(w.logWrite.callbacks, fn) }
+func (w *worker) Logged(a raftgroup.Appended) { w.logWrite.appended = append(w.logWrite.appended, a) }
 func (w *worker) Scratch() *apply.Scratch     { return &w.scratch }
 func (w *worker) LogBatch() *raftlog.Batch    { return w.logBatch }
 

@@ -70,8 +70,10 @@ func (w *worker) linkTo(p *peerLinks, worker int) *raftgroup.Link {
 
 func (w *worker) NextNumber() *uint64 { return &w.links.nextNumber }
 
-func (w *worker) SendFrame(l *raftgroup.Link, f *wire.Frame)    { w.outbox.addFrame(l.Peer, f) }
-func (w *worker) PromiseFrame(l *raftgroup.Link, f *wire.Frame) { w.promises.addFrame(l.Peer, f) }
+func (w *worker) SendFrame(l *raftgroup.Link, f *wire.Frame) { w.outbox.addFrame(l.Peer, f) }
+func (w *worker) PromiseFrame(l *raftgroup.Link, f *wire.Frame) {
+	w.logWrite.promises = append(w.logWrite.promises, promise{to: l.Peer, frame: f})
+}
 
 func (w *worker) flushLinks() {
 	ls := &w.links

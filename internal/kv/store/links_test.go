@@ -65,10 +65,9 @@ func TestLostNumbersAreMadeUpFor(t *testing.T) {
 func TestFrameIsForOneBoot(t *testing.T) {
 	c := newStepped(t)
 	c.run(2 * time.Second)
-	w := c.stores[1].workerOf(1)
-	w.PromiseFrame(w.Link(c.stores[0].ID(), 1), &wire.Frame{Acked: []uint64{1, 1}})
-	waiting := w.promises[0].Batch
-	w.promises = nil
+	var promised outbox
+	promised.addFrame(c.stores[1].workerOf(1).Link(c.stores[0].ID(), 1).Peer, &wire.Frame{Acked: []uint64{1, 1}})
+	waiting := promised[0].Batch
 	c.restart(0)
 	if c.run(2 * time.Second); c.stores[1].env.Peers.Address(waiting) != nil {
 		t.Error("an acknowledgement that waited for the log sets out for the next boot")

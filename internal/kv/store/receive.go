@@ -97,6 +97,9 @@ func (w *worker) accept(b *wire.Batch) {
 		for _, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
 				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)
+				if len(f.Appends)+len(f.Committed)+len(f.Kept) == 0 {
+					in.acks++
+				}
 			}
 		}
 		for _, m := range b.Messages {

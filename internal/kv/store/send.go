@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -17,22 +18,21 @@ func (w *worker) Send(store uint64, m *wire.Message) {
 	if m.IsAnswer() {
 		panic("an answer must name the process that it is for: " + m.Kind.String())
 	}
-	w.outboxFor(m).add(store, anyBoot, m)
+	w.say(raftgroup.Sender{Store: store, Boot: anyBoot}, m)
 }
 
-func (w *worker) Answer(to raftgroup.Sender, m *wire.Message) {
-	w.outboxFor(m).add(to.Store, to.Boot, m)
-}
+func (w *worker) Answer(to raftgroup.Sender, m *wire.Message) { w.say(to, m) }
 
-// outboxFor is the one place that decides when a replica's message leaves (R34).
-func (w *worker) outboxFor(m *wire.Message) *outbox {
+// say is the one place that decides when a replica's message leaves (R34).
+func (w *worker) say(to raftgroup.Sender, m *wire.Message) {
 	if m.WaitsForLog() {
-		return &w.promises
+		w.logWrite.promises = append(w.logWrite.promises, promise{to: to, message: m})
+	} else {
+		w.outbox.add(to.Store, to.Boot, m)
 	}
-	return &w.outbox
 }
 
-// outbox gathers messages by the store that they are for, and for answers by its boot.
+// outbox gathers messages by the store that they are for, and for answers by its boot. It uses its batches again.
 type outbox []outgoing
 
 type outgoing struct {
@@ -57,7 +57,11 @@ func (o *outbox) batchFor(store, boot uint64, bytes int) *wire.Batch {
 		i--
 	}
 	if i < 0 || (*o)[i].bytes >= batchBytes || !(*o)[i].takes(boot) {
-		i, *o = len(*o), append(*o, outgoing{Batch: &wire.Batch{To: store}})
+		i, *o = len(*o), slices.Grow(*o, 1)[:len(*o)+1]
+		if (*o)[i].Batch == nil {
+			(*o)[i].Batch = new(wire.Batch)
+		}
+		(*o)[i].To = store
 	}
 	b := &(*o)[i]
 	b.ToBoot, b.bytes = cmp.Or(b.ToBoot, boot), b.bytes+bytes
@@ -82,10 +86,12 @@ func weight(m *wire.Message) int {
 func frameWeight(f *wire.Frame) int { return 64 + len(f.Appends) }
 
 func (o *outbox) send(s *Store) {
-	for _, b := range *o {
+	for i := range *o {
+		b := &(*o)[i]
 		s.send(b.Batch)
+		clear(b.Frames)
+		*b.Batch, b.bytes = wire.Batch{Frames: b.Frames[:0]}, 0
 	}
-	clear(*o)
 	*o = (*o)[:0]
 }
 

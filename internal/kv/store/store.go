@@ -70,6 +70,7 @@ type Store struct {
 	jobs [storeenv.Urgent + 1]jobQueue
 
 	logSyncs syncTimes
+	written  written
 	reads    pagecache.Watch
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
@@ -150,7 +151,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	plan, reserve := memory.PlanFor(cfg.Settings.NodeMemory), int64(storeenv.Reserve(uint64(cfg.DiskBytes)))
 	// The log comes first, since it refuses another format before anything is written.
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, LogFolder), raftlog.Options{
-		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, Logger: s.env.Logger,
+		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, CalledBack: s.endWrites, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile),
 	})

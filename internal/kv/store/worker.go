@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made.
-	gatherAtMost = time.Millisecond
 	// A round takes only so many timers and visits, so that requests are not kept
 	// waiting while thousands of ranges are looked over.
 	maxTimers, maxBulk = 48, 96
@@ -40,10 +38,13 @@ type worker struct {
 
 	mu    sync.Mutex
 	inbox inbox
-	// writing counts its writes that are not durable yet. While gathering is set,
-	// only the end of the last of them wakes it, or its timer.
-	writing   int
-	gathering bool
+	// writing counts its writes that are not durable yet. Nothing wakes it before gatherUntil, which the
+	// end of the last of them clears.
+	writing     int
+	gatherUntil time.Duration
+	awaited     awaited
+	// woken is set from when it is until it takes the inbox.
+	woken bool
 	// busySince is when the current round began, or 0.
 	busySince atomic.Int64
 
@@ -53,14 +54,17 @@ type worker struct {
 	random  *rand.Rand
 	timers  timerHeap
 	wakesAt time.Duration
-	// wroteAt is the last round that wrote to the log, and gatherUntil may be set by it.
-	wroteAt, gatherUntil time.Duration
-	bulk                 []visit
-	scheduled            []*replica.Replica
-	active               []*replica.Replica
-	replays              []*raftgroup.Group
-	replayAllowance      int
-	turns                turns
+	// wroteAt is the last round that wrote to the log. gathered is set if this one has begun to gather.
+	wroteAt  time.Duration
+	gathered bool
+	// awaitsLog is set from AwaitLog until all its writes are durable.
+	awaitsLog       bool
+	bulk            []visit
+	scheduled       []*replica.Replica
+	active          []*replica.Replica
+	replays         []*raftgroup.Group
+	replayAllowance int
+	turns           turns
 
 	scratch  apply.Scratch
 	batch    *mvcc.Batch
@@ -68,81 +72,24 @@ type worker struct {
 	links    links
 	draft    wire.Message
 	outbox   outbox
-	// promises, appended and afterLog wait for logBatch to be durable.
-	promises  outbox
-	appended  []raftgroup.Appended
-	afterLog  []func()
-	resubmits []admission.Call
-	exclusive []func() error
+	// logWrite waits for logBatch to be durable.
+	logWrite    *logWrite
+	spareWrites []*logWrite
+	resubmits   []admission.Call
+	exclusive   []func() error
 	// collecting has the replicas whose removal is about to be tried.
 	collecting map[*replica.Replica]bool
 }
 
-type inbox struct {
-	posts []func()
-	// durable is the appends that have become so.
-	durable []raftgroup.Appended
-	// bulk is visits, which come by the thousand. A few are made in each round.
-	bulk     []visit
-	messages []delivery
-	// limited is the calls that must wait for their turns.
-	calls, limited []assignedCall
-	// bytes is the size of the log entries in messages.
-	bytes int
-	// since is when the first of it arrived.
-	since time.Duration
-}
-
-type visit struct {
-	replica *replica.Replica
-	do      func(*replica.Replica)
-}
-
-// visit has the worker of each of some replicas call do, in no hurry.
-func (s *Store) visit(replicas []*replica.Replica, do func(*replica.Replica)) {
-	visits := make([][]visit, len(s.workers))
-	for _, r := range replicas {
-		loop := s.workerOf(r.RangeID()).loop
-		visits[loop] = append(visits[loop], visit{r, do})
-	}
-	for _, w := range s.workers {
-		w.deposit(func(in *inbox) { in.bulk = append(in.bulk, visits[w.loop]...) })
-	}
-}
-
-type assignedCall struct {
-	admission.Call
-	replica *replica.Replica
-}
-
-func (in *inbox) empty() bool {
-	return len(in.posts)+len(in.durable)+len(in.bulk)+len(in.messages)+len(in.calls)+len(in.limited) == 0
-}
-
 func newWorker(s *Store, loop int, seed uint64) *worker {
-	return &worker{
+	w := &worker{
 		store: s, loop: loop, now: s.runtime.Mono(), random: rand.New(rand.NewPCG(seed, 0)),
 		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(), collecting: map[*replica.Replica]bool{},
 		links: links{peers: map[uint64]*peerLinks{}, nextNumber: 1},
 	}
+	w.logWrite = w.newLogWrite()
+	return w
 }
-
-// deposit runs fill on the inbox, and wakes the worker if that is now due.
-func (w *worker) deposit(fill func(*inbox)) {
-	w.mu.Lock()
-	wasEmpty, wasDue := w.inbox.empty(), w.due()
-	fill(&w.inbox)
-	if wasEmpty && !w.inbox.empty() {
-		w.inbox.since = w.store.runtime.Mono()
-	}
-	wake := !wasDue && w.due()
-	w.mu.Unlock()
-	if wake {
-		w.store.runtime.Wake(w.loop)
-	}
-}
-
-func (w *worker) due() bool { return !w.inbox.empty() && !w.gathering }
 
 func (w *worker) run() (next time.Duration) {
 	s := w.store
@@ -163,7 +110,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	defer w.store.world.RUnlock()
 	w.now = w.store.runtime.Mono()
 	w.busySince.Store(int64(w.now))
-	w.gatherUntil = 0
+	w.gathered = false
 	since := w.takeInputs()
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
@@ -195,6 +142,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 		w.store.control.pressure.note(waited)
 		w.store.env.Peers.NoteRound(waited)
 	}
+	w.await()
 	steps, w.exclusive = w.exclusive, nil
 	w.wakesAt = w.nextRound()
 	return steps, w.wakesAt, nil
@@ -224,13 +172,14 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 func (w *worker) takeInputs() time.Duration {
 	w.mu.Lock()
 	in := w.inbox
-	w.inbox, w.gathering = w.spare, false
+	w.inbox, w.gatherUntil, w.woken = w.spare, 0, false
+	w.awaitsLog = w.awaitsLog && (w.writing > 0 || w.hasLogWork())
 	w.mu.Unlock()
 
 	w.links.round++
 	w.resumeReplays()
-	for _, a := range in.durable {
-		a.Durable()
+	for _, lw := range in.durable {
+		w.takeDurable(lw)
 	}
 	for _, post := range in.posts {
 		post()
@@ -272,18 +221,7 @@ func (w *worker) flush() {
 	s := w.store
 	w.flushLinks()
 	if w.hasLogWork() { // first, since it takes the longest
-		promises, appended, callbacks := w.promises, slices.Clone(w.appended), w.afterLog
-		clear(w.appended)
-		w.promises, w.appended, w.afterLog = nil, w.appended[:0], nil
 		w.beginWrite()
-		s.writeLog(w.logBatch, func() {
-			promises.send(s) // straight from the log's goroutine: a commit is waiting for these
-			w.deposit(func(in *inbox) {
-				in.durable, in.posts = append(in.durable, appended...), append(in.posts, callbacks...)
-				w.writing--
-				w.gathering = w.gathering && w.writing > 0
-			})
-		})
 	}
 	w.outbox.send(s)
 	if calls := w.resubmits; len(calls) > 0 {
@@ -292,26 +230,13 @@ func (w *worker) flush() {
 	}
 }
 
-// beginWrite has a busy worker gather. A quiet one would only pay for the timer.
-func (w *worker) beginWrite() {
-	busy := w.now < w.wroteAt+2*gatherAtMost
-	if w.wroteAt = w.now; busy {
-		w.gatherUntil = w.now + gatherAtMost
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.writing, w.gathering = w.writing+1, busy
-}
-
-func (w *worker) hasLogWork() bool { return len(w.promises)+len(w.afterLog) > 0 || !w.logBatch.Empty() }
-
 func (w *worker) nextRound() time.Duration {
 	next := w.now + time.Hour
 	if len(w.bulk)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
 		return w.now
 	}
-	if w.gatherUntil != 0 {
-		next = w.gatherUntil
+	if w.gathered {
+		next = w.wroteAt + gatherTimeout
 	}
 	if w.links.due != 0 {
 		next = min(next, w.links.due)

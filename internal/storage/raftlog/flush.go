@@ -135,6 +135,9 @@ func (l *Log) flushOnce() error {
 	for _, done := range f.callbacks {
 		done()
 	}
+	if len(f.callbacks) > 0 && l.opts.CalledBack != nil {
+		l.opts.CalledBack()
+	}
 	clear(f.callbacks)
 	l.mu.Lock()
 	l.flushing = frame{bytes: reuse(f.bytes), callbacks: f.callbacks[:0]}

@@ -51,6 +51,8 @@ type Options struct {
 	Seed uint64
 	// Synced runs after each sync, before that sync's callbacks.
 	Synced func(seq uint64)
+	// CalledBack runs after the callbacks of each flush that had any.
+	CalledBack func()
 	// Stamp is called as each frame is closed, after all its records were written. It
 	// must be quick, and not use the log.
 	Stamp func() Stamp

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
+)
+
+// Waking a worker costs far more than a write does, so it is woken only for what somebody waits for. The end of its
+// log's write, and a peer's acknowledgement, are taken with the next round unless a commit needs them. A link's timer
+// bounds that wait.
+
+const (
+	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made. Whoever
+	// brings more work after that wakes the worker. If nobody does, its timer rings at gatherTimeout.
+	gatherAtMost, gatherTimeout = time.Millisecond, 4 * time.Millisecond
+)
+
+type inbox struct {
+	posts []func()
+	// durable is the worker's writes that have become so.
+	durable []*logWrite
+	// bulk is visits, which come by the thousand. A few are made in each round.
+	bulk     []visit
+	messages []delivery
+	// limited is the calls that must wait for their turns.
+	calls, limited []assignedCall
+	// bytes is the size of the log entries in messages, and acks counts the frames among them that only acknowledge.
+	bytes, acks int
+	// since is when the worker was first wanted for any of it.
+	since time.Duration
+}
+
+type assignedCall struct {
+	admission.Call
+	replica *replica.Replica
+}
+
+// awaited is what a worker wants to be woken for, besides the inputs that always do that.
+type awaited struct{ log, acks bool }
+
+func (w *worker) wanted() bool {
+	in := &w.inbox
+	return len(in.posts)+len(in.bulk)+len(in.calls)+len(in.limited) > 0 || len(in.messages) > in.acks ||
+		w.awaited.log && len(in.durable) > 0 || w.awaited.acks && in.acks > 0
+}
+
+// deposit runs fill on the inbox, and wakes the worker if that is now due.
+func (w *worker) deposit(fill func(*inbox)) {
+	w.mu.Lock()
+	fill(&w.inbox)
+	wake := false
+	if !w.woken && w.wanted() {
+		now := w.store.runtime.Mono()
+		if w.inbox.since == 0 {
+			w.inbox.since = now
+		}
+		wake = now >= w.gatherUntil
+		w.woken = wake
+	}
+	w.mu.Unlock()
+	if wake {
+		w.store.runtime.Wake(w.loop)
+	}
+}
+
+// await ends a round.
+func (w *worker) await() {
+	next := awaited{log: w.awaitsLog}
+	for _, l := range w.links.busy {
+		next.acks = next.acks || l.AwaitsAcks()
+	}
+	if next != w.awaited { // only the worker changes it
+		w.deposit(func(*inbox) { w.awaited = next })
+	}
+}
+
+func (w *worker) AwaitLog() { w.awaitsLog = true }
+
+type visit struct {
+	replica *replica.Replica
+	do      func(*replica.Replica)
+}
+
+// visit has the worker of each of some replicas call do, in no hurry.
+func (s *Store) visit(replicas []*replica.Replica, do func(*replica.Replica)) {
+	visits := make([][]visit, len(s.workers))
+	for _, r := range replicas {
+		loop := s.workerOf(r.RangeID()).loop
+		visits[loop] = append(visits[loop], visit{r, do})
+	}
+	for _, w := range s.workers {
+		w.deposit(func(in *inbox) { in.bulk = append(in.bulk, visits[w.loop]...) })
+	}
+}
