@@ -48,14 +48,10 @@ func (in inline) Start(call *rpc.Call, method string, request []byte) bool {
 	if len(request) > inlineBytes {
 		return false
 	}
+	if method == "Range" {
+		return in.startGet(call, request)
+	}
 	switch request = bytes.Clone(request); method {
-	case "Range":
-		r := new(pb.RangeRequest)
-		if decodeRange(request, r) && checkRange(r) == nil && isOneKey(r.Key, r.RangeEnd) {
-			var when [3]client.ReadOption
-			in.s.getStep(r, in.s.consistency(when[:0], r)).start(call, in.Batch)
-			return true
-		}
 	case "Put":
 		r := new(pb.PutRequest)
 		if decodePut(request, r) && checkPut(r) == nil && reserveUnread(call, previous(r.Key, r.PrevKv)) {

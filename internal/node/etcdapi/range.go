@@ -85,7 +85,8 @@ func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 func (s *kvServer) read(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption) (*pb.RangeResponse, error) {
 	switch {
 	case isOneKey(r.Key, r.RangeEnd):
-		return s.getStep(r, when).run(ctx, s.c)
+		got, err := s.c.Do(ctx, client.OpGet(r.Key, when...))
+		return new(oneKey).answer(ctx, s.node, r, got, err)
 	case r.CountOnly:
 		count, revision, err := s.c.Count(ctx, r.Key, endOf(r.Key, r.RangeEnd), when...)
 		if err != nil {
@@ -94,16 +95,6 @@ func (s *kvServer) read(ctx context.Context, r *pb.RangeRequest, when []client.R
 		return &pb.RangeResponse{Header: s.node.header(revision), Count: count}, nil
 	}
 	return s.scan(ctx, r, when, nil)
-}
-
-func (s *kvServer) getStep(r *pb.RangeRequest, when []client.ReadOption) step[*pb.RangeResponse] {
-	op := client.OpGet(r.Key, when...)
-	return step[*pb.RangeResponse]{op: op, respond: func(ctx context.Context, got client.Result, err error) (*pb.RangeResponse, error) {
-		if err != nil {
-			return nil, readStatusOf(ctx, r, err)
-		}
-		return rangeOfOne(r, foundIn(got), s.node.header(got.Timestamp)), nil
-	}}
 }
 
 // RangeStream is Range without a bound on the size of the result.
@@ -131,23 +122,6 @@ func (s *kvServer) stream(ctx context.Context, r *pb.RangeRequest, when []client
 		return err
 	}
 	return send(last)
-}
-
-// rangeOfOne answers a Range of one key, whose state is kv.
-func rangeOfOne(r *pb.RangeRequest, kv *mvccpb.KeyValue, header *pb.ResponseHeader) *pb.RangeResponse {
-	resp := &pb.RangeResponse{Header: header}
-	if kv == nil {
-		return resp
-	}
-	resp.Count = 1
-	if r.CountOnly || !passes(r, kv.CreateRevision, kv.ModRevision) {
-		return resp
-	}
-	if r.KeysOnly {
-		kv = &mvccpb.KeyValue{Key: kv.Key, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version}
-	}
-	resp.Kvs = []*mvccpb.KeyValue{kv}
-	return resp
 }
 
 // scan answers a Range of a span. If the result is in key order, flush may take its

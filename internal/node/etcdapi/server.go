@@ -67,15 +67,21 @@ func (*kvServer) Compact(context.Context, *pb.CompactionRequest) (*pb.Compaction
 const raftTerm = 1
 
 func (n Node) header(revision int64) *pb.ResponseHeader {
-	cluster, store := n.IDs()
-	return &pb.ResponseHeader{ClusterId: cluster, MemberId: store, Revision: revision, RaftTerm: raftTerm}
+	return n.headerIn(new(pb.ResponseHeader), revision)
 }
 
-func keyValueOf(item client.Item) *mvccpb.KeyValue {
-	return &mvccpb.KeyValue{
-		Key: item.Key, Value: item.Value,
-		CreateRevision: item.Created, ModRevision: item.Modified, Version: item.Version,
-	}
+func (n Node) headerIn(h *pb.ResponseHeader, revision int64) *pb.ResponseHeader {
+	h.ClusterId, h.MemberId = n.IDs()
+	h.Revision, h.RaftTerm = revision, raftTerm
+	return h
+}
+
+func keyValueOf(item client.Item) *mvccpb.KeyValue { return keyValueIn(new(mvccpb.KeyValue), item) }
+
+func keyValueIn(kv *mvccpb.KeyValue, item client.Item) *mvccpb.KeyValue {
+	kv.Key, kv.Value = item.Key, item.Value
+	kv.CreateRevision, kv.ModRevision, kv.Version = item.Created, item.Modified, item.Version
+	return kv
 }
 
 // foundIn returns the item of a result, or nil.
