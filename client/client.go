@@ -191,10 +191,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, connect: socket.Dial, epoch: time.Now(), routes: directory.New()}
 	if config.Dial != nil {
-		c.connect = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := config.Dial(ctx, addr)
-			return struct{ net.Conn }{conn}, err // so that nothing goes past its Read and Write to a socket inside it
-		}
+		c.connect = config.Dial
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	if config.Cluster != "" {

@@ -38,6 +38,14 @@ func TestOneKeyOnACluster(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
 	c, key := clientOf(t, cluster.Endpoints()[0]), []byte("key")
 	one, large := []byte("1"), bytes.Repeat([]byte("x"), client.MaxValueSize)
+	// Until a node has a fresh copy of the pins, one might cover the timestamp, and so it serves the read (R38).
+	for _, addr := range cluster.Endpoints() {
+		for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(10 * time.Millisecond) {
+			if _, err := c.Do(ctx, client.OpGet(key, client.At(1), client.PreferNode(addr))); errors.Is(err, client.ErrTooOld) {
+				break
+			}
+		}
+	}
 	for i, step := range []struct {
 		op       client.Op
 		want     error

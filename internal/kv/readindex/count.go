@@ -93,6 +93,12 @@ func (c *Confirmer) carryOut(out *outcome) {
 		read.Reading = replica.Reading{}
 		c.host.CheckLeadership(r)
 	}
+	for _, settled := range [...][]*Read{out.confirmed, out.refused} {
+		for _, read := range settled {
+			spareReads.Put(read.unsettled)
+			read.unsettled = nil
+		}
+	}
 	for _, r := range out.suspects {
 		c.host.CheckLeadership(r)
 	}

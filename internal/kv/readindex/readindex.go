@@ -81,11 +81,18 @@ func New(env *storeenv.Env, host Host, firstRound uint64) *Confirmer {
 
 // Read is a current read that is done, and that a majority has yet to confirm.
 type Read struct {
-	replica.Reading
+	// A slow voter's round keeps a read long after it is settled. So most of it is apart, and is then used again.
+	*unsettled
 	confirmedBy, unanswered quorum.Set
 	settled                 bool
-	held                    int64 // its share of the confirmer's
 }
+
+type unsettled struct {
+	replica.Reading
+	held int64 // its share of the confirmer's
+}
+
+var spareReads = sync.Pool{New: func() any { return new(unsettled) }}
 
 // voter is another store, and the reads that it is yet to be asked about.
 type voter struct {
@@ -118,7 +125,16 @@ func (c *Confirmer) Hold(reading replica.Reading) (Read, bool) {
 		c.held.Add(-size)
 		return Read{}, false
 	}
-	return Read{Reading: reading, held: size}, true
+	read := NewRead(reading)
+	read.held = size
+	return read, true
+}
+
+// NewRead is Hold for a response that is not counted.
+func NewRead(reading replica.Reading) Read {
+	u := spareReads.Get().(*unsettled)
+	*u = unsettled{Reading: reading}
+	return Read{unsettled: u}
 }
 
 func (c *Confirmer) release(read *Read) {
@@ -127,11 +143,12 @@ func (c *Confirmer) release(read *Read) {
 	}
 }
 
-// Confirm answers the reads once they are confirmed. It keeps the slice.
+// Confirm answers the reads once they are confirmed. It does not keep the slice.
 func (c *Confirmer) Confirm(reads []Read) {
 	if len(reads) == 0 {
 		return
 	}
+	reads = slices.Clone(reads)
 	now := c.host.Mono()
 	var few [4]*voter
 	asked := few[:0]

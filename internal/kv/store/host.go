@@ -54,7 +54,7 @@ func (w *worker) Resubmit(c admission.Call)             { w.resubmits = append(w
 func (w *worker) Fail(err error)                        { w.store.fail(err) }
 
 func (w *worker) Confirm(rangeID uint64, reading admission.Reading) {
-	w.store.confirmer.Confirm([]readindex.Read{{Reading: replica.Reading{Reading: reading, Replica: w.Local(rangeID)}}})
+	w.store.confirmer.Confirm([]readindex.Read{readindex.NewRead(replica.Reading{Reading: reading, Replica: w.Local(rangeID)})})
 }
 
 // exclusively runs a step after the current round.

@@ -92,7 +92,8 @@ func (s *routing) end() {
 	s.replies.Send()
 	clear(s.writes)
 	clear(s.reads)
-	s.Store, s.writes, s.reads, s.current, s.crowded = nil, s.writes[:0], s.reads[:0], nil, false
+	clear(s.current)
+	s.Store, s.writes, s.reads, s.current, s.crowded = nil, s.writes[:0], s.reads[:0], s.current[:0], false
 	routings.Put(s)
 }
 

@@ -4,7 +4,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 )
 
 // Conn is a connection that can be made eager: its Write then never waits. What the
@@ -28,7 +27,7 @@ type Conn struct {
 // Wrap returns a connection that behaves as conn does, until MakeEager.
 func Wrap(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn}
-	if s, ok := conn.(syscall.Conn); ok {
+	if s, ok := conn.(*net.TCPConn); ok { // nothing may go past the Read and Write of a type that only embeds one
 		if raw, err := s.SyscallConn(); err == nil {
 			c.reader.attach(raw)
 			c.direct.attach(raw)
