@@ -24,6 +24,9 @@ import (
 
 const nodeCount = 3
 
+// scrapeEvery is no shorter because a scrape of 8,000 ranges takes a node 40 ms of a core.
+const scrapeEvery = 5 * time.Second
+
 // run is one measurement, on a cluster of its own.
 type run struct {
 	*options
@@ -196,7 +199,7 @@ func (r *run) meter(ctx context.Context, driver int) {
 	serversBefore, driverBefore := spent(), cpuTime(driver)
 	ctx, cancel := context.WithTimeout(ctx, r.duration)
 	defer cancel()
-	for alive := true; alive; alive = sleep(ctx, time.Second) {
+	for alive := true; alive; alive = sleep(ctx, scrapeEvery) {
 		_ = r.counters.scrape(ctx) // a node may be away
 	}
 	r.result.serverCPU, r.result.driverCPU = spent()-serversBefore, cpuTime(driver)-driverBefore
@@ -259,7 +262,7 @@ func (r *run) fault(ctx context.Context, n *node, kind string) error {
 		n.signal(syscall.SIGCONT)
 		return r.system.undrain(ctx, n)
 	}
-	_ = r.counters.scrape(ctx) // at worst, a second of its counts is lost
+	_ = r.counters.scrape(ctx) // at worst, a few seconds of its counts are lost
 	if announced(kind) {
 		n.end(syscall.SIGTERM)
 	} else {

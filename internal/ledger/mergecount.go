@@ -3,7 +3,11 @@ package ledger
 import (
 	"context"
 	"sync"
+	"time"
 )
+
+// listEvery is no shorter because a listing of 8,000 ranges takes a node, and the driver, 20 ms of a core.
+const listEvery = 5 * time.Second
 
 // mergeCounter counts a cluster's merges. Each merge ends one range, nothing else
 // does, and IDs are never reused; so the count is the IDs once seen and now

@@ -54,7 +54,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	stops := []func(){
 		every(sampleEvery, func() { r.timeline.sample(r.now()) }),
 		every(min(time.Second, r.Duration/4+time.Millisecond), func() { r.settle(lanes) }),
-		every(time.Second, func() { r.mergeCounter.take(ctx) }),
+		every(listEvery, func() { r.mergeCounter.take(ctx) }),
 	}
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()

@@ -85,7 +85,7 @@ type seamRanges struct {
 }
 
 // lister reads one node's directory, for as long as that node answers. Asking
-// the ranges themselves, as the client does, would wake them all every second.
+// the ranges themselves, as the client does, would wake them all each time.
 // It is not safe for concurrent use.
 type lister struct {
 	target Target
@@ -106,8 +106,8 @@ func (l *lister) IDs(ctx context.Context) (ids []uint64, err error) {
 }
 
 // newest returns the IDs of the ranges whose first key no newer one holds. While news travels,
-// a range that was merged away may be listed beside its heir. It is called every
-// second, so it must not cost the driver a table of thousands of ranges.
+// a range that was merged away may be listed beside its heir. It is called
+// often, so it must not cost the driver a table of thousands of ranges.
 func newest(routes []*seampb.Route) (ids []uint64) {
 	routes = slices.DeleteFunc(routes, func(r *seampb.Route) bool { return r.Range == nil })
 	slices.SortFunc(routes, func(a, b *seampb.Route) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
