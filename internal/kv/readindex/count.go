@@ -9,12 +9,11 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // outcome is what is left to do once the confirmer is unlocked.
 type outcome struct {
-	questions          []*wire.Batch
+	questions          []*question
 	confirmed, refused []*Read
 	// suspects may have been deposed. wake is set if Chase has a new time.
 	suspects []*replica.Replica
@@ -72,8 +71,9 @@ var spareReplies = sync.Pool{New: func() any { return new(admission.Replies) }}
 
 // carryOut lets go of each response, since a round that nobody answers keeps its reads.
 func (c *Confirmer) carryOut(out *outcome) {
-	for _, b := range out.questions {
-		c.host.Send(b)
+	for _, q := range out.questions {
+		c.host.Send(&q.batch)
+		spareQuestions.Put(q)
 	}
 	if len(out.confirmed) > 0 {
 		replies := spareReplies.Get().(*admission.Replies)

@@ -46,6 +46,7 @@ const (
 // Host is the store.
 type Host interface {
 	Mono() time.Duration
+	// Send keeps nothing of the batch.
 	Send(*wire.Batch)
 	// Wake asks for Chase. CheckLeadership has a replica find out whether it still leads.
 	Wake()
@@ -218,6 +219,14 @@ func (c *Confirmer) voter(store uint64) *voter {
 	return v
 }
 
+// A question is the memory of a round's batch, until that is sent.
+type question struct {
+	batch   wire.Batch
+	request wire.ReadIndexRequest
+}
+
+var spareQuestions = sync.Pool{New: func() any { return new(question) }}
+
 // ask begins a round for what has gathered, unless it is too soon.
 func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	if (v.round != 0 || !v.needed) && now < v.askedAt+GatherFor {
@@ -230,7 +239,8 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	if v.round == 0 {
 		v.owesSince = now
 	}
-	claims := make([]uint64, 0, 3*len(reads))
+	q := spareQuestions.Get().(*question)
+	claims := q.request.Claims[:0]
 	for _, read := range reads {
 		members := read.View.Members
 		claims = append(claims, read.Replica.RangeID(), members.Members[members.OnStore(v.store)].Replica, read.View.Term)
@@ -238,8 +248,8 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	c.lastRound++
 	c.rounds[c.lastRound] = round{v.store, now, reads}
 	v.gathered, v.round, v.askedAt = make([]*Read, 0, len(reads)), c.lastRound, now
-	request := &wire.ReadIndexRequest{Round: v.round, Claims: claims}
-	out.questions = append(out.questions, &wire.Batch{To: v.store, ReadIndexRequest: request})
+	*q = question{wire.Batch{To: v.store, ReadIndexRequest: &q.request}, wire.ReadIndexRequest{Round: v.round, Claims: claims}}
+	out.questions = append(out.questions, q)
 }
 
 // TakeAnswer takes a peer's answer to a round.

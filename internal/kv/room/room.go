@@ -34,7 +34,7 @@ type Room struct {
 	// bytes has the request's encoding, which its strings point into, and then the value that was read.
 	// What does not fit has memory of its own.
 	used  int
-	bytes [512]byte
+	bytes [640]byte
 }
 
 // A Write is a write, with memory for the messages that most hold.

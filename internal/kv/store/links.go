@@ -21,7 +21,8 @@ type links struct {
 	unflushed  bool
 	nextNumber uint64
 	// unpacked is room for a frame's appends, a few at a time.
-	unpacked [prefetch.Group]wire.Message
+	unpacked  [prefetch.Group]wire.Message
+	delivered [prefetch.Group]delivery
 }
 
 // peerLinks lead to one boot of a store.
@@ -98,7 +99,7 @@ func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
 	w.linkTo(p, int(f.FromWorker)).Step(f)
 	room := &w.links.unpacked
 	for appends, more := f.Read(), true; more; {
-		group := make([]delivery, 0, len(room))
+		group := w.links.delivered[:0]
 		for more && len(group) < len(room) {
 			m := &room[len(group)]
 			if more = appends.Next(m); more && w.store.workerOf(m.Range) == w {
@@ -109,5 +110,6 @@ func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
 		for _, d := range group {
 			clear(d.Entries[:cap(d.Entries)]) // or they would keep the frame
 		}
+		clear(group)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -20,9 +21,19 @@ func (s forReads) CheckLeadership(r *replica.Replica) {
 	s.workerOf(r.RangeID()).Post(r.Raft().CheckLeadership)
 }
 
+type readAnswer struct {
+	batch  wire.Batch
+	answer wire.ReadIndexResponse
+}
+
+var readAnswers = sync.Pool{New: func() any { return new(readAnswer) }}
+
 // answerReadIndex answers a peer's claims to lead. It is the other end of package readindex.
 func (s *Store) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest) {
-	answer := &wire.ReadIndexResponse{Round: c.Round}
+	room := readAnswers.Get().(*readAnswer)
+	defer readAnswers.Put(room)
+	*room = readAnswer{wire.Batch{To: from.Store, ToBoot: from.Boot, ReadIndexResponse: &room.answer}, wire.ReadIndexResponse{Round: c.Round}}
+	answer := &room.answer
 	for first := 0; first < len(c.Claims)/3; first += prefetch.Group {
 		claims, replicas := c.Claims[3*first:], make([]*replica.Replica, 0, prefetch.Group)
 		s.index.mu.RLock()
@@ -38,7 +49,7 @@ func (s *Store) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest)
 			}
 		}
 	}
-	s.send(&wire.Batch{To: from.Store, ToBoot: from.Boot, ReadIndexResponse: answer})
+	s.send(&room.batch)
 }
 
 // Witness answers a caller's question about a range, for a read that its leader has not confirmed (R2).

@@ -25,7 +25,7 @@ type delivery struct {
 	to *replica.Replica
 }
 
-// Receive takes a batch from another store, and keeps it. One for a third store is passed on.
+// Receive takes a batch from another store, and keeps its frames and messages, but not the lists of them. One for a third store is passed on.
 func (s *Store) Receive(b *wire.Batch) {
 	if s.stopped.Load() {
 		return
@@ -77,8 +77,8 @@ func (s *Store) dispatch(b *wire.Batch) {
 	if b.ReadIndexResponse != nil {
 		s.confirmer.TakeAnswer(senderOf(b), b.ReadIndexResponse)
 	}
-	if b.Transfer != nil {
-		s.control.Post(func() { s.control.stepTransfer(b.From, b.Transfer) })
+	if from, transfer := b.From, b.Transfer; transfer != nil {
+		s.control.Post(func() { s.control.stepTransfer(from, transfer) })
 	}
 	if grant := b.IdGrant; grant.GetBoot() == s.env.Boot {
 		s.ids.add(grant)

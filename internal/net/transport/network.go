@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -20,14 +21,21 @@ type Network struct {
 // Store is what a Network serves.
 type Store interface {
 	Judge
-	// Receive may keep the batch.
+	// Receive may keep the messages within the batch. The batch and its lists are used again.
 	Receive(*wire.Batch)
 }
+
+var received = sync.Pool{New: func() any { return new(wire.Batch) }}
 
 // NewNetwork opens the store's lanes.
 func NewNetwork(e *Endpoint, st Store) *Network {
 	deliver := func(from uint64, frame []byte) error {
-		b := new(wire.Batch)
+		b := received.Get().(*wire.Batch)
+		defer func() {
+			clear(b.Frames)
+			*b = wire.Batch{Frames: b.Frames[:0]}
+			received.Put(b)
+		}()
 		if err := b.UnmarshalVT(frame); err != nil {
 			return err
 		}

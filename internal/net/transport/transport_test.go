@@ -267,7 +267,7 @@ func TestStoreIsToldOfRefusals(t *testing.T) {
 			st := fakeStore{refused: make(chan uint64, 1)}
 			network := NewNetwork(a, st)
 			got := make(chan *wire.Batch)
-			NewNetwork(b, fakeStore{receive: func(batch *wire.Batch) { got <- batch }})
+			NewNetwork(b, fakeStore{receive: func(batch *wire.Batch) { got <- batch.CloneVT() }})
 			network.Send(&wire.Batch{From: 1, To: 2})
 			next(t, got)
 			die(b)
@@ -283,7 +283,7 @@ func TestBulkDoesNotHoldUpTheRest(t *testing.T) {
 	a.SetAddrOf(2, b.Addr())
 	got := make(chan *wire.Batch, 2)
 	NewNetwork(b, fakeStore{receive: func(batch *wire.Batch) {
-		if got <- batch; batch.Bulk {
+		if got <- batch.CloneVT(); batch.Bulk {
 			<-t.Context().Done()
 		}
 	}})
