@@ -1,7 +1,7 @@
 package room
 
 import (
-	"bytes"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -47,7 +47,8 @@ func Decode(data []byte) (Request, bool) {
 		r.used = copy(r.bytes[:], data)
 		data = r.bytes[:r.used:r.used]
 	} else {
-		data = bytes.Clone(data)
+		r.long = append(r.long, data...)
+		data = slices.Clip(r.long)
 	}
 	// Fields that come twice would keep more bytes than the request is charged for.
 	if !r.decode(data) || len(data) > len(r.bytes) && len(data) > r.request.SizeVT() {

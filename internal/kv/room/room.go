@@ -14,9 +14,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// Size is the memory that a room takes.
-const Size = int64(unsafe.Sizeof(Room{}))
-
 // A Request is one to submit.
 type Request struct {
 	*seampb.Request
@@ -32,10 +29,14 @@ type Room struct {
 	claim   claim
 	write   Write
 	// bytes has the request's encoding, which its strings point into, and then the value that was read.
-	// What does not fit has memory of its own.
 	used  int
 	bytes [640]byte
+	// Whichever does not fit there lies in long. That is kept for the next request only if this one has needed it.
+	long []byte
 }
+
+// Size is the memory that the room takes.
+func (r *Room) Size() int64 { return int64(unsafe.Sizeof(*r)) + int64(cap(r.long)) }
 
 // A Write is a write, with memory for the messages that most hold.
 type Write struct {
@@ -64,7 +65,9 @@ func (r *Room) Reply() *Reply {
 		return new(Reply)
 	}
 	r.reply = Reply{}
-	r.reply.Item.Value = r.bytes[r.used:r.used]
+	if r.reply.Item.Value = r.bytes[r.used:r.used]; len(r.long) == 0 && cap(r.long) > 0 {
+		r.reply.Item.Value = r.long
+	}
 	return &r.reply
 }
 
@@ -87,6 +90,14 @@ func (r *Room) Release() {
 }
 
 func (r *Room) wipe() {
+	value := r.reply.Item.Value
+	if len(value) > len(r.bytes)-r.used && len(r.long) == 0 && cap(value) <= Largest {
+		r.long = value
+	}
+	if clear(r.long); len(r.long) == 0 {
+		r.long = nil
+	}
+	r.long = r.long[:0]
 	if r.read.Witnessed {
 		r.claim = claim{}
 	}

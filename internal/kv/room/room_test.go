@@ -92,6 +92,10 @@ func TestReleasedRoomHoldsNothing(t *testing.T) {
 			claim.Witnesses = append(claim.Witnesses, 1)
 		}
 		got.Room.wipe()
+		if long := got.Room.long; slices.ContainsFunc(long[:cap(long)], func(b byte) bool { return b != 0 }) {
+			t.Errorf("%.100q is left", long[:cap(long)])
+		}
+		got.Room.wipe() // as after a request that is short
 		if !reflect.ValueOf(got.Room).Elem().IsZero() {
 			t.Errorf("something is left of %.100v", r)
 		}

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -12,7 +13,18 @@ import (
 func TestReadsInRoomsMakeNoGarbage(t *testing.T) {
 	c := newStepped(t)
 	leader := c.servingStore()
-	at := c.exchange(leader, forEachKey(func(key string) *seampb.Request { return put(key, key) }))[0].Timestamp
+	for _, size := range []int{200, 2000} {
+		writes := forEachKey(func(key string) *seampb.Request {
+			request := put(key, strconv.Itoa(size))
+			request.Write.Mutation.Value = make([]byte, size)
+			return request
+		})
+		c.expectNoGarbage(leader, c.exchange(leader, writes)[len(writes)-1].Timestamp)
+	}
+}
+
+func (c *stepped) expectNoGarbage(leader *steppedStore, at int64) {
+	t := c.t
 	for _, read := range []*seampb.Read{{Mode: seampb.Read_AT, Timestamp: at}, {Mode: seampb.Read_RECENT}, {Witnessed: true}} {
 		conn, encoded := new(connection), encodeEach(forEachKey(func(key string) *seampb.Request {
 			read.Key = []byte(key)

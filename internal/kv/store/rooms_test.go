@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,10 +91,12 @@ func TestRequestsInRoomsGetTheirOwnAnswers(t *testing.T) {
 	c := newStepped(t)
 	leader := c.servingStore()
 	for round := range 3 {
-		value := func(round int, key string) string { return key + " in round " + strconv.Itoa(round) }
+		value := func(round int, key string) string {
+			return key + strings.Repeat(strconv.Itoa(round), int(key[len(key)-1]-'0')*200)
+		}
 		writes := forEachKey(func(key string) *seampb.Request {
-			request := put(key, value(round, key))
-			request.Write.WantPrevious = true
+			request := put(key, strconv.Itoa(round))
+			request.Write.Mutation.Value, request.Write.WantPrevious = []byte(value(round, key)), true
 			return request
 		})
 		for i, r := range c.exchange(leader, writes) {

@@ -34,7 +34,7 @@ func (b *budget) price(reqs []room.Request) price {
 	for _, req := range reqs {
 		cost := b.limit / maxInFlight
 		if req.Room != nil {
-			cost = max(cost, room.Size)
+			cost = max(cost, req.Room.Size())
 		}
 		cost += int64(req.Footprint())
 		p.all, p.least = p.all+cost, min(p.least, cost)
