@@ -18,7 +18,7 @@ A policy's bounds are split points that no merge crosses, as pins are. The first
 One voter is added at a time, so a range has four for as long as one snapshot takes. Four in three zones are 2-1-1, and wait if the zone with two is lost just then.
 Both could be added in one joint step. But that is a new kind of step for the quorum count, the model and every merge that meets it, to save a few seconds once.
 
-A range's fourth and fifth voters wait, as a replacement does, until the leader has vouched for its own disk. Otherwise a leader on an old disk could make a majority of copies of it.
+A range's fourth and fifth voters wait, as a replacement does, until another replica's digest has vouched for the leader's. Otherwise a leader with wrong data would make a majority of copies of it.
 
 ## Reads
 

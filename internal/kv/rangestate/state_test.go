@@ -34,6 +34,7 @@ func TestChangeActsOnlyAtTheGenerationThatItNames(t *testing.T) {
 		"members": func(g uint64) *wire.Change {
 			return &wire.Change{Generation: g, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 2}}
 		},
+		"policy":  func(g uint64) *wire.Change { return &wire.Change{Generation: g, Policy: &seampb.Policy{Replicas: 5}} },
 		"verdict": func(g uint64) *wire.Change { return &wire.Change{Generation: g, Diverged: []uint64{1}} },
 	} {
 		before := s.CloneVT()
@@ -44,6 +45,19 @@ func TestChangeActsOnlyAtTheGenerationThatItNames(t *testing.T) {
 		} else if !s.EqualVT(before) {
 			t.Fatalf("a %s modified the state that it was applied to", name)
 		}
+	}
+}
+
+func TestPolicyAndMergeExcludeEachOther(t *testing.T) {
+	left, right := twoNeighbors()
+	five := &wire.Change{Generation: 5, Policy: &seampb.Policy{Replicas: 5}}
+	if left.Apply(&wire.Change{Generation: 5, Begin: right.Apply(five, somewhere).Range}, somewhere) != left {
+		t.Error("a merge began between ranges of different policies")
+	}
+	left = left.Apply(&wire.Change{Generation: 5, Begin: right.Range}, somewhere)
+	frozen := right.Apply(&wire.Change{Freeze: left.Merge.Attempt}, somewhere)
+	if left.Apply(five, somewhere) != left || frozen.Apply(five, somewhere) != frozen {
+		t.Error("a range took a policy during a merge")
 	}
 }
 

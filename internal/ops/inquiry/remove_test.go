@@ -23,6 +23,9 @@ func route(text string) *seampb.Route {
 		d.NextReplica++
 		d.Members = append(d.Members, &seampb.Member{Store: uint64(letter &^ ' '), Replica: d.NextReplica, Learner: letter >= 'a'})
 	}
+	if len(members) == 5 {
+		d.Replicas = 5
+	}
 	return &seampb.Route{Range: d}
 }
 
@@ -104,7 +107,7 @@ func rebooted(r *seampb.InspectResponse) { r.Replicas[0].Unrecorded = true }
 
 func TestDecisions(t *testing.T) {
 	drains, leaves := func(r *seampb.InspectResponse) { r.Draining = true }, func(r *seampb.InspectResponse) { r.Leaving = true }
-	whole := confirmed(0, "-m 2 ABC", "m- 2 BCD")
+	whole, ofFive := confirmed(0, "-m 2 ABC", "m- 2 BCD"), confirmed(0, "-m 2 ABC", "m- 2 ABCDE")
 	for name, c := range map[string]struct {
 		err     error
 		refusal string
@@ -120,6 +123,8 @@ func TestDecisions(t *testing.T) {
 		"leave with a dead spare": {MayLeave('A', whole, canvass("ABC")), "only 2 working nodes"},
 		"leave two at once":       {MayLeave('A', whole, canvass("ABCD").but('B', leaves)), "only 2 working nodes"},
 		"leave while down":        {MayLeave('A', whole, canvass("BC")), ""},
+		"leave one of five":       {MayLeave('A', ofFive, canvass("ABCDE")), "only 4 working nodes would be left for ranges of 5"},
+		"leave one of six":        {MayLeave('A', ofFive, canvass("ABCDEF")), ""},
 		"leave across a gap":      {MayLeave('A', NewTiling(), canvass("BCDE")), "no range has confirmed"},
 
 		"retire":              {MayRetire('E', whole), ""},
@@ -146,6 +151,8 @@ func TestDecisions(t *testing.T) {
 		"force beside a late one":     {MayDeclareGone('A', canvass("BC").hold('B', "-m 2 ABC").hold('B', "m- 2 ABC").hold('C', "- 1 ABC").but('C', rebooted)), "as C has restarted"},
 		"force a learner":             {MayDeclareGone('D', canvass("ABC", "- 2 ABCd").but('B', rebooted)), ""},
 		"force one of five":           {MayDeclareGone('A', canvass("BCDE", "- 1 ABCDE").but('B', rebooted).but('C', rebooted)), ""},
+		"force two of five":           {MayDeclareGone('A', canvass("CDE", "- 1 ABCDE").but('C', writesOff('B'))), ""},
+		"force two amid a shrinking":  {MayDeclareGone('A', canvass("CDE", "- 1 ABCDE").but('C', writesOff('B')).but('D', logs(1))), "changing its members"},
 		"force amid a change":         {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', logs(1))), ""},
 		"force during a replay":       {MayDeclareGone('D', canvass("AB", "- 1 ABC").but('B', logs(2))), "may have moved to D"},
 		"force a second voter":        {MayDeclareGone('B', canvass("A", "- 2 Ab").but('A', logs(1))), "no majority without B"},

@@ -82,6 +82,8 @@ func shrinkingStorm() scenario {
 var (
 	reshaping = budget{splits: 1, merges: 2, aborts: 1}
 	replaceB  = plan(add('D'), joint("ACD"), leave, drop('B'), add('B'), joint("BCD"), leave)
+	// A policy changes a range's voters one at a time.
+	toFiveAndBack = plan(add('D'), joint(abcd), leave, add('E'), joint(abcde), leave, joint(abcd), leave, drop('E'), joint(abc), leave, drop('D'))
 )
 
 var storms = []trial{
@@ -90,6 +92,9 @@ var storms = []trial{
 	{"two swaps", storm(scenario{voters: abc, learners: "DE", plan: plan(joint("ABD"), leave, joint("ADE"), leave, drop('B'), drop('C'))})},
 	{"swaps and a clone", storm(scenario{voters: abc, spare: "D", cloned: "B", plan: replaceB})},
 	{"five voters", storm(scenario{voters: abcde})},
+	{"five voters that split and merge", storm(scenario{voters: abcde, budget: reshaping})},
+	{"L grows to five and back", storm(scenario{voters: abc, spare: "DE", twoRanges: true, plan: toFiveAndBack, budget: reshaping})},
+	{"R grows to five and back", storm(scenario{voters: abc, spare: "DE", twoRanges: true, plan: toFiveAndBack, planRight: true, budget: reshaping})},
 	{"down to two and back", shrinkingStorm()},
 	{"four voters and back", storm(scenario{voters: abc, learners: "D", cloned: "C", plan: plan(joint(abcd), leave, joint("BCD"), leave, drop('A'))})},
 	{"split and merge", storm(scenario{voters: abc, cloned: "B", budget: reshaping})},

@@ -50,6 +50,15 @@ func TestWrongLeaderIsFoundOutThoughItsFollowersMove(t *testing.T) {
 	expectRightEverywhere(t, s)
 }
 
+func TestWrongLeaderIsFoundOutBeforeItsRangeGrowsToFive(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Nodes, config.Policies, config.Settings.RangeCheckEvery = 5, true, 1000*time.Hour
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt A a", "replicas 5", "run 1m")
+	expectRightEverywhere(t, s)
+}
+
 // Only the first leader saw the snapshot go.
 func TestVoterIsComparedBeforeANewLeaderDropsIt(t *testing.T) {
 	t.Parallel()
