@@ -92,6 +92,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [new-load](new-load.md) | How does a new load get from three servers to all of them? |
 | [five-replicas](five-replicas.md) | How does a range come to keep five replicas, and where do they go? |
 | [gathered-marks](gathered-marks.md) | How does a read cover every range, without every node asking every store? |
+| [idle-nodes](idle-nodes.md) | What does a node spend while its cluster is idle? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
 
 ## Knowing that it works

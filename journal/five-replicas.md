@@ -50,6 +50,8 @@ A wrong guess: the arithmetic of a store's share was rewritten to cap all zones 
 | one killed, and one rebooted | 0.65 s |
 | a zone lost | 1.2 s |
 
+Under the ledger at 2,000 ops/s (scenario `five-ledger`), 250 ranges grew to five in 1.9 s and shrank again in 2.4. Through those three faults no request failed, and the longest write took 0.9 s.
+
 The simulator's band from seed 25,000,000,000 draws the number at random, and changes it and the policies while ranges merge. In its first 364 seeds there were 14,221 merges,
 1,259 of them with two replicas away, and 432 changes of policy during a merge. None failed, but for ten in which the harness itself panicked.
 

@@ -122,7 +122,7 @@ func spaceLeft(usage vfs.DiskUsage, was spaceVerdict, lagging bool, now time.Tim
 }
 
 func (in *instance) watchSpace() {
-	for pause := tightSpaceEvery; sleep.For(in.ctx, pause); {
+	for pause := tightSpaceEvery; sleep.About(in.ctx, pause); {
 		if pause = spaceEvery; in.checkSpace() < tightSpace {
 			pause = tightSpaceEvery
 		}

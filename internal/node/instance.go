@@ -176,7 +176,7 @@ func (in *instance) whileRunning(fn func()) {
 
 func (in *instance) every(period time.Duration, fn func()) {
 	in.wg.Go(func() {
-		for sleep.For(in.ctx, period) {
+		for sleep.About(in.ctx, period) {
 			fn()
 		}
 	})

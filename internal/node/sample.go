@@ -16,10 +16,14 @@ const healthEvery = 5 * time.Second
 func (n *Node) keepHistory() {
 	var before seampb.Activity
 	var unavailable, worst uint32
-	for sampledAt := time.Now(); sleep.For(n.ctx, healthEvery); {
-		if status, err := n.server.Status(n.ctx, nil); err == nil {
-			n.logAvailability(status, unavailable)
-			unavailable = status.Unavailable
+	var judged bool
+	for sampledAt := time.Now(); sleep.About(n.ctx, healthEvery); {
+		// If every node always judged every range, the work would grow with the square of the cluster.
+		if !judged || unavailable > 0 || !n.server.Untroubled() {
+			if status, err := n.server.Status(n.ctx, nil); err == nil {
+				n.logAvailability(status, unavailable)
+				judged, unavailable = true, status.Unavailable
+			}
 		}
 		if worst = max(worst, unavailable); time.Since(sampledAt) < history.SampleEvery-healthEvery/2 {
 			continue

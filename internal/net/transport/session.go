@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/socket"
 )
@@ -87,7 +88,7 @@ func (s *session) doubt() {
 func (s *session) stir() {
 	if s.busy = true; !s.awake && !s.ended {
 		s.awake = true
-		s.timer.Reset(ackDelay)
+		s.timer.Reset(sleep.OnGrid(ackDelay))
 	}
 }
 
@@ -151,6 +152,8 @@ func (s *session) review(stall time.Duration) (reply []byte, alive bool) {
 	}
 	if s.awake = s.busy || !s.owedSince.IsZero() || !s.owingSince.IsZero(); !s.awake {
 		next = s.idle
+	} else {
+		next = sleep.OnGrid(next)
 	}
 	s.busy = false
 	s.timer.Reset(next)

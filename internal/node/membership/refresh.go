@@ -26,18 +26,22 @@ const (
 )
 
 func (m *Membership) maintain() {
-	ticker := time.NewTicker(tick)
+	ticker := time.NewTimer(tick)
 	defer ticker.Stop()
-	for {
+	for notBefore := time.Now(); ; {
 		select {
 		case <-ticker.C:
+			ticker.Reset(sleep.OnGrid(tick + tick/4))
 			m.seekMissing()
 		case <-m.poke:
 		case <-m.ctx.Done():
 			return
 		}
+		if early := time.Until(notBefore); early > 0 {
+			sleep.For(m.ctx, early)
+		}
 		m.Refresh()
-		sleep.For(m.ctx, time.Duration(len(m.View().Members))*viewPause)
+		notBefore = time.Now().Add(time.Duration(len(m.View().Members)) * viewPause)
 	}
 }
 

@@ -144,7 +144,7 @@ func New(cfg Config) *Server {
 	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{})
 	go func() {
-		for sleep.For(s.closing, memory.ReviewEvery) {
+		for sleep.About(s.closing, memory.ReviewEvery) {
 			s.pool.Review(time.Now())
 			if s.pool.Refused() {
 				s.noteOverload()

@@ -41,6 +41,19 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 	return status
 }
 
+// Untroubled reports that no range can have become unavailable. Unlike Status, it does not look at the ranges.
+func (s *Server) Untroubled() bool {
+	members, err := s.cluster()
+	if err != nil {
+		return false
+	}
+	view := members.View()
+	return s.refusal(view) == "" && !slices.ContainsFunc(view.Members, func(m membership.Member) bool {
+		usage := m.Facts.GetUsage()
+		return m.Status != placement.Gone && (m.Status != placement.Live || m.Unusable || usage.GetStalled() || len(usage.GetTroubles()) > 0)
+	})
+}
+
 func (s *Server) replicasAsked() health.Asked {
 	var st *seampb.SystemStatus
 	if s.cfg.System != nil {
