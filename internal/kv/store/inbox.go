@@ -48,21 +48,27 @@ func (w *worker) wanted() bool {
 
 // deposit runs fill on the inbox, and wakes the worker if that is now due.
 func (w *worker) deposit(fill func(*inbox)) {
+	if w.fill(fill) {
+		w.wake()
+	}
+}
+
+func (w *worker) wake() { w.store.runtime.Wake(w.loop) }
+
+// fill is deposit, but leaves it to the caller to bring about the round.
+func (w *worker) fill(fill func(*inbox)) (due bool) {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	fill(&w.inbox)
-	wake := false
 	if !w.woken && w.wanted() {
 		now := w.store.runtime.Mono()
 		if w.inbox.since == 0 {
 			w.inbox.since = now
 		}
-		wake = now >= w.gatherUntil
-		w.woken = wake
+		due = now >= w.gatherUntil
+		w.woken = due
 	}
-	w.mu.Unlock()
-	if wake {
-		w.store.runtime.Wake(w.loop)
-	}
+	return due
 }
 
 // await ends a round.

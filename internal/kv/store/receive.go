@@ -27,17 +27,24 @@ type delivery struct {
 
 // Receive takes a batch from another store, and keeps its frames and messages, but not the lists of them. One for a third store is passed on.
 func (s *Store) Receive(b *wire.Batch) {
+	if due := s.receive(b); due != nil {
+		due.wake()
+	}
+}
+
+// receive may return a worker whose round the caller must bring about.
+func (s *Store) receive(b *wire.Batch) (due *worker) {
 	if s.stopped.Load() {
-		return
+		return nil
 	}
 	if s.Ended() || b.EndedIn != 0 {
 		s.receiveAfterEnd(b)
-		return
+		return nil
 	}
 	if b.Via == s.env.Store && !b.Relayed {
 		b.Relayed = true
 		s.network.Send(b)
-		return
+		return nil
 	}
 	ok, reply, change := s.env.Peers.Admit(b)
 	if reply != nil {
@@ -46,9 +53,10 @@ func (s *Store) Receive(b *wire.Batch) {
 	if change != nil {
 		s.announce(*change)
 	}
-	if ok {
-		s.dispatch(b)
+	if !ok {
+		return nil
 	}
+	return s.dispatch(b)
 }
 
 // Refused takes the network's word that a store's address turns connections away.
@@ -65,10 +73,16 @@ func senderOf(b *wire.Batch) raftgroup.Sender {
 	return raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation, Boot: b.FromBoot}
 }
 
-func (s *Store) dispatch(b *wire.Batch) {
+// dispatch wakes the workers that are due, but for the one that it returns.
+func (s *Store) dispatch(b *wire.Batch) (due *worker) {
 	if len(b.Frames)+len(b.Messages) > 0 {
 		for _, w := range s.workers {
-			w.accept(b)
+			if !w.accept(b) {
+				continue
+			} else if due != nil {
+				due.wake()
+			}
+			due = w
 		}
 	}
 	if b.ReadIndexRequest != nil {
@@ -83,17 +97,18 @@ func (s *Store) dispatch(b *wire.Batch) {
 	if grant := b.IdGrant; grant.GetBoot() == s.env.Boot {
 		s.ids.add(grant)
 	}
+	return due
 }
 
-// accept puts the batch's frames and messages for this worker in its inbox.
-func (w *worker) accept(b *wire.Batch) {
+// accept puts the batch's frames and messages for this worker in its inbox, and reports whether a round is now due.
+func (w *worker) accept(b *wire.Batch) bool {
 	myFrame := func(f *wire.Frame) bool { return f.ToWorker == uint32(w.loop) }
 	mine := func(m *wire.Message) bool { return w.store.workerOf(m.Range) == w }
 	if !slices.ContainsFunc(b.Frames, myFrame) && !slices.ContainsFunc(b.Messages, mine) {
-		return
+		return false
 	}
 	from := senderOf(b)
-	w.deposit(func(in *inbox) {
+	return w.fill(func(in *inbox) {
 		for _, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
 				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,8 +16,9 @@ type Running struct {
 // Start opens a store and runs its loops. It supplies cfg.Runtime itself.
 func Start(cfg Config) (*Running, error) {
 	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{})}
-	for range max(cfg.Workers, 1) + 1 {
-		m.wake = append(m.wake, make(chan struct{}, 1))
+	m.loops = make([]loopState, max(cfg.Workers, 1)+1)
+	for i := range m.loops {
+		m.loops[i].wake, m.loops[i].timer = make(chan struct{}, 1), time.NewTimer(0)
 	}
 	cfg.Runtime, cfg.watchReads = m, true
 	s, err := Open(cfg)
@@ -24,6 +26,7 @@ func Start(cfg Config) (*Running, error) {
 		return nil, err
 	}
 	for loop := range s.Loops() {
+		m.loops[loop].lent = func() { m.runLent(s, loop) }
 		m.work.Go(func() { m.runLoop(s, loop) })
 	}
 	return &Running{s, m}, nil
@@ -66,10 +69,23 @@ func (r *Running) Stop() error {
 // machine is the real Runtime.
 type machine struct {
 	started time.Time
-	wake    []chan struct{}
-	failed  chan error
-	stop    chan struct{}
-	work    sync.WaitGroup
+	loops   []loopState
+	// lendAt is when a reader may next run a round.
+	lendAt atomic.Int64
+	failed chan error
+	stop   chan struct{}
+	work   sync.WaitGroup
+}
+
+type loopState struct {
+	wake  chan struct{}
+	timer *time.Timer
+	// running is held for a round, and guards setFor, which is the timer's time.
+	running sync.Mutex
+	setFor  time.Duration
+	// took is the length of the last round, and lent runs one on the caller's goroutine.
+	took atomic.Int64
+	lent func()
 }
 
 func (m *machine) Wall() int64          { return time.Now().UnixNano() }
@@ -79,28 +95,40 @@ func (m *machine) Fail(err error)       { m.failed <- err }
 
 func (m *machine) Wake(loop int) {
 	select {
-	case m.wake[loop] <- struct{}{}:
+	case m.loops[loop].wake <- struct{}{}:
 	default:
 	}
 }
 
 func (m *machine) runLoop(s *Store, loop int) {
-	timer, setFor := time.NewTimer(0), time.Duration(0)
-	defer timer.Stop()
+	l := &m.loops[loop]
+	defer l.timer.Stop()
 	for {
 		select {
 		case <-m.stop:
 			return
-		case <-m.wake[loop]:
-		case <-timer.C:
-			setFor = 0
+		case <-l.wake:
+			l.running.Lock()
+		case <-l.timer.C:
+			l.running.Lock()
+			l.setFor = 0
 		}
-		switch next := s.Run(loop); {
-		case next <= m.Mono():
-			m.Wake(loop)
-		case next != setFor:
-			setFor = next
-			timer.Reset(next - m.Mono())
-		}
+		m.round(s, loop)
+		l.running.Unlock()
 	}
+}
+
+// round runs one, with the loop's lock held.
+func (m *machine) round(s *Store, loop int) (took time.Duration) {
+	l, began := &m.loops[loop], m.Mono()
+	next := s.Run(loop)
+	now := m.Mono()
+	switch l.took.Store(int64(now - began)); {
+	case next <= now:
+		m.Wake(loop)
+	case next != l.setFor:
+		l.setFor = next
+		l.timer.Reset(next - now)
+	}
+	return now - began
 }

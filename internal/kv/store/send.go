@@ -102,7 +102,9 @@ func (s *Store) send(b *wire.Batch) bool {
 	}
 	if b.To == s.env.Store {
 		b.From, b.FromBoot = s.env.Store, s.env.Boot
-		s.dispatch(b)
+		if due := s.dispatch(b); due != nil {
+			due.wake()
+		}
 		return true
 	}
 	out := s.env.Peers.Address(b)

@@ -77,7 +77,7 @@ type Store struct {
 	failure atomic.Pointer[error]
 	// damage is the first bad page that was met.
 	damage atomic.Pointer[error]
-	// visitors counts the calls of Submit that are under way.
+	// visitors counts the calls of Submit that are under way, and the rounds that readers are running.
 	visitors atomic.Int64
 
 	installed, subsumed, collected atomic.Uint64

@@ -112,7 +112,9 @@ func (c *threaded) deliver(i int) {
 		select {
 		case b := <-c.inboxes[i]:
 			if s := c.stores[i].Load(); s != nil {
-				s.Receive(b)
+				if round := s.Deliver(b); round != nil {
+					round()
+				}
 			}
 		case <-c.ctx.Done():
 			return

@@ -29,12 +29,15 @@ type Links struct {
 	idle time.Duration
 	// judge may be nil.
 	judge   Judge
-	receive func(from uint64, frame []byte) error
+	receive receiver
 
 	links sync.Map // store ID to *link
 
 	sent, dropped, dials, open, bad atomic.Int64
 }
+
+// A receiver takes a frame. It may return an errand, which the connection's reader then runs, and which may block.
+type receiver func(from uint64, frame []byte) (errand func(), _ error)
 
 // A Judge decides which stores are alive, and shares its evidence with the links.
 type Judge interface {
@@ -53,10 +56,10 @@ type Stats struct {
 // Incoming frames go to receive, from one goroutine for each peer, and are valid
 // only during the call; an error ends the connection.
 func (e *Endpoint) NewLinks(lane Lane, idle time.Duration, receive func(from uint64, frame []byte) error) *Links {
-	return (&Links{e: e, lane: lane, idle: idle}).listen(receive)
+	return (&Links{e: e, lane: lane, idle: idle}).listen(func(from uint64, frame []byte) (func(), error) { return nil, receive(from, frame) })
 }
 
-func (ls *Links) listen(receive func(from uint64, frame []byte) error) *Links {
+func (ls *Links) listen(receive receiver) *Links {
 	ls.receive = receive
 	ls.e.Handle(ls.lane, ls.accept)
 	return ls

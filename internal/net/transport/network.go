@@ -21,15 +21,16 @@ type Network struct {
 // Store is what a Network serves.
 type Store interface {
 	Judge
-	// Receive may keep the messages within the batch. The batch and its lists are used again.
-	Receive(*wire.Batch)
+	// Deliver may keep the messages within the batch. The batch and its lists are used again.
+	// It may return an errand for the reader, which is relieved within ackDelay if that blocks.
+	Deliver(*wire.Batch) (errand func())
 }
 
 var received = sync.Pool{New: func() any { return new(wire.Batch) }}
 
 // NewNetwork opens the store's lanes.
 func NewNetwork(e *Endpoint, st Store) *Network {
-	deliver := func(from uint64, frame []byte) error {
+	deliver := func(from uint64, frame []byte) (func(), error) {
 		b := received.Get().(*wire.Batch)
 		defer func() {
 			clear(b.Frames)
@@ -37,16 +38,15 @@ func NewNetwork(e *Endpoint, st Store) *Network {
 			received.Put(b)
 		}()
 		if err := b.UnmarshalVT(frame); err != nil {
-			return err
+			return nil, err
 		}
 		if sender, receiver := b.Hop(); sender != from || receiver != e.store {
-			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
+			return nil, fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
 		}
 		if b.Relayed && e.shuns(b) {
-			return nil
+			return nil, nil
 		}
-		st.Receive(b)
-		return nil
+		return st.Deliver(b), nil
 	}
 	e.Handle(Lane_TUNNEL, e.serveTunnel)
 	return &Network{

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
@@ -41,6 +42,8 @@ type session struct {
 	slack       func() time.Duration
 	// inFrame is the reader's, and is set while it is part way through data.
 	inFrame bool
+	// relief is set while the reader is on an errand, and would take its place.
+	relief atomic.Pointer[func()]
 
 	mu sync.Mutex
 	// owedSince is the first write since the peer was last heard, and owingSince
@@ -114,6 +117,9 @@ func (s *session) heard(data bool) {
 
 // check runs on the timer.
 func (s *session) check() {
+	if relief := s.relief.Swap(nil); relief != nil {
+		go (*relief)()
+	}
 	reply, alive := s.review(s.stall + s.slack())
 	if !alive {
 		if tcp, ok := s.raw.(*net.TCPConn); ok {
@@ -164,9 +170,25 @@ func (s *session) review(stall time.Duration) (reply []byte, alive bool) {
 var errNonsense = errors.New("bad frame")
 
 // serve passes on the data that arrives, until the connection ends. It says why, and end must follow.
-func (s *session) serve(receive func(from uint64, frame []byte) error) error {
+func (s *session) serve(receive receiver) error {
+	frames, ended := bufio.NewReaderSize(s, readBuffer), make(chan error, 1)
+	var read func()
+	read = func() {
+		if err := s.read(frames, receive, new(read)); err != errRelieved {
+			ended <- err
+		}
+	}
+	go read()
+	return <-ended
+}
+
+var errRelieved = errors.New("another goroutine reads the connection")
+
+// read leaves a relief while it runs an errand. If check finds that, it starts it, and this reader is done.
+func (s *session) read(frames *bufio.Reader, receive receiver, relief *func()) error {
 	var spare frame.Spare
-	for frames := bufio.NewReaderSize(s, readBuffer); ; spare.Release() {
+	for {
+		var errand func()
 		body, err := s.next(frames, &spare)
 		switch kind, data := frame.Cut(body); {
 		case errors.Is(err, frame.ErrOversized), errors.Is(err, frame.ErrDamaged):
@@ -175,12 +197,19 @@ func (s *session) serve(receive func(from uint64, frame []byte) error) error {
 		case s.evicted.Load():
 			return net.ErrClosed
 		case kind == dataFrame:
-			err = receive(s.Peer.Store, data)
+			errand, err = receive(s.Peer.Store, data)
 		case kind != probeFrame && len(body) > 0:
 			err = fmt.Errorf("of unknown kind %d", kind)
 		}
-		if err != nil {
+		if spare.Release(); err != nil {
 			return fmt.Errorf("%w: %w", errNonsense, err)
+		}
+		if errand != nil {
+			s.relief.Store(relief)
+			s.heard(true) // so that a check follows
+			if errand(); !s.relief.CompareAndSwap(relief, nil) {
+				return errRelieved
+			}
 		}
 	}
 }
