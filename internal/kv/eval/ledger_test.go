@@ -80,7 +80,7 @@ func BenchmarkLedger(b *testing.B) {
 	defer close(l.collections)
 	before := e.Metrics()
 	for b.Loop() {
-		background.Go(labeled(b, "sync", func() { l.check(e.Sync()) }))
+		background.Go(labeled(b, "sync", func() { l.check(e.SyncUndeferred()) }))
 		background.Go(labeled(b, "tidy", e.Tidy))
 		l.all("worker", (*ledgerWorker).second)
 	}

@@ -40,7 +40,7 @@ type ledgerWorker struct {
 
 type ledgerRange struct {
 	State
-	name []byte
+	track *mvcc.Track
 	// collected is what its last collection left, until the worker has seen it.
 	collected atomic.Pointer[mvcc.Tally]
 }
@@ -71,7 +71,7 @@ func newLedgerWorker(l *ledger, id int) *ledgerWorker {
 		w.noise[i] = '0' + byte(w.rnd.IntN(64))
 	}
 	for i := range w.ranges {
-		w.ranges[i].name = fmt.Appendf(nil, "p%d%07d", id, i)
+		w.ranges[i].track = mvcc.NewTrack(fmt.Appendf(nil, "p%d%07d", id, i))
 	}
 	return w
 }
@@ -139,7 +139,7 @@ func (w *ledgerWorker) round() {
 		if w.rnd.IntN(10) < 4 {
 			k = ledgerKey(-w.entries - 1)
 		}
-		w.batch.SetMeta(w.send(k).name, w.noise[w.rnd.IntN(1000):][:50])
+		w.batch.SetProgress(w.send(k).track, w.noise[w.rnd.IntN(1000):][:50], 0)
 	}
 	w.check(w.batch.Commit())
 	w.took = append(w.took, time.Since(start))
@@ -241,7 +241,7 @@ func (w *ledgerWorker) considerGC(i int) {
 		for done := false; !done && err == nil; {
 			var g *mvcc.Garbage
 			if g, done, err = v.FindGarbage(options); err == nil {
-				err = w.engine.Collect(g, nil)
+				err = w.engine.Collect(g, r.track)
 			}
 		}
 		w.check(err)
