@@ -94,7 +94,9 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 		}
 	case wire.Message_TIMEOUT_NOW:
 		if g.enterTermOf(m) {
-			g.askedToLead = m.Term
+			if g.askedToLead = m.Term; g.CanApply() {
+				g.owner.Schedule() // it may have put that off
+			}
 			g.takeOver()
 		}
 	}

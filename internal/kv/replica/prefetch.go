@@ -25,6 +25,7 @@ func (r *Replica) Prefetch(depth int) {
 		prefetch.Value(r.machine.State.RangeState)
 		prefetch.Slice(r.machine.Span().Start)
 		prefetch.Slice(r.machine.Span().End)
+		prefetch.Value(r.machine.Track)
 		if r.leading != nil {
 			r.requests.Prefetch()
 			r.leading.Prefetch()

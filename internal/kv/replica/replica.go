@@ -40,8 +40,10 @@ type Replica struct {
 type turn struct {
 	// Queued is the worker's mark that the replica is in its list for the round.
 	Queued bool
-	clock  storeenv.Alarm
-	gc     collector
+	// Late is the worker's too. It is set while the replica waits for its turn to apply.
+	Late  bool
+	clock storeenv.Alarm
+	gc    collector
 	// leading is valid only while the replica leads.
 	leading *controller.Controller
 

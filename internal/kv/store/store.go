@@ -39,6 +39,7 @@ type Store struct {
 	runtime     Runtime
 	network     Network
 	syncCounter SyncCounter
+	alwaysLate  bool
 	founded     bool
 	rewound     bool
 	rewoundAt   uint64
@@ -86,7 +87,7 @@ type Store struct {
 // Open opens the store in a folder. An empty folder becomes a new store with a
 // new ID, so that nobody counts on what an earlier one held.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{ownSettings: cfg.Settings, runtime: cfg.Runtime, network: cfg.Network}
+	s := &Store{ownSettings: cfg.Settings, runtime: cfg.Runtime, network: cfg.Network, alwaysLate: cfg.AlwaysLate}
 	s.env.SetSettings(&cfg.Settings)
 	s.env.Directory, s.env.Cluster, s.env.Logger = cfg.Directory, cfg.Cluster, cfg.Logger
 	s.env.Doubtful, s.env.Disks, s.env.Versions = cfg.Doubtful, cfg.Disks, cfg.Versions

@@ -66,6 +66,7 @@ type worker struct {
 	replayAllowance int
 	turns           turns
 
+	applier  applier
 	scratch  apply.Scratch
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
@@ -115,7 +116,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
 	prefetch.Each(w.active, replica.PrefetchDepth, func(r **replica.Replica, depth int) {
-		if (*r).Raft().CanApply() { // the others have just been fetched for their calls
+		if g := (*r).Raft(); g.CanApply() && (g.Leads() || !w.applier.wasBusy) { // the others have just been fetched for their calls, or apply late
 			(*r).Prefetch(depth)
 		}
 	}, func(r **replica.Replica) {
@@ -123,17 +124,8 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 		(*r).Raft().Advance()
 	})
 	w.flush() // the followers and the disk get to work while this store applies
-	awaited := 0
-	for i, r := range w.active {
-		if r.Requests().Awaited() {
-			w.active[i], w.active[awaited] = w.active[awaited], r
-			awaited++
-		}
-	}
-	for _, replicas := range [...][]*replica.Replica{w.active[:awaited], w.active[awaited:]} {
-		if err := w.apply(replicas); err != nil {
-			return nil, 0, err
-		}
+	if err := w.applyActive(); err != nil {
+		return nil, 0, err
 	}
 	w.flush()
 
@@ -146,26 +138,6 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	steps, w.exclusive = w.exclusive, nil
 	w.wakesAt = w.nextRound()
 	return steps, w.wakesAt, nil
-}
-
-// apply applies what is committed, and answers those who waited for it.
-func (w *worker) apply(replicas []*replica.Replica) error {
-	for _, r := range replicas {
-		err := blame(r, r.Apply(w.batch))
-		if err == nil && w.batch.Large() {
-			err = w.batch.Commit()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := w.batch.Commit(); err != nil {
-		return err
-	}
-	for _, r := range replicas {
-		r.Publish()
-	}
-	return nil
 }
 
 // takeInputs returns when the first of them arrived, or 0.
@@ -231,12 +203,12 @@ func (w *worker) flush() {
 }
 
 func (w *worker) nextRound() time.Duration {
-	next := w.now + time.Hour
+	next := w.applier.nextDue(w.now + time.Hour)
 	if len(w.bulk)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
 		return w.now
 	}
 	if w.gathered {
-		next = w.wroteAt + gatherTimeout
+		next = min(next, w.wroteAt+gatherTimeout)
 	}
 	if w.links.due != 0 {
 		next = min(next, w.links.due)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -30,6 +31,30 @@ func EncodeWrites(tag byte, writes *Writes) []byte {
 func Intact(data []byte) bool {
 	end := len(data) - checksumSize
 	return end >= 0 && data[end] == checksumTag && crc32.Checksum(data[:end], castagnoli) == binary.LittleEndian.Uint32(data[end+1:])
+}
+
+// writesField is Writes.writes, and keyField is Write.key.
+const writesField, keyField = 2, 1
+
+// FirstKeys yields the keys of the first few of some encoded writes, as a hint. It checks nothing.
+func FirstKeys(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest, fields := data, 32; len(rest) > 0 && fields > 0; fields-- {
+			_, _, n := protowire.ConsumeField(rest)
+			if key := leadingBytes(leadingBytes(rest, writesField), keyField); n < 0 || key != nil && !yield(key) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// leadingBytes returns the field with which a message begins, if it has that number.
+func leadingBytes(data []byte, field byte) (value []byte) {
+	if len(data) > 0 && data[0] == field<<3|byte(protowire.BytesType) {
+		value, _ = protowire.ConsumeBytes(data[1:])
+	}
+	return value
 }
 
 // WritesDecoder decodes entries of writes into memory that it reuses, since two
@@ -70,7 +95,6 @@ func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 }
 
 func (d *WritesDecoder) decodeField(field protowire.Number, kind protowire.Type, data []byte) error {
-	const writesField = 2
 	if field != writesField || kind != protowire.BytesType {
 		return d.entry.UnmarshalVTUnsafe(data)
 	}

@@ -1,6 +1,9 @@
 package mvcc
 
-import "github.com/seamkv/seam/internal/storage/pointread"
+import (
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/storage/pointread"
+)
 
 // A Lookahead gathers a few keys that are about to be read, so that the processor can load their versions together.
 type Lookahead struct {
@@ -17,8 +20,16 @@ func (l *Lookahead) Add(key []byte, at int64) {
 	l.n++
 }
 
+// Full reports whether it has LookaheadKeys.
+func (l *Lookahead) Full() bool { return l.n == LookaheadKeys }
+
 // Prefetch empties a lookahead. It is only a hint, and changes nothing.
 func (e *Engine) Prefetch(l *Lookahead) {
+	for _, b := range *e.behind.list.Load() { // in case the cache lacks them
+		for _, x := range l.sought[:l.n] {
+			prefetch.Value(&b.slots[b.home(x.Hash)])
+		}
+	}
 	e.cache.Prefetch(l.sought[:l.n])
 	l.n = 0
 }

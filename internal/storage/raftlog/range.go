@@ -162,6 +162,14 @@ func (r *Range) PrefetchEnds() {
 	}
 }
 
+// InMemory returns the entries in [lo, hi), which the log must hold, or none if some are released. The slice lasts until the log next changes.
+func (r *Range) InMemory(lo, hi uint64) [][]byte {
+	if first := r.firstCached(); lo >= first {
+		return r.cache.all()[lo-first : hi-first]
+	}
+	return nil
+}
+
 // Cached reports whether the entries from index on are in memory.
 func (r *Range) Cached(index uint64) bool { return index >= r.firstCached() }
 

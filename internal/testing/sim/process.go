@@ -89,6 +89,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 	}
 	if c.config.UnevenWorkers {
 		config.Workers = 1 + int(config.Seed%3)
+		config.AlwaysLate = config.Seed%2 == 0
 	}
 	if c.config.Still {
 		config.Settings.NodeSlowFactor = 0

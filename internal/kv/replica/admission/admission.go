@@ -38,6 +38,7 @@ type Group interface {
 	GivingWay() bool
 	Halted() string
 	HasLeader() bool
+	CanApply() bool
 	HasLoggedChanges() bool
 	HasQuorum() bool
 	ID() uint64
@@ -63,7 +64,7 @@ type Host interface {
 
 // Owner is the replica.
 type Owner interface {
-	// Schedule asks for ProposeWaiting.
+	// Schedule asks for ProposeWaiting, and for what is committed to be applied.
 	Schedule()
 	// Info describes the replica as of a view. It may be called from anywhere.
 	Info(*lifecycle.View) *seampb.ReplicaInfo

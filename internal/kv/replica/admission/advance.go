@@ -46,6 +46,9 @@ func (q *Queue) handleFollowerRead(c Call) {
 		}
 		need = max(now-recentAge/2, q.machine.Data.Closed+1)
 	}
+	if q.raft.CanApply() { // it may have put that off
+		q.owner.Schedule()
+	}
 	q.seekAdvance(need)
 	q.park(c, "this replica has not reached the timestamp")
 }

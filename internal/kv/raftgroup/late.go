@@ -1,0 +1,25 @@
+package raftgroup
+
+// maxLate is the most entries that a follower leaves for later. More would gain nothing, and slow its election.
+const maxLate = 32
+
+// MayApplyLate reports whether there are entries to apply, and nothing in Raft waits for that.
+func (g *Group) MayApplyLate() bool {
+	return g.CanApply() && g.leader == nil && g.lead != 0 && g.askedToLead == 0 && len(g.changes) == 0 && g.meta.Commit-g.applied.Index < maxLate
+}
+
+// NextEntries returns the next few to apply, if they are in memory, only to be prefetched for.
+func (g *Group) NextEntries() [][]byte {
+	if !g.CanApply() {
+		return nil
+	}
+	return g.log.InMemory(g.applied.Index+1, min(g.meta.Commit, g.stable, g.applied.Index+maxLate/4)+1)
+}
+
+// PlainWrites returns the encoded writes of an entry, or nil if it has none or is compressed.
+func PlainWrites(entry []byte) []byte {
+	if len(entry) == 0 || entry[0] != writesTag {
+		return nil
+	}
+	return entry[1:]
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+const (
+	// A follower puts off applying for lateBy, if its worker has had busyFrom turns of followers in so long.
+	lateBy   = 100 * time.Millisecond
+	busyFrom = 200
+	// Those that are due wait up to lateSlack for a whole group, and a round takes maxLate at most.
+	lateSlack = 5 * time.Millisecond
+	maxLate   = 4 * prefetch.Group
+)
+
+// applier is a worker's part in applying entries (journal/late-apply.md).
+//
+// Nobody waits for a follower to apply plain writes. So on a busy worker it does so late: several
+// entries in one turn, and in a group with others whose memory is fetched together. It applies
+// at once whatever a read, a change of the range, or an election is waiting for.
+type applier struct {
+	// late is in the order of the times.
+	late []lateReplica
+	due  []*replica.Replica
+	// turns counts those of followers since windowAt, and wasBusy is about the window before.
+	turns    int
+	windowAt time.Duration
+	wasBusy  bool
+
+	ahead mvcc.Lookahead
+}
+
+type lateReplica struct {
+	*replica.Replica
+	at time.Duration
+}
+
+// applyActive applies for the round's replicas, and first for those that somebody is waiting for.
+func (w *worker) applyActive() error {
+	a, awaited := &w.applier, 0
+	if w.now >= a.windowAt+lateBy {
+		a.wasBusy, a.turns, a.windowAt = a.turns >= busyFrom && w.now < a.windowAt+2*lateBy || w.store.alwaysLate, 0, w.now
+	}
+	rest := a.due[:0]
+	for _, r := range w.active {
+		switch {
+		case r.Requests().Awaited():
+			w.active[awaited] = r
+			awaited++
+		case !a.putOff(r, w.now):
+			rest = append(rest, r)
+		}
+	}
+	a.due = a.takeDue(rest, w.now)
+	defer clear(a.due)
+	if err := w.apply(w.active[:awaited]); err != nil {
+		return err
+	}
+	return w.apply(a.due)
+}
+
+func (a *applier) putOff(r *replica.Replica, now time.Duration) bool {
+	if !r.Raft().MayApplyLate() {
+		return false
+	}
+	if a.turns++; a.wasBusy && !r.Late {
+		a.late, r.Late = append(a.late, lateReplica{r, now + lateBy}), true
+	}
+	return r.Late
+}
+
+func (a *applier) takeDue(to []*replica.Replica, now time.Duration) []*replica.Replica {
+	n := 0
+	for n < min(len(a.late), maxLate) && a.late[n].at <= now {
+		n++
+	}
+	if n == 0 || n < prefetch.Group && now < a.late[0].at+lateSlack {
+		return to
+	}
+	for _, r := range a.late[:n] {
+		to = append(to, r.Replica)
+	}
+	eachPrefetched(a.late[:n], func(r lateReplica) *replica.Replica { return r.Replica }, func(r lateReplica) { r.Late = false })
+	clear(a.late[:n])
+	a.late = a.late[n:]
+	return to
+}
+
+// nextDue returns when a round is next needed, unless that is after a time.
+func (a *applier) nextDue(next time.Duration) time.Duration {
+	if len(a.late) > 0 {
+		return min(next, a.late[0].at+lateSlack)
+	}
+	return next
+}
+
+// apply applies what is committed, and answers those who waited for it.
+func (w *worker) apply(replicas []*replica.Replica) error {
+	for group := range slices.Chunk(replicas, prefetch.Group) {
+		w.prefetchVersions(group)
+		for _, r := range group {
+			err := blame(r, r.Apply(w.batch))
+			if err == nil && w.batch.Large() {
+				err = w.batch.Commit()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if err := w.batch.Commit(); err != nil {
+		return err
+	}
+	for _, r := range replicas {
+		r.Publish()
+	}
+	return nil
+}
+
+// prefetchVersions has the lookups of the next few writes of each replica wait for memory together.
+func (w *worker) prefetchVersions(group []*replica.Replica) {
+	ahead, engine := &w.applier.ahead, w.store.env.Engine
+	for _, r := range group {
+		for _, entry := range r.Raft().NextEntries() {
+			prefetch.Slice(entry)
+		}
+	}
+	for _, r := range group {
+		for _, entry := range r.Raft().NextEntries() {
+			for key := range wire.FirstKeys(raftgroup.PlainWrites(entry)) {
+				if ahead.Add(key, math.MaxInt64); ahead.Full() {
+					engine.Prefetch(ahead)
+				}
+			}
+		}
+	}
+	engine.Prefetch(ahead)
+}
