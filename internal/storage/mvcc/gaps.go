@@ -17,7 +17,7 @@ const (
 )
 
 // gaps remembers the spans in which scans have found only deleted keys, so that
-// a scan from the head of a queue need not step over all that was ever trimmed.
+// a scan of a queue need not step over all that was ever trimmed.
 //
 // One scan cannot know what was written behind its back, so it only has the span
 // watched: from then on, every commit cuts the span short at its keys. A later scan
@@ -60,8 +60,9 @@ func firstGapAfter(list []*gap, key []byte) int {
 }
 
 // at returns the gap that a key is in, or nil.
-func (gs *gaps) at(key []byte) *gap {
-	list := gs.load()
+func (gs *gaps) at(key []byte) *gap { return gapAt(gs.load(), key) }
+
+func gapAt(list []*gap, key []byte) *gap {
 	if i := firstGapAfter(list, key); i < len(list) && bytes.Compare(list[i].start, key) <= 0 {
 		return list[i]
 	}

@@ -26,6 +26,7 @@ type packs struct {
 	// These are scratch.
 	links   []position
 	encoded []byte
+	batch   *pebble.Batch
 
 	// These are as of the last Checkpoint, and the last time that nothing was left deferred.
 	written, flushes, undeferredAt int64
@@ -131,8 +132,11 @@ func (e *Engine) packDue() ([]trackMark, error) {
 		return marks, e.err()
 	}
 	slices.Sort(links)
-	b := e.db.NewBatch()
-	defer b.Close()
+	if p.batch == nil {
+		p.batch = e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(int(e.opts.packTableBytes / 2)))
+	}
+	b := p.batch
+	defer b.Reset()
 	for i, at := range links {
 		_, size := itemAt(at).link()
 		for it := itemAt(at)[linkSize:size]; len(it) > 0; it = it[it.size():] {

@@ -122,6 +122,24 @@ func (t Tombstones) between(after, through int64) (list []tombstone) {
 	return list
 }
 
+// latestOver returns the leaf of the last tombstone up to a timestamp that covers a key, or nil.
+func (t Tombstones) latestOver(key []byte, through int64) *tombstoneNode {
+	var visit func(nodes ...*tombstoneNode) *tombstoneNode
+	visit = func(nodes ...*tombstoneNode) *tombstoneNode {
+		for _, n := range slices.Backward(nodes) {
+			if n.oldest > through || !n.covers(key) {
+				continue
+			} else if n.left == nil {
+				return n
+			} else if leaf := visit(n.left, n.right); leaf != nil {
+				return leaf
+			}
+		}
+		return nil
+	}
+	return visit(t.trees...)
+}
+
 func (t Tombstones) all() []tombstone { return t.between(0, never) }
 
 // Len returns the number of tombstones.

@@ -24,8 +24,8 @@ type View struct {
 	span         keys.Span
 	lower, upper []byte // the span, as stored keys
 	tombstones   Tombstones
-	// gap is the one that the span began in just before it was pinned, or nil.
-	gap *gap
+	// gaps is those that were known just before it was pinned.
+	gaps []*gap
 	// uncommitted is set if it shows a batch's changes, so that its gaps are not the engine's.
 	uncommitted bool
 	export      export
@@ -58,15 +58,15 @@ func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error
 
 func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes, filters ...pebble.BlockPropertyFilter) (*View, error) {
 	lower, upper := storedSpan(span)
-	var gap *gap
+	var gaps []*gap
 	if uncommitted == nil {
-		gap = e.gaps.at(lower)
+		gaps = e.gaps.load()
 	}
 	it, err := e.iterate(lower, upper, uncommitted, filters...)
 	if err != nil {
 		return nil, err
 	}
-	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gap: gap, uncommitted: uncommitted != nil}, nil
+	return &View{e: e, it: it, span: span, lower: lower, upper: upper, tombstones: tombstones, gaps: gaps, uncommitted: uncommitted != nil}, nil
 }
 
 // Close releases the view. It may be called again.
@@ -79,37 +79,6 @@ func (v *View) Close() {
 		v.merge.Close()
 		v.merge = nil
 	}
-}
-
-// Scan calls fn, in order, for the keys that had a value at a timestamp, until
-// it returns false. The item and its bytes are valid only during the call.
-func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
-	item := new(seampb.Item)
-	lower, upper := v.lower, v.upper
-	from, _ := v.gap.skip(lower, at)
-	if v.gap != nil {
-		v.gap.used.Store(v.e.gaps.ticks.Load())
-	}
-	c, before := v.cursor(), v.steps()
-	inGap := !v.uncommitted
-	err := c.eachKey(from, at, func(key []byte, version Version) bool {
-		live := v.tombstones.visible(key, version, at).Live()
-		if inGap && (live || c.newer) {
-			if inGap = false; v.steps() >= before+minGap {
-				v.e.gaps.learn(v.gap, lower, appendKey(nil, key, kindFirst), at)
-			}
-		}
-		if !live {
-			return true
-		}
-		item.Key, item.Value = key, version.Value
-		item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
-		return fn(item)
-	})
-	if err == nil && inGap && v.steps() >= before+minGap {
-		v.e.gaps.learn(v.gap, lower, upper, at)
-	}
-	return err
 }
 
 // WrittenAfter reports whether a key before end may have been put or deleted after a timestamp,
@@ -199,8 +168,11 @@ func (v *View) FirstStoredKey() ([]byte, error) {
 type cursor struct {
 	it          entries
 	key, target []byte // scratch
+	owner       int    // the size of the present key's, with which target begins
 	// newer is set if the present key has a version later than the time asked for.
 	newer bool
+	// leap may be set by eachKey's fn, to a stored key before which it wants nothing more.
+	leap []byte
 }
 
 // eachKey calls fn for each key under which anything is stored, with its newest
@@ -214,6 +186,7 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		c.key = appendUserKey(c.key[:0], e.owner)
 		c.target = append(append(c.target[:0], e.owner...), kindVersion)
 		prefix := len(c.target)
+		c.owner = len(e.owner)
 
 		if c.newer = e.kind == kindVersion && e.timestamp > at; c.newer {
 			c.target = appendTimestamp(c.target, at)
@@ -230,10 +203,20 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		if !fn(c.key, v) {
 			break
 		}
-		c.target = append(c.target[:prefix-1], kindLast)
-		ok = ok && c.advance()
+		if bytes.Compare(c.leap, c.afterKey()) > 0 {
+			ok = ok && (bytes.Compare(c.it.Key(), c.leap) >= 0 || c.it.SeekGE(c.leap))
+		} else {
+			ok = ok && c.advance()
+		}
+		c.leap = nil
 	}
 	return c.it.Error()
+}
+
+// afterKey makes the target the stored key that follows all of the present key's entries.
+func (c *cursor) afterKey() []byte {
+	c.target = append(c.target[:c.owner], kindLast)
+	return c.target
 }
 
 // versionAt decodes the version that an iterator is on.
