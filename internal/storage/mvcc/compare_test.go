@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -101,7 +100,7 @@ func TestComparisonDoesNotReadWhatWasDeletedLongAgo(t *testing.T) {
 	defer comparison.Close()
 	comparison.Include(older, 20)
 	check(t, compare(comparison, pinWrites(t, Tombstones{}, 0, writes[500])))
-	if steps := older.it.pebble.Stats().ForwardStepCount[pebble.InterfaceCall]; steps > 10 {
+	if steps := older.steps(); steps > 10 {
 		t.Errorf("a snapshot of one key took %d steps through the old data", steps)
 	}
 }

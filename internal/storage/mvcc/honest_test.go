@@ -96,7 +96,7 @@ func TestMarkerNamesOnlyADurableManifest(t *testing.T) {
 func TestRefusalIsNeverTakenForDamage(t *testing.T) {
 	t.Parallel()
 	chunks := exportAll(t, sender(t, sizes["large"]), 64<<10)
-	whole, _, vouched := history(t, true)
+	whole, _, vouched := history(t, true, flush)
 	for _, lasting := range []bool{false, true} {
 		for nth := int32(1); ; nth++ {
 			var ops atomic.Int32

@@ -15,7 +15,7 @@ import (
 // Whichever page of whichever file is hit, but for the log, the engine opens with all its own records. A table was ingested too.
 func TestEngineOpensWithAnyOneBadPageOutsideItsLog(t *testing.T) {
 	t.Parallel()
-	whole, want, vouched := history(t, true)
+	whole, want, vouched := history(t, true, flush)
 	for _, name := range slices.DeleteFunc(must(whole.List("db")), func(name string) bool { return strings.Contains(strings.ToLower(name), "log") }) {
 		size := int(must(whole.Stat("db/" + name)).Size())
 		for page := 0; page < size; page += 4096 {
@@ -47,7 +47,7 @@ func manifestsOf(disk vfs.FS) (own, second string) {
 
 func TestCopyOfAManifestIsUsedOnlyIfItIsAhead(t *testing.T) {
 	t.Parallel()
-	whole, want, vouched := history(t, true)
+	whole, want, vouched := history(t, true, flush)
 	own, second := manifestsOf(whole)
 	size := len(must(io.ReadAll(must(whole.Open(own)))))
 	for _, path := range []string{own, second} {
@@ -69,7 +69,7 @@ func TestCopyOfAManifestIsUsedOnlyIfItIsAhead(t *testing.T) {
 
 func TestManifestAndCopyThatBothEndEarlyHideNoLoss(t *testing.T) {
 	t.Parallel()
-	whole, want, vouched := history(t, true)
+	whole, want, vouched := history(t, true, flush)
 	own, second := manifestsOf(whole)
 	rewrite(t, whole, own, func(b []byte) []byte { return b[:10] })
 	for tenths := range 10 {

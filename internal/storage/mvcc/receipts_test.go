@@ -29,7 +29,7 @@ func installWithMeta(t *testing.T, e *Engine, from *View, key string) {
 }
 
 // history writes numbered metadata through flushes, an ingest if asked, and last a log.
-func history(t *testing.T, ingest bool) (disk *vfs.MemFS, want string, vouched uint64) {
+func history(t *testing.T, ingest bool, flush func(*Engine) error) (disk *vfs.MemFS, want string, vouched uint64) {
 	disk = vfs.NewCrashableMem()
 	e := openEngine(t, disk)
 	for i := range 8 {
@@ -101,17 +101,19 @@ func recovered(t *testing.T, disk vfs.FS, how string, vouched uint64) (got strin
 
 func TestDamageNeverLeavesAHole(t *testing.T) {
 	t.Parallel()
-	whole, want, _ := history(t, false)
-	eachDamage(t, whole, func(disk vfs.FS, how string) {
-		if got, ok := recovered(t, disk, how, 0); ok && !strings.HasPrefix(want, got) {
-			t.Errorf("%s: it holds %s", how, got)
-		}
-	})
+	for _, flush := range []func(*Engine) error{flush, (*Engine).flushMemTables} { // the second leaves it all in packs
+		whole, want, _ := history(t, false, flush)
+		eachDamage(t, whole, func(disk vfs.FS, how string) {
+			if got, ok := recovered(t, disk, how, 0); ok && !strings.HasPrefix(want, got) {
+				t.Errorf("%s: it holds %s", how, got)
+			}
+		})
+	}
 }
 
 func TestDamageNeverPassesForATornTail(t *testing.T) {
 	t.Parallel()
-	whole, want, vouched := history(t, true)
+	whole, want, vouched := history(t, true, flush)
 	eachDamage(t, whole, func(disk vfs.FS, how string) {
 		if got, ok := recovered(t, disk, how, vouched); ok && got != want {
 			t.Errorf("%s: it holds %s", how, got)
@@ -191,7 +193,7 @@ func TestOpenEndsWhicheverOperationFails(t *testing.T) {
 
 func TestPassingReadErrorAtOpenLosesNothing(t *testing.T) {
 	t.Parallel()
-	whole, want, vouched := history(t, true)
+	whole, want, vouched := history(t, true, flush)
 	for nth := int32(1); ; nth++ {
 		var reads atomic.Int32
 		disk := whole.CrashClone(vfs.CrashCloneCfg{})

@@ -85,5 +85,5 @@ func (v *View) hiddenUntil(key []byte, at int64) []byte {
 			end = lesser(end, next)
 		}
 	}
-	return v.merge.OlderUntil(v.it.Key(), lesser(end, v.upper), t.newest)
+	return v.merge.OlderUntil(lesser(end, v.upper), t.newest)
 }

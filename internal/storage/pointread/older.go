@@ -2,37 +2,30 @@ package pointread
 
 import "bytes"
 
-// OlderUntil returns a stored key, from the present one up to end, before which the Merge
-// has only entries from before a timestamp. It reads no block.
-func (m *Merge) OlderUntil(from, end []byte, ts int64) []byte {
+// OlderUntil returns a stored key, up to end, before which the rest of the Merge has only entries
+// from before a timestamp. It reads no block, and returns nil if it cannot tell.
+func (m *Merge) OlderUntil(end []byte, ts int64) []byte {
 	if !m.direct {
-		return from
+		return nil
 	}
 	for _, c := range m.cursors {
-		if c.table == nil && bytes.Compare(c.key, end) < 0 {
-			end = bytes.Clone(c.key)
-		}
+		end = c.table.olderUntil(c.key, end, ts)
 	}
-	stretches, at := m.listing.stretches, m.listing.stretchOf(from)
-	if at >= 0 {
-		for _, t := range stretches[at].tables {
-			end = t.olderUntil(from, end, ts)
+	for _, s := range m.listing.stretches[m.stretch:] {
+		if bytes.Compare(s.start, end) >= 0 {
+			break
 		}
-	}
-	for at++; at < len(stretches) && bytes.Compare(stretches[at].start, end) < 0; at++ {
-		end = stretches[at].first.olderUntil(from, end, ts)
+		end = s.first.olderUntil(s.first.first, end, ts)
 	}
 	return end
 }
 
+// olderUntil takes nil for Pebble's iterator.
 func (t *table) olderUntil(from, end []byte, ts int64) []byte {
-	if t.endsBefore(from) || t.file != nil && t.file.index.newest < ts {
-		return end
-	}
-	if bytes.Compare(from, t.first) < 0 {
-		from = t.first
-	}
-	if from = bytes.Clone(from); t.file != nil {
+	if from = bytes.Clone(from); t != nil && t.file != nil {
+		if t.file.index.newest < ts {
+			return end
+		}
 		var c indexCursor
 		ok := c.seek(&t.file.index, from)
 		for ; ok && c.newest < ts && bytes.Compare(from, end) < 0; ok = c.next(&t.file.index) {
