@@ -10,7 +10,7 @@ const (
 	// leastHeap is the lowest limit under which Go's collector can keep up with a busy node.
 	leastHeap = 48 << 20
 
-	// MemTables is how many the engine may hold before writes wait.
+	// MemTables is how many times Plan.MemTable the engine's write buffers take.
 	MemTables = 4
 	// ConnectionBytes is what a client's connection takes before it has asked for anything.
 	ConnectionBytes = 64 << 10
@@ -24,7 +24,7 @@ const (
 
 // A Plan is the bytes that each part of a node may take.
 type Plan struct {
-	// EngineCache is for all of the engine's caches, filters and indexes. MemTable is the size of one.
+	// EngineCache is for all of the engine's caches, filters and indexes. MemTable is half of a write buffer.
 	EngineCache, MemTable int64
 	// Unapplied is for log entries that wait to be applied.
 	Unapplied int64
@@ -66,13 +66,13 @@ func (p Plan) heap() int64 {
 	return p.Unapplied + p.Reads + p.Requests/2 + Overdraft*(p.Requests+p.Clients+p.Holds) + int64(p.Connections)*ConnectionBytes
 }
 
-// HeapLimit is the size to which Go's collector should hold its heap. The cache of newest versions, up to a third, is
-// outside it. With cgo so are Pebble's cache and memtables, which makes nearly half, and what malloc keeps.
+// HeapLimit is the size to which Go's collector should hold its heap. The cache of newest versions, up to a third, and
+// the write buffers are outside it. With cgo so is Pebble's cache, which makes nearly half, and what malloc keeps.
 func HeapLimit(total int64, cgo bool) int64 {
 	if cgo {
 		return max(total/2-program, total/4, leastHeap)
 	}
-	return max(total*2/3, leastHeap)
+	return max(total*2/3-MemTables*PlanFor(total).MemTable, leastHeap)
 }
 
 // These bound what one range can be made to hold. They are no shares that are set aside.

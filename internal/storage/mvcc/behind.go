@@ -31,13 +31,13 @@ type writeBehind struct {
 	tracks
 	// sealed is the size of those, and written that of all that this run has buffered.
 	sealed, written int
-	// spare is the next buffer, if it has been made ready.
+	// spare is the next buffer, in the memory of an earlier one.
 	spare *buffer
 	// retired buffers are in the tables, but may still be read.
 	retired []*buffer
-	// tended is the size at which the filling buffer was last tended, and ready how much of its memory is.
-	tended, ready int
-	tending       bool
+	// tended is the size at which the filling buffer was last tended.
+	tended  int
+	tending bool
 	// held is sealed plus the size of the filling buffer.
 	held atomic.Int64
 }
@@ -103,8 +103,10 @@ func (e *Engine) seal(size, items int) {
 	full, next := w.filling(), w.spare
 	w.endBuffer(full)
 	w.publish(full)
-	if w.spare, w.ready = nil, readyBytes; next == nil || !next.fits(size, items) {
-		next, w.ready = newBuffer(max(size, e.opts.bufferBytes()), items), 0
+	if next != nil && next.fits(size, items) {
+		w.spare = nil
+	} else {
+		next = newBuffer(max(size, e.opts.bufferBytes()), items)
 	}
 	next.number, w.tended, w.sealed = full.number+1, 0, w.sealed+full.size()
 	list := *w.list.Load()
@@ -121,28 +123,25 @@ func (e *Engine) tend() {
 	b := w.filling()
 	b.pin()
 	defer b.unpin()
-	size, ready := b.size(), w.ready
-	if size > readyBytes/2 && ready < size+readyBytes/2 {
-		w.ready = max(ready, size) + readyBytes
+	size, from := b.size(), max(b.ready, b.size())
+	needsSlots := b.ready == 0
+	if size > readyBytes/2 && b.ready < size+readyBytes/2 {
+		b.ready = min(from+readyBytes, len(b.memory))
 	}
-	more, needsSpare := b.memory[min(max(ready, size), w.ready, len(b.memory)):min(w.ready, len(b.memory))], w.spare == nil && size > max(len(b.memory)*7/8, readyBytes)
+	to := b.ready
 	w.mu.Unlock()
 
 	b.lockOrder(b.end.Load())
 	b.order.mu.Unlock()
-	offheap.PrefaultHuge(more)
-	var spare *buffer
-	if needsSpare {
-		spare = newBuffer(e.opts.bufferBytes(), 0)
-		offheap.PrefaultHuge(spare.slots)
-		offheap.PrefaultHuge(spare.memory[:min(readyBytes, len(spare.memory))])
+	if from < to {
+		if offheap.PrefaultHuge(b.memory[from:to]); needsSlots {
+			offheap.Prefault(b.slots)
+		}
 	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.tending = false; needsSpare {
-		w.spare = spare
-	}
+	w.tending = false
 	if b == w.filling() {
 		w.tended = size
 	}
@@ -181,7 +180,7 @@ func (w *writeBehind) retire(b *buffer) {
 	w.free()
 }
 
-// free gives back the memory of the retired buffers that nobody reads. That is too slow for a reader to do.
+// free makes a spare of the retired buffers that nobody reads, and gives back the rest. That is too slow for a reader to do.
 func (w *writeBehind) free() {
 	var over []*buffer
 	w.mu.Lock()
@@ -194,6 +193,22 @@ func (w *writeBehind) free() {
 	})
 	w.mu.Unlock()
 	for _, b := range over {
+		if b.size() < len(b.memory)/2 { // writes are slow
+			b.release()
+			continue
+		}
+		clear(b.slots)
+		spare := bufferIn(b.arena)
+		spare.ready = b.size()
+		w.replaceSpare(spare)
+	}
+}
+
+func (w *writeBehind) replaceSpare(b *buffer) {
+	w.mu.Lock()
+	w.spare, b = b, w.spare
+	w.mu.Unlock()
+	if b != nil {
 		b.release()
 	}
 }

@@ -16,9 +16,7 @@ import (
 // It only grows. So a reader needs no lock, and sees one moment by ignoring what lies beyond an offset.
 type buffer struct {
 	number uint64
-	memory []byte
-	// slots is the hash table. A slot has the upper half of a hash, and the offset of the last item with it.
-	slots []atomic.Uint64
+	arena
 	// cleared is replaced after end has passed the items that it lists.
 	cleared atomic.Pointer[clearings]
 	_       [64]byte // readers only read the above
@@ -29,13 +27,24 @@ type buffer struct {
 	pins atomic.Int64
 
 	// These are the writer's, until it is sealed.
-	next      uint32
+	next uint32
+	// ready is how much of the memory has been faulted in ahead.
+	ready     int
 	slotsUsed int
 	clearing  *clearings
 	// reached is how far it brings each track.
 	reached []trackMark
 
 	order order
+}
+
+// An arena is a buffer's memory, which a later buffer may take over.
+type arena struct {
+	memory []byte
+	// slots is the hash table. A slot has the upper half of a hash, and the offset of the last item with it.
+	slots []atomic.Uint64
+	// Both are valid while owner is reachable.
+	owner *[16]byte
 }
 
 // clearings marks spans of stored keys with the offset of the last item that cleared them.
@@ -68,8 +77,12 @@ const bytesPerSlot = 128
 
 // newBuffer returns one that has room for so many bytes, and so many items in its hash table.
 func newBuffer(size, items int) *buffer {
-	b := &buffer{next: firstItem, clearing: new(clearings)}
-	b.memory, b.slots = offheap.Make[byte](b, firstItem+size), offheap.Make[atomic.Uint64](b, max(size/bytesPerSlot, 2*items)+1)
+	owner := new([16]byte)
+	return bufferIn(arena{offheap.Make[byte](owner, firstItem+size), offheap.Make[atomic.Uint64](owner, max(size/bytesPerSlot, 2*items)+1), owner})
+}
+
+func bufferIn(a arena) *buffer {
+	b := &buffer{arena: a, next: firstItem, clearing: new(clearings)}
 	b.order.init()
 	b.publish()
 	b.pins.Store(1)

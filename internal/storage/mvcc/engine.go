@@ -111,6 +111,7 @@ func (e *Engine) Close() error {
 	defer e.lockFlusher()()
 	e.tables.Close()
 	e.janitor.stop()
+	e.behind.replaceSpare(nil)
 	err := e.closePebble()
 	return errors.Join(err, e.err())
 }

@@ -148,6 +148,7 @@ func (e *Engine) shedPacks(ctx context.Context, written int64) error {
 	if e.behind.held.Load() > little {
 		err = e.flush()
 	}
+	e.behind.replaceSpare(nil)
 	if reused := e.fs.DropSpareLog(); err == nil && (reused || int64(e.db.Metrics().WAL.Size) > little) {
 		err = e.flushMemTables()
 	}
