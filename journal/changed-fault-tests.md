@@ -1166,7 +1166,7 @@ These changed with [frames](frames.md), and await a second reader.
 
 ## Straight to tables
 
-These changed with [straight-to-tables](straight-to-tables.md), and await a second reader. All but the last are in `storage/mvcc`.
+These changed with [straight-to-tables](straight-to-tables.md), and await a second reader. Most are in `storage/mvcc`.
 
 | change | why |
 | --- | --- |
@@ -1179,5 +1179,7 @@ These changed with [straight-to-tables](straight-to-tables.md), and await a seco
 | `TestMisplacedBlockOfALogIsDamage` has eight times the memory | Pebble's memtable is an eighth of what it was. |
 | `TestCorruptTableIsNeverServed` and `TestTableInAnothersPlaceIsFound` pick their tables by their keys | Receipts have tables of their own. |
 | `TestDirectReaderDeclinesWhatHasChangedSinceItsListing` is `TestLookupsFindWhatHasChangedSinceTheListing` | It requires the same answers, but no longer that Pebble gives them. |
+| `TestDamageNeverLeavesAHole` also plays a history that is all in packs | Otherwise the receipts of ingests find every hole, and those of steps go untested. |
+| The storms `threads-engine`, `threads-cramped-engine` and `threads-clearing` hold threads in the flush, the iterator and the install | The functions that they named are gone. |
 | `TestPacksAreBounded`, the test of the record of changed keys, and the mutants `R16 sync-first`, `pack through`, `pack delete`, `R31 fleeting-packed`, `shortcut swept` and `shortcut cleared` are gone | So are their mechanisms. |
 | `bug_range_id_given_twice` | The random range ID in its transcript is another. |
