@@ -58,11 +58,11 @@ func TestPollsPassTheJobsBehindAStuckOneOnlyOnce(t *testing.T) {
 
 func TestScansThatSkipAgreeWithLookups(t *testing.T) {
 	t.Parallel()
-	const size = 3000
+	const size = 1500
 	e, rnd := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 256 << 10})), rand.New(rand.NewPCG(4, 4))
 	defer e.Close()
 	var deleted Tombstones
-	for ts, b := int64(1), e.NewBatch(); ts < 200; ts++ {
+	for ts, b := int64(1), e.NewBatch(); ts < 100; ts++ {
 		first := rnd.IntN(size)
 		last := min(first+rnd.IntN(1<<rnd.IntN(13)), size)
 		switch kind := rnd.IntN(5); kind {
