@@ -262,7 +262,7 @@ func unflushedIngest(t *testing.T) (disk vfs.FS, old string) {
 		fill(t, e, prefix, 10, 1)
 	}
 	check(t, flush(e))
-	old = "db/" + tables(mem)[0]
+	old = e.pathOf(slices.Concat(must(e.db.SSTables(pebble.WithKeyRangeFilter(storedSpan(everything))))...)[0])
 	hold.Store(true)
 	ingestAsOfOld(t, e)
 	check(t, e.syncSteps())
