@@ -60,6 +60,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
+| [late-apply](late-apply.md) | When does a follower apply? |
 | [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | What does a request that needs the disk delay? |
 | [table-summaries](table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |
