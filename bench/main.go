@@ -25,6 +25,7 @@ import (
 type options struct {
 	source, bin, data, out string
 	program, baseline      string
+	backupDir              string
 	profile                string
 	port                   int
 	brief                  bool
@@ -87,6 +88,8 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.source, "source", "..", "Seam's source")
 	flag.StringVar(&o.program, "program", "", "a seam program to run, in place of one built from --source")
 	flag.StringVar(&o.profile, "profile", "", "a folder for each node's profiles of CPU and allocations during the traffic")
+	// It is off by default, as the main job has no backup. Give it to measure what one costs (journal/backups.md).
+	flag.StringVar(&o.backupDir, "backup", "", "a folder in which a backup follows the traffic")
 	flag.IntVar(&o.port, "port", 0, "the first port to try for the nodes (default random)")
 	flag.BoolVar(&o.brief, "brief", false, "end with a short line for each run")
 	flag.StringVar(&o.baseline, "baseline", "", "the seam program of another version, for the system \"baseline\"")

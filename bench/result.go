@@ -41,6 +41,7 @@ type result struct {
 	restart                          time.Duration // the longest, until the node was ready
 	peakRSS, disk                    int64         // of any one node
 	subsumed, snapshots, byFollowers float64
+	backup                           backedUp
 	peakStaged, staged               float64
 }
 
@@ -92,9 +93,9 @@ func (r *result) seconds() (median, worst float64) {
 func (r *result) brief() string {
 	p := r.report
 	median, worst := r.seconds()
-	return fmt.Sprintf("ops/s=%.0f cpu/op=%sus alloc/op=%.0fB write=%v seconds=%s/%s read99=%s follower99=%s errors=%d wrong=%d subsumed=%.0f disk=%dMiB driver=%sus/%.0fB%s",
+	return fmt.Sprintf("ops/s=%.0f cpu/op=%sus alloc/op=%.0fB write=%v seconds=%s/%s read99=%s follower99=%s errors=%d wrong=%d subsumed=%.0f disk=%dMiB driver=%sus/%.0fB%v%s",
 		p.OpsPerSecond, short(r.perOp(r.serverCPU)), r.allocated/r.served(), p.Write, short(median), short(worst), short(p.Read.P99), short(p.FollowerRead.P99),
-		p.Errors, p.Wrong, r.subsumed, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.verdict())
+		p.Errors, p.Wrong, r.subsumed, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.backup, r.verdict())
 }
 
 func (r *result) verdict() string {
@@ -122,7 +123,7 @@ func (r *result) String() string {
 	if r.restart > 0 {
 		text += fmt.Sprintf(" restart=%.1fs", r.restart.Seconds())
 	}
-	return text + r.verdict()
+	return text + r.backup.String() + r.verdict()
 }
 
 func (r *result) columns() (names, values []string) {

@@ -160,10 +160,10 @@ func (r *run) drive(ctx context.Context, reportFile string) error {
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
 
 	var (
-		traffic  sync.WaitGroup
-		began    bool
-		last     string
-		faultErr error
+		traffic             sync.WaitGroup
+		began               bool
+		last                string
+		faultErr, backupErr error
 	)
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
 		last = lines.Text()
@@ -176,6 +176,9 @@ func (r *run) drive(ctx context.Context, reportFile string) error {
 					traffic.Go(func() { r.takeProfiles(ctx, n) })
 				}
 			}
+			if r.backupDir != "" {
+				traffic.Go(func() { backupErr = r.backUp(ctx) })
+			}
 			traffic.Go(func() { faultErr = r.disturb(ctx) })
 		}
 	}
@@ -185,7 +188,7 @@ func (r *run) drive(ctx context.Context, reportFile string) error {
 	if err != nil {
 		err, parseErr = fmt.Errorf("the driver (%w): %s", err, last), nil
 	}
-	return errors.Join(err, parseErr, faultErr, os.WriteFile(reportFile, report.Bytes(), 0o644))
+	return errors.Join(err, parseErr, faultErr, backupErr, os.WriteFile(reportFile, report.Bytes(), 0o644))
 }
 
 // meter measures the CPU time of the traffic alone, and samples the metrics.

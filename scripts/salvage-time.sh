@@ -8,45 +8,8 @@
 # go under FILES, and need 0.2 GB. SEAM names the program, and PORT the first of 12 ports.
 set -euo pipefail
 shopt -s inherit_errexit
-accounts=$1 seam=${SEAM:-bin/seam} port=${PORT:-7000}
-shift
-flags=("$@") pids=() seed=$((RANDOM + 1))
-data=$(mktemp -d "${DATA:-${TMPDIR:-/tmp}}/salvage-time.XXXXXX")
-files=$(mktemp -d "${FILES:-/dev/shm}/salvage-time.XXXXXX")
-counters=$(mktemp -d /dev/shm/salvage-time.XXXXXX)
-export SEAM_INSECURE=1 SEAM_ENDPOINTS TIMEFORMAT=%1R
-
-# destroy NODE... kills nodes, and deletes their folders.
-destroy() {
-	for i; do
-		kill -9 "${pids[i]}" || true
-		wait "${pids[i]}" || true
-		unset "pids[i]"
-		rm -rf "${data:?}/$i"
-	done 2>/dev/null
-}
-
-cleanup() {
-	(($? == 0)) || tail -n 5 "$data"/*.log >&2
-	destroy "${!pids[@]}"
-	rm -rf "$data" "$files" "$counters"
-}
-trap cleanup EXIT
-
-# found NODE... starts a cluster, and aims the commands at it.
-found() {
-	SEAM_ENDPOINTS=$(for i; do echo "127.0.0.1:$((port + 2 * i))"; done | paste -sd,)
-	for i; do
-		"$seam" start --insecure --data "$data/$i" --sync-counter-dir "$counters" --machine "machine$i" --join "$SEAM_ENDPOINTS" \
-			--listen "127.0.0.1:$((port + 2 * i))" --http "127.0.0.1:$((port + 2 * i + 1))" "${flags[@]}" >"$data/$i.log" 2>&1 &
-		pids[i]=$!
-	done
-	for _ in {1..50}; do
-		"$seam" init >"$data/init.log" 2>&1 && return
-		sleep 0.2
-	done
-	false
-}
+accounts=$1 seed=$((RANDOM + 1))
+. "$(dirname "$0")/timed-cluster.sh" "${@:2}"
 
 # contents prints a checksum of all keys, values, timestamps and version counts, and how many bytes that covers.
 # Each core scans one span, and the spans tile the keyspace.
