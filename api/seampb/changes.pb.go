@@ -153,6 +153,8 @@ type Changes struct {
 	More     bool      `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	Next     []byte    `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	Progress *Progress `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The next page is another range's.
+	RangeEnds bool `protobuf:"varint,10,opt,name=range_ends,json=rangeEnds,proto3" json:"range_ends,omitempty"`
 	// How far back the range remembers request IDs. No record is missing that these would have it keep.
 	RequestThreshold int64 `protobuf:"fixed64,6,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	CallThreshold    int64 `protobuf:"fixed64,7,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
@@ -227,6 +229,13 @@ func (x *Changes) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Changes) GetRangeEnds() bool {
+	if x != nil {
+		return x.RangeEnds
+	}
+	return false
+}
+
 func (x *Changes) GetRequestThreshold() int64 {
 	if x != nil {
 		return x.RequestThreshold
@@ -266,13 +275,16 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x11.seam.v1.ProgressR\bprogress\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xd0\x02\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xef\x02\n" +
 	"\aChanges\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12-\n" +
-	"\bprogress\x18\x05 \x01(\v2\x11.seam.v1.ProgressR\bprogress\x12+\n" +
+	"\bprogress\x18\x05 \x01(\v2\x11.seam.v1.ProgressR\bprogress\x12\x1d\n" +
+	"\n" +
+	"range_ends\x18\n" +
+	" \x01(\bR\trangeEnds\x12+\n" +
 	"\x11request_threshold\x18\x06 \x01(\x10R\x10requestThreshold\x12%\n" +
 	"\x0ecall_threshold\x18\a \x01(\x10R\rcallThreshold\x12'\n" +
 	"\x0fdated_threshold\x18\b \x01(\x10R\x0edatedThreshold\x12\x14\n" +

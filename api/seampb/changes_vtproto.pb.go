@@ -68,6 +68,7 @@ func (m *Changes) CloneVT() *Changes {
 	r := new(Changes)
 	r.More = m.More
 	r.Progress = m.Progress.CloneVT()
+	r.RangeEnds = m.RangeEnds
 	r.RequestThreshold = m.RequestThreshold
 	r.CallThreshold = m.CallThreshold
 	r.DatedThreshold = m.DatedThreshold
@@ -208,6 +209,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		return false
 	}
 	if this.Doubt != that.Doubt {
+		return false
+	}
+	if this.RangeEnds != that.RangeEnds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -354,6 +358,16 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RangeEnds {
+		i--
+		if m.RangeEnds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Doubt != 0 {
 		i -= 8
@@ -510,6 +524,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.Doubt != 0 {
 		n += 9
+	}
+	if m.RangeEnds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -954,6 +971,26 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Doubt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeEnds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RangeEnds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1409,6 +1446,26 @@ func (m *Changes) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Doubt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeEnds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RangeEnds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

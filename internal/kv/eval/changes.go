@@ -26,13 +26,13 @@ func PeriodOf(read *seampb.Read) mvcc.Period {
 }
 
 // Changes answers a read of CHANGES with one page. The view is from mvcc.Engine.PinChanges.
-func Changes(v *mvcc.View, recall Recall, read *seampb.Read, out *seampb.Response) error {
+func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, out *seampb.Response) error {
 	p := changesPage{period: PeriodOf(read), room: roomFor(read), Changes: &seampb.Changes{
 		RequestThreshold: recall.RequestThreshold, CallThreshold: recall.CallThreshold, DatedThreshold: recall.DatedThreshold, Doubt: recall.Doubt,
 	}}
 	next, progress, err := v.Changes(p.period, read.Changes.Progress, read.Changes.Records, &p)
 	if p.More = progress != nil || keys.CompareEnds(next, read.End) < 0; p.More {
-		p.Next, p.Progress = bytes.Clone(next), progress
+		p.Next, p.Progress, p.RangeEnds = bytes.Clone(next), progress, progress == nil && bytes.Equal(next, bounds.End)
 	}
 	out.Changes = p.Changes
 	return cmp.Or(err, p.err)

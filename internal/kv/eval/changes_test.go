@@ -17,7 +17,7 @@ func (r *replica) changes(t *testing.T, since, through int64) *seampb.Changes {
 	check(t, err)
 	defer v.Close()
 	var out seampb.Response
-	check(t, Changes(v, r.Recall(), read, &out))
+	check(t, Changes(v, r.bounds, r.Recall(), read, &out))
 	return out.Changes
 }
 

@@ -27,8 +27,10 @@ import (
 
 const (
 	tasksPerNode = 2
-	// Changes are few, so a task takes those of many ranges, wherever they are. That makes few files.
+	// A task takes many ranges, so that there are few files. Changes are few enough to be read from other nodes.
 	rangesPerTask, leastTasks = 256, 16
+	// A full backup's tasks are smaller, so that they end together.
+	fullTasksPerNode = 16
 	// nodesPerTask are asked in turn, before the round fails.
 	nodesPerTask = 3
 	// taskWithin ends the wait for all of them.
@@ -90,12 +92,12 @@ func (r *round) run(ctx context.Context) (err error) {
 	if err := r.cfg.Cluster.ReadBounds(ctx, r.name.Timestamp); err != nil {
 		return err
 	}
-	nodes := len(r.cfg.Nodes())
+	nodes := max(len(r.cfg.Nodes()), 1)
 	tasks := r.divide(backup.Gaps(copied), nodes)
-	r.add(copied, len(copied), len(copied)+len(tasks))
+	r.add(copied, 0, len(tasks))
 	rand.Shuffle(len(tasks), func(i, j int) { tasks[i], tasks[j] = tasks[j], tasks[i] }) // neighbors share their nodes
 	g, tasksCtx := errgroup.WithContext(ctx)
-	g.SetLimit(tasksPerNode * max(nodes, 1))
+	g.SetLimit(tasksPerNode * nodes)
 	for _, task := range tasks {
 		g.Go(func() error { return r.copy(tasksCtx, task) })
 	}
@@ -118,21 +120,35 @@ func (r *round) checkPlace(ctx context.Context) error {
 	return err
 }
 
-// divide cuts spans at the bounds of ranges, as far as the node has heard of them.
+// divide cuts spans at the bounds of ranges, as far as the node has heard of them. A full backup's task has ranges of one copyset.
 func (r *round) divide(spans []keys.Span, nodes int) (tasks []keys.Span) {
+	wanted := min(nodes, leastTasks)
+	if r.name.Full() {
+		wanted = nodes * fullTasksPerNode
+	}
 	for _, span := range spans {
-		routes, each := r.cfg.Directory.Span(span, 0), 1
-		if !r.name.Full() {
-			each = min(1+len(routes)/max(min(nodes, leastTasks), 1), rangesPerTask)
-		}
-		for i := each; i < len(routes); i += each {
-			if cut := routes[i].Range.Start; span.Contains(cut) && !bytes.Equal(cut, span.Start) {
-				tasks, span.Start = append(tasks, keys.Span{Start: span.Start, End: cut}), cut
+		routes := r.cfg.Directory.Span(span, 0)
+		each, first := min(1+len(routes)/wanted, rangesPerTask), 0
+		for i, route := range routes {
+			due := i-first >= each || r.name.Full() && !slices.Equal(storesOf(route), storesOf(routes[first]))
+			if cut := route.Range.Start; due && span.Contains(cut) && !bytes.Equal(cut, span.Start) {
+				tasks, span.Start, first = append(tasks, keys.Span{Start: span.Start, End: cut}), cut, i
 			}
 		}
 		tasks = append(tasks, span)
 	}
 	return tasks
+}
+
+// storesOf returns a range's voters, in order.
+func storesOf(route *seampb.Route) (stores []uint64) {
+	for _, m := range route.GetRange().GetMembers() {
+		if !m.Learner {
+			stores = append(stores, m.Store)
+		}
+	}
+	slices.Sort(stores)
+	return stores
 }
 
 // copy has a span written, one file after another.
@@ -193,7 +209,7 @@ func (r *round) ask(ctx context.Context, addr string, req *CopyRequest) (resp *C
 
 // choose prefers a node that is live and has not been asked, then one with a replica of a key, and then the least busy.
 func (r *round) choose(key []byte, asked map[string]bool) string {
-	members := r.cfg.Directory.Lookup(key).GetRange().GetMembers()
+	holders := storesOf(r.cfg.Directory.Lookup(key))
 	nodes := append(r.cfg.Nodes(), &seampb.Address{Addr: r.cfg.Addr})
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	r.mu.Lock()
@@ -203,7 +219,7 @@ func (r *round) choose(key []byte, asked map[string]bool) string {
 		switch {
 		case asked[n.Addr] || !n.Live:
 			return doubtful + r.busy[n.Addr]
-		case !slices.ContainsFunc(members, func(m *seampb.Member) bool { return m.Store == n.Store && !m.Learner }):
+		case !slices.Contains(holders, n.Store):
 			return far + r.busy[n.Addr]
 		}
 		return r.busy[n.Addr]

@@ -54,7 +54,7 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 		MaxBytes: pageBytes, Changes: &seampb.ChangesQuery{Since: c.Name.Since, Records: true},
 	}
 	var open *Span
-	for enough := false; read != nil; {
+	for enough, newRange := false, false; read != nil; {
 		atKey := read.Changes.Progress == nil
 		if enough && atKey {
 			open.End = read.Key
@@ -65,7 +65,8 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 			return nil, err
 		}
 		s := &Span{Start: read.Key, End: span.End, Since: c.Name.Since, Timestamp: c.Name.Timestamp, DatedThreshold: page.DatedThreshold, Doubt: page.Doubt}
-		if open == nil || atKey && !s.doubtsAs(open) { // or a restore would spread the doubt
+		// A restore makes a range of each span of a full backup. It must not spread a doubt.
+		if open == nil || newRange && c.Name.Full() || atKey && !s.doubtsAs(open) {
 			if open != nil {
 				open.End = s.Start
 			}
@@ -77,7 +78,7 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 		if err := w.putPage(page); err != nil {
 			return nil, err
 		}
-		enough, read = c.Enough(page) || enough, read.NextPage(page)
+		enough, newRange, read = c.Enough(page) || enough, page.RangeEnds, read.NextPage(page)
 	}
 	return spans, nil
 }

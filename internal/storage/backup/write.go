@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -29,31 +30,40 @@ const (
 
 // Writer takes the spans of one file. It keeps nothing that it is given. After an error it does nothing but return that.
 type Writer struct {
-	ctx        context.Context
-	file       string
-	out        io.Writer
-	compressor *zstd.Encoder
-	err        error
+	ctx  context.Context
+	file string
+	out  io.Writer
+	err  error
 
-	index             Index
-	check             checker
-	offset            uint64
-	plain, compressed []byte
+	index  Index
+	check  checker
+	offset uint64
+	*workspace
 	// These are the least and the greatest key in plain.
 	first, last []byte
 }
+
+// A workspace is megabytes, and a backup that follows writes a file every few seconds.
+type workspace struct {
+	compressor        *zstd.Encoder
+	plain, compressed []byte
+}
+
+var workspaces = sync.Pool{New: func() any {
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), // only a bad option fails
+		zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20))
+	return &workspace{compressor: compressor}
+}}
 
 // WriteFile creates a data file with the spans that fill gives it, and returns them as a manifest needs them.
 func WriteFile(ctx context.Context, b Bucket, name string, fill func(*Writer) error) ([]*Span, error) {
 	if !plainName(name) {
 		return nil, fmt.Errorf("%q is no name for a backup's file", name)
 	}
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
-	if err != nil {
-		return nil, err
-	}
-	w := &Writer{ctx: ctx, file: name, compressor: compressor}
-	err = b.Create(ctx, name, func(out io.Writer) error {
+	w := &Writer{ctx: ctx, file: name, workspace: workspaces.Get().(*workspace)}
+	defer workspaces.Put(w.workspace)
+	w.plain = w.plain[:0]
+	err := b.Create(ctx, name, func(out io.Writer) error {
 		w.out = out
 		if err := fill(w); err != nil {
 			return err

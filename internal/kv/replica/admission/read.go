@@ -208,7 +208,7 @@ func (g *Reading) Finish() error {
 	}
 	defer g.pinned.Close()
 	if read := g.Call.Request.Read; read.Shape == seampb.Read_CHANGES {
-		return eval.Changes(g.pinned, g.View.Recall, read, g.Response)
+		return eval.Changes(g.pinned, g.View.Span, g.View.Recall, read, g.Response)
 	}
 	return eval.Scan(g.pinned, g.View.Span, g.Response.Timestamp, g.Call.Request.Read, g.Response)
 }
