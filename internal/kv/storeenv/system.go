@@ -35,7 +35,7 @@ func (e *Env) SystemStale() bool {
 // MayBePinned reports whether a read that is older than history.keep must be served all the same.
 func (e *Env) MayBePinned(at int64) bool {
 	c := e.System.Copy.Load()
-	return c != nil && c.Spares(at, c.Fresh(e.Peers.Time()))
+	return c != nil && c.Spares(at, c.Fresh(e.Peers.Time())) && at >= e.Peers.Ago(system.Unpinnable)
 }
 
 // Policies returns those that the store last heard of.
