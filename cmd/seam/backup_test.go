@@ -2,15 +2,24 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
+	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 type backupResult struct {
@@ -190,6 +199,59 @@ func TestFollowingOutlastsItsCommandAndItsOwner(t *testing.T) {
 	s.prints("after the kill\n", "get", "a")
 }
 
+// Each node has another folder at this path.
+func TestBackupRefusesAFolderThatTheNodesDoNotShare(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /proc")
+	}
+	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	_, s := startCluster(t, local.Config{Nodes: 3, Prepare: func(n *local.Node, cmd *exec.Cmd) { cmd.Dir = dirs[n.Index] }})
+	s.importJournal(100)
+	split := []string{"range", "split"}
+	for i := range 40 {
+		split = append(split, fmt.Sprintf("journal/%05d", 2*i+1))
+	}
+	s.ok(split...)
+	if _, stderr, code := s.run("backup", "--to", "/proc/self/cwd/backup"); code != 1 || !strings.Contains(stderr, "do not share the place") {
+		t.Errorf("exit %d: %s", code, stderr)
+	}
+	eventually(t, "status said so", func() bool { return strings.Contains(s.ok("status"), "BACKUP FAILING") })
+	for _, dir := range dirs {
+		if found, _ := filepath.Glob(filepath.Join(dir, "backup", "manifest-*")); len(found) > 0 {
+			t.Error("it wrote", found)
+		}
+	}
+}
+
+// unloadable is a restore that is interrupted before its first load.
+type unloadable struct{ *backup.Image }
+
+func (unloadable) Load(context.Context, keys.Span) error { return io.ErrClosedPipe }
+
+func TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn(t *testing.T) {
+	t.Parallel()
+	_, old := startCluster(t, local.Config{Nodes: 1})
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	old.ok("put", "a", "first")
+	old.backup(dir)
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	image, err := backup.Find(t.Context(), bucket, 0)
+	must(t, err)
+	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	must(t, err)
+	defer db.Close()
+	if _, err := restore.Run(t.Context(), restore.Config{Manifest: image.Outline(), Send: db.AskLeader, Files: unloadable{image}}); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatal(err)
+	}
+	old.ok("put", "a", "second")
+	s.fails(1, "another backup", "restore", "--from", dir, "--at", old.backup(dir).Timestamp)
+	s.restore(dir)
+	s.prints("first\n", "get", "a")
+}
+
 func TestExportAndImportKeepEveryByte(t *testing.T) {
 	t.Parallel()
 	_, s := startCluster(t, local.Config{Nodes: 1})
@@ -204,7 +266,9 @@ func TestExportAndImportKeepEveryByte(t *testing.T) {
 		return all
 	}
 	before, exported, file := values(), s.ok("export", "", ""), filepath.Join(t.TempDir(), "all.jsonl")
-	s.ok("del-range", "a", "w")
+	at := fmt.Sprint(decode[item](s, "timestamp", "put", "w", "later").Timestamp)
+	s.ok("del-range", "a", "x")
+	s.prints(exported, "export", "", "w", "--at", at)
 	must(t, os.WriteFile(file, []byte(exported+"\n{\"key\":\"x\"}\n"), 0o600))
 	s.fails(2, `line 5005: it has no "value"; nothing was written`, "import", file)
 	s.prints("0\n", "scan", "", "", "--count")

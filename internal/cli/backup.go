@@ -172,7 +172,7 @@ func (w *backupWatch) until(ctx context.Context, done func(*seampb.BackupJob) bo
 		case done(j):
 			return j, nil
 		case j.Failed:
-			return nil, fmt.Errorf("cannot back up to %s: %s; run the command again to go on", w.to, j.Error)
+			return nil, fmt.Errorf(`cannot back up to %s: %s; run the command again to go on, or "seam backup stop" to drop its pin`, w.to, j.Error)
 		default:
 			answered = time.Now()
 			w.show(j)

@@ -68,7 +68,9 @@ is written up to its first bad row.`,
 			defer file.Close()
 			in = file
 		}
-		if err := checkRows(in, escaped); err != nil {
+		if err := checkRows(ctx, in, escaped); ctx.Err() != nil {
+			return errors.New("nothing was written")
+		} else if err != nil {
 			return invalid(fmt.Errorf("%s: %w; nothing was written", in.Name(), err))
 		} else if err := connect(ctx, c); err != nil {
 			return err
@@ -87,12 +89,12 @@ is written up to its first bad row.`,
 }
 
 // checkRows reads a file through and goes back, unless it is a pipe or a terminal.
-func checkRows(in *os.File, escaped bool) error {
+func checkRows(ctx context.Context, in *os.File, escaped bool) error {
 	start, err := in.Seek(0, io.SeekCurrent)
 	if err != nil || isTerminal(in) {
 		return nil
 	}
-	if err := rows.Read(in, escaped, func(_, _ []byte) error { return nil }); err != nil {
+	if err := rows.Read(in, escaped, func(_, _ []byte) error { return ctx.Err() }); err != nil {
 		return err
 	}
 	_, err = in.Seek(start, io.SeekStart)

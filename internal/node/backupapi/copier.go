@@ -26,17 +26,17 @@ const (
 	recentPeriod = time.Minute
 )
 
-// A tempo says how long a node works on one file, and how long it has before another is asked too.
+// A tempo says how long a node works on one file, how long it has before another is asked too, and how long the owner has before it gives way.
 type tempo struct {
-	paced        bool
-	slice, hedge time.Duration
+	paced               bool
+	slice, hedge, stall time.Duration
 }
 
 func tempoOf(n backup.Name) tempo {
 	if !n.Full() && n.Timestamp-n.Since <= int64(recentPeriod) {
-		return tempo{slice: 500 * time.Millisecond, hedge: 1500 * time.Millisecond}
+		return tempo{slice: 500 * time.Millisecond, hedge: 1500 * time.Millisecond, stall: 30 * time.Second}
 	}
-	return tempo{paced: true, slice: 2 * time.Second, hedge: 10 * time.Second}
+	return tempo{paced: true, slice: 2 * time.Second, hedge: 10 * time.Second, stall: 5 * time.Minute}
 }
 
 // Copy writes some of a backup's keys, from this node's replicas where it has them.
@@ -60,7 +60,7 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 		}
 		copied += size
 		return copied >= fileBytes || time.Since(began) >= tempo.slice
-	}}.To(ctx, bucket, keys.Span{Start: req.Start, End: req.End}, rand.Text()[:16])
+	}}.To(client.AsAdmin(ctx), bucket, keys.Span{Start: req.Start, End: req.End}, rand.Text()[:16])
 	return &CopyResponse{Spans: spans}, classify(err)
 }
 

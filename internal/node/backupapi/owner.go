@@ -23,7 +23,7 @@ const (
 	maxError   = 300
 )
 
-var errDeposed = errors.New("the job has another owner, or has ended")
+var errDeposed = errors.New("the job has ended, or needs another owner")
 
 // An owner runs the rounds that its job's record names, and writes what becomes of them there.
 type owner struct {
@@ -64,7 +64,7 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 	}
 	beat, reports := rand.Uint64(), map[backup.Name]report{}
 	for name, r := range o.rounds {
-		reports[name] = r.report()
+		reports[name] = r.report(time.Now())
 	}
 	err = o.cfg.System.Update(ctx, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		now, sure := st.Time()
@@ -93,7 +93,9 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		return nil, err
 	}
 	for name, rep := range reports {
-		if rep.ended {
+		if errors.Is(rep.err, errStalled) { // another node may reach the place
+			return nil, errDeposed
+		} else if rep.ended {
 			delete(o.rounds, name)
 		}
 	}
@@ -126,7 +128,7 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 
 func (o *owner) start(ctx context.Context, name backup.Name, parent string) *round {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round{Service: o.Service, to: o.to, name: name, parent: parent, audit: &o.audit, cancel: cancel, busy: map[string]int{}}
+	r := &round{Service: o.Service, to: o.to, name: name, parent: parent, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{}}
 	go func() { // nothing waits for it, as its place may hang
 		defer cancel()
 		err := classify(r.run(ctx))

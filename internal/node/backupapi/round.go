@@ -33,8 +33,6 @@ const (
 	fullTasksPerNode = 16
 	// nodesPerTask are asked in turn, before the round fails.
 	nodesPerTask = 3
-	// taskWithin ends the wait for all of them.
-	taskWithin = 5 * time.Minute
 )
 
 // A round writes one manifest. The files in the place are its checkpoint.
@@ -50,13 +48,21 @@ type round struct {
 	mu    sync.Mutex
 	state report
 	spans []*backup.Span
+	// movedAt is when it began, or last had a file.
+	movedAt time.Time
 	// busy counts the calls that each node has yet to answer.
 	busy map[string]int
 }
 
-func (r *round) report() report {
+// errStalled ends a round whose place hangs, which no context can interrupt.
+var errStalled = status.Error(codes.Unavailable, "it has written nothing for too long: the place or some range does not answer")
+
+func (r *round) report(now time.Time) report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.state.ended && now.Sub(r.movedAt) > tempoOf(r.name).stall {
+		return report{ended: true, err: errStalled}
+	}
 	return r.state
 }
 
@@ -70,6 +76,7 @@ func (r *round) add(spans []*backup.Span, done, total int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.spans, r.state.done, r.state.total = append(r.spans, spans...), r.state.done+uint32(done), r.state.total+uint32(total)
+	r.movedAt = time.Now()
 	for _, s := range spans {
 		r.state.bytes += s.PlainBytes()
 	}
@@ -168,8 +175,6 @@ func (r *round) copy(ctx context.Context, span keys.Span) error {
 }
 
 func (r *round) copySome(ctx context.Context, span keys.Span) ([]*backup.Span, error) {
-	ctx, cancel := context.WithTimeout(ctx, taskWithin)
-	defer cancel()
 	req := &CopyRequest{Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End}
 	asked, writers := map[string]bool{}, sync.Map{}
 	resp, failures := hedge.First(ctx, nodesPerTask, tempoOf(r.name).hedge, func(ctx context.Context, _ int) (*CopyResponse, error) {

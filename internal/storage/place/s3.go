@@ -14,6 +14,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,6 +26,8 @@ const (
 	awsEndpoint = "https://s3.amazonaws.com"
 	// s3Attempts is few, since whoever asks tries again too, and on other nodes.
 	s3Attempts = 4
+	// s3Within ends a transfer that has stalled.
+	s3Within = 3 * time.Minute
 )
 
 // s3Address is s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
@@ -118,6 +121,8 @@ func (b *s3Bucket) Create(ctx context.Context, name string, write func(io.Writer
 	if err := write(&data); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, s3Within)
+	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
 	_, err := b.client.Client.PutObject(ctx, b.bucket, b.key(name), bytes.NewReader(data.Bytes()), int64(data.Len()), options)
@@ -128,6 +133,8 @@ func (b *s3Bucket) ReadAt(ctx context.Context, name string, p []byte, offset int
 	if len(p) == 0 {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, s3Within)
+	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(p))-1); err != nil {
 		return err
