@@ -11,7 +11,7 @@ Only the chosen designs were built. The other options below were argued, not mea
 | --- | --- | --- |
 | The manifest has a SHA-256 for each chunk of 2 MiB. | A chunk is checked before any of it is loaded, on whichever node reads it. It is also the unit of retry and of progress. | One sum for a file. That is known only at the end, when wrong data is in the log, and a rerun would take it for a repeat. |
 | zstd at its fastest level. | The ledger's 228 MiB became 144 MiB. Pebble already brings the library. | |
-| Pebble's `vfs` for folders, behind a small interface. A file is synced, and then linked to its name. | A link never replaces a file. The same code runs in memory, and under a simulated power cut. | A library for folders and S3 alike, which would bring a cloud SDK before anything uses one. `s3://` gets an error, and needs one more `Bucket`. |
+| Pebble's `vfs` for folders, behind a small interface. A file is synced, and then linked to its name. | A link never replaces a file. The same code runs in memory, and under a simulated power cut. | A library for folders and S3 alike, which would bring a cloud SDK before anything uses one. `s3://` came later, as [one more `Bucket`](backups.md#s3). |
 
 ## Where "closed" is kept
 
@@ -64,7 +64,7 @@ The commits do not differ by more than the runs do.
 
 The newer one then ran once with 60,000,000 accounts and 79 GiB of free disk. Loading and checking took 341 s. The salvage took 47.4 s, and wrote 8.3 GiB.
 The run had been given 485 s in all, which was too little: it was stopped less than 97 s into the restore, so its files were never verified.
-At the small runs' rate the restore would take 160 to 240 s. That is only an estimate, and compactions cost more in a larger store. Allow the script 20 minutes or more at this size.
+At the small runs' rate the restore would take 160 to 240 s. That is only an estimate, and compactions cost more in a larger store. Allow the script 20 minutes or more at this size. [A later run](backups.md#sixty-million-accounts) restored as many in 269 s.
 
 The script's two checksums now scan one span on each core. What that gains by itself was not measured.
 
