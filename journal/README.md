@@ -57,6 +57,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [version-layout](version-layout.md) | How are versions stored, and found? |
 | [engine-tuning](engine-tuning.md) | Where did Pebble stall? |
 | [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
+| [request-path](request-path.md) | Who owns a request's memory, so that it makes no garbage? |
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
