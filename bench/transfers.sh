@@ -6,27 +6,31 @@
 #
 # The servers get twelve CPUs from FIRST_CPU on (0), and the driver DRIVER_CPUS (12-19). Their data
 # goes under DATA (../bin/bench), which must be on a real disk with 8 GB free. SEAM and POSTGRES_DRIVER name
-# programs to use in place of building them. PostgreSQL is Debian's package "postgresql".
+# programs to use in place of building them. NODES (3) and CORES (4) change Seam's cluster, and FAULT=KILL or STOP
+# sends that signal to its busiest node, half way through. PostgreSQL is Debian's package "postgresql".
 set -euo pipefail
 cd "$(dirname "$0")"
 system=$1 rates=$2 first=${FIRST_CPU:-0} seconds=${SECONDS_EACH:-20} pids=() as=()
+nodes=${NODES:-3} cores=${CORES:-4} port=${PORT:-9100}
 shift 2
 mkdir -p "${DATA:=../bin/bench}"
 dir=$(mktemp -d "$(realpath "$DATA")/transfers-XXXX")
-cpus() { echo "$((first + 4 * $1 - 4))-$((first + 4 * $1 - 1))"; }
+cpus() { echo "$((first + cores * ($1 - 1)))-$((first + cores * $1 - 1))"; }
 
 stop() {
-	((${#pids[@]} == 0)) || kill -QUIT "${pids[@]}"
+	((${#pids[@]} == 0)) || kill -QUIT "${pids[@]}" 2>/dev/null || true
+	((${#pids[@]} == 0)) || kill -CONT "${pids[@]}" 2>/dev/null || true
 	wait
 	pids=()
-	rm -rf "$dir"/[123]
+	rm -rf "$dir"/[0-9]*
 }
 trap 'stop; rm -rf "$dir"' EXIT
 
 start_seam() {
-	export SEAM_ENDPOINTS=127.0.0.1:9111,127.0.0.1:9112,127.0.0.1:9113 SEAM_INSECURE=1
-	for i in 1 2 3; do
-		taskset -c "$(cpus $i)" "$SEAM" start --insecure --data "$dir/$i" --listen "127.0.0.1:911$i" --http "127.0.0.1:912$i" \
+	SEAM_ENDPOINTS=$(seq -s, -f '127.0.0.1:%g' $((port + 1)) $((port + nodes)))
+	export SEAM_ENDPOINTS SEAM_INSECURE=1
+	for i in $(seq "$nodes"); do
+		taskset -c "$(cpus $i)" "$SEAM" start --insecure --data "$dir/$i" --listen "127.0.0.1:$((port + i))" --http "127.0.0.1:$((port + 50 + i))" \
 			--join "$SEAM_ENDPOINTS" --machine "m$i" --set range.merge-after=1h 2>"$dir/$i.log" &
 		pids+=($!)
 	done
@@ -79,6 +83,9 @@ ticks() {
 		sed 's/.*) //' | awk '{ sum += $12 + $13 } END { print sum }'
 }
 
+# busiest is the server that has used the most CPU time, which is the coordinator.
+busiest() { for pid in "${pids[@]}"; do sed 's/.*) //' "/proc/$pid/stat" | awk -v pid="$pid" '{ print $12 + $13, pid }'; done | sort -n | tail -1 | cut -d' ' -f2; }
+
 case $system in
 seam)
 	[[ ${SEAM:-} ]] || go -C .. build -buildvcs=false -o "${SEAM:=$dir/seam}" ./cmd/seam
@@ -97,14 +104,15 @@ for rate in ${rates//,/ }; do
 	spent=0
 	while read -r line; do
 		if [[ $line == running* ]] && ((spent == 0)); then
+			[[ -z ${FAULT:-} ]] || { sleep $((seconds / 2)) && kill -"$FAULT" "$(busiest)"; } &
 			before=$(ticks) && sleep "$seconds" && spent=$(($(ticks) - before))
 		fi
 		last=$line
 	done < <(taskset -c "${DRIVER_CPUS:-12-19}" "${driver[@]}" --accounts 1000000 --duration "${seconds}s" --rate "$rate" "$@" 2>&1 >"$dir/report")
 	field() { grep -o "\"$1\":[0-9.e+]*" "$dir/report" | head -1 | cut -d: -f2; }
 	[[ $(field wrong_answers) == 0 && $(field audits) != 0 ]] || { echo "$system at $rate is VOID: ${last:-}" >&2 && exit 1; }
-	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
-		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field declined)" "$(field errors)" \
+	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms max=%.0fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
+		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field max_ms)" "$(field declined)" "$(field errors)" \
 		"$(awk "BEGIN { print $spent * 1e4 / $seconds / $(field ops_per_s) }")"
 	[[ $system != seam ]] || stop # PostgreSQL's driver drops the last run's data itself
 done

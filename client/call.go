@@ -11,7 +11,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/clientlogic/retry"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 // A call is one request, through all its attempts.
@@ -48,7 +47,7 @@ type callState struct {
 	// step takes the place of done for a transaction, or for a step of one.
 	step func(*seampb.Response, error)
 	// heard has the incarnations that the step names, if it names any.
-	heard txn.Heard
+	heard map[uint64]uint64
 	resp  *seampb.Response
 	err   error
 	// isOp is set if the caller takes result in place of resp.
@@ -84,8 +83,9 @@ type callState struct {
 	detour   bool     // the attempt went past a shunned leader, to ask if it still leads
 	scout    bool     // others wait in route's stall for this attempt's result
 
-	// doubtedClock is set once a transaction has been called too old.
-	doubtedClock bool
+	// coordinator is where a transaction was last sent. forwarded is set if it is another client's, and redated once it has been called too old.
+	coordinator        *node
+	forwarded, redated bool
 
 	fallback fallback // if the attempt may be hedged
 	original place    // if the call is a hedge
@@ -135,7 +135,7 @@ var errTooManyPending = fmt.Errorf("%w: too many requests are pending in this cl
 
 // admit counts the call as pending. It returns false if the call has ended, or has another owner.
 func (k *call) admit() bool {
-	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) {
+	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil { // transactions that queue must leave room for their steps
 		k.finish(nil, errTooManyPending)
 		return false
 	}
@@ -147,7 +147,7 @@ func (k *call) admit() bool {
 }
 
 func (k *call) start() {
-	if actor := k.c.config.Actor; actor != nil && k.req.Write.DeletesSpan() {
+	if actor := k.c.config.Actor; actor != nil && !k.forwarded && k.req.DeletesSpan() {
 		k.req.Actor = actor(k.ctx)
 	}
 	if k.admit() {
@@ -220,12 +220,12 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	if read := k.req.Read; resp != nil && read != nil && read.Mode != seampb.Read_AT && !read.IfUnchanged && read.Fix == nil {
 		resp.Timestamp = seampb.NotProvisional(resp.Timestamp) // the range chose it, and may have been left at one
 	}
-	k.c.clock.reach(max(resp.GetTimestamp(), resp.GetTxn().GetOutcome().GetTimestamp()))
+	k.c.clock.reach(resp.GetTimestamp())
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {
 		k.c.routes.Learn(resp.GetReplica().GetRoute())
 		if incarnation := resp.GetIncarnation(); incarnation != 0 {
-			k.c.nodes.hear(txn.Heard{k.store: incarnation}) // even if another store has taken its address, as a route may never say
+			k.c.nodes.hear(map[uint64]uint64{k.store: incarnation}) // even if another store has taken its address, as a route may never say
 		}
 		k.recycle()
 		step(resp, err)
@@ -354,7 +354,7 @@ func (k *call) Context() context.Context { return k.ctx }
 // Respond takes the local node's answer. It runs inside the store, so a retry
 // must leave this goroutine. A batch's call ends on it, or answers that nothing counts could pile up.
 func (k *call) Respond(resp *seampb.Response) {
-	if resp.Error != nil || k.done != nil && k.batch == nil || k.step != nil {
+	if resp.Error != nil || k.done != nil && k.batch == nil {
 		go k.answered(resp)
 		return
 	}

@@ -24,13 +24,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/net/socket"
 )
@@ -81,7 +79,7 @@ type Config struct {
 	// It is off by default, so that a request has all of its time. Set it if a caller would rather hear of overload
 	// early; a node's own client has 2 s. No gain was measured, and no journal entry discusses it.
 	OverloadTimeout time.Duration
-	// MaxPending bounds the unfinished requests, and likewise the transactions; any more fail at once with
+	// MaxPending bounds the unfinished requests; any more fail at once with
 	// ErrOverloaded. The default is 262,144.
 	MaxPending int
 	// Dial, if set, opens the connection to a node, as through a proxy.
@@ -91,8 +89,6 @@ type Config struct {
 	// Detour is for such a client too. It returns a way to a node that cannot be
 	// reached directly, or nil.
 	Detour func(addr string) Dialer
-	// Coordinates is too. It sends the steps of its transactions itself, which takes a node's certificate.
-	Coordinates bool
 	// Share is too. It says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
 	Share func(context.Context) uint16
 	// Limited is too. It says whether that caller may not write every key, so that other nodes ration its scans.
@@ -156,20 +152,15 @@ type Client struct {
 	overloaded turns
 	relays     relays
 	marks      markRounds
+	candidates candidates
 	gathering  gathering
 
-	homes       txn.Homes
-	coordinator *txn.Coordinator
-	// coordinators has those of limited callers, by their shares.
-	coordinators sync.Map
-
 	// These change all the time, so they keep off the cache lines of the rest.
-	_           [64]byte
-	clock       clock
-	_           [64]byte
-	pending     atomic.Int64
-	transacting atomic.Int64 // counted apart, or those that queue would leave no room for the steps of the rest
-	_           [64]byte
+	_       [64]byte
+	clock   clock
+	_       [64]byte
+	pending atomic.Int64
+	_       [64]byte
 }
 
 // New returns a client. It connects on first use; see [Client.Connect]. Until it is
@@ -198,7 +189,6 @@ func New(config Config) (*Client, error) {
 		c.cluster.Store(&config.Cluster)
 	}
 	c.nodes.init(c)
-	c.coordinator = txn.New(txnCluster{c})
 	if config.Local == nil {
 		go c.refresh()
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -15,6 +14,9 @@ var (
 	// ErrNotCounter means that the key holds something other than a decimal number.
 	ErrNotCounter = fmt.Errorf("%w: the value is not a counter", ErrInvalid)
 )
+
+// ErrAbsent means that an add with [MustExist] found no value. It is also an ErrConditionFailed.
+var ErrAbsent = fmt.Errorf("%w: the key does not exist", ErrConditionFailed)
 
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] would read more than can be kept for its
@@ -32,10 +34,10 @@ type LegError struct {
 	// Leg is the leg's number, and Key its key or the start of its span.
 	Leg int
 	Key []byte
-	// Err is ErrConditionFailed, ErrBelowFloor, ErrOverflow or ErrNotCounter. Only after
+	// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow or ErrNotCounter. Only after
 	// the first have the legs of [Txn.Else] happened.
 	Err error
-	// Total is the counter as it stands, with ErrBelowFloor and ErrOverflow.
+	// Total is the counter as the leg found it, with ErrBelowFloor and ErrOverflow.
 	Total int64
 }
 
@@ -90,7 +92,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 	case txn.err != nil:
 		done(TxnResult{}, txn.err)
 		return
-	case o.hasFloor || o.wantPrevious || len(o.conditions) > 0:
+	case o.hasFloor || o.mustExist || o.wantPrevious || len(o.conditions) > 0:
 		done(TxnResult{}, invalid("Commit takes only a request ID: other options belong to a leg"))
 		return
 	}
@@ -119,6 +121,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 
 var declines = map[seampb.Decline_Reason]error{
 	seampb.Decline_BELOW_FLOOR:   ErrBelowFloor,
+	seampb.Decline_ABSENT:        ErrAbsent,
 	seampb.Decline_OVERFLOW:      ErrOverflow,
 	seampb.Decline_NOT_A_COUNTER: ErrNotCounter,
 }
@@ -135,8 +138,7 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 	if d := answer.Decline; d.GetReason() == seampb.Decline_READS_TOO_LARGE {
 		return r, nil, ErrReadsTooLarge
 	} else if d != nil {
-		i := slices.IndexFunc(steps, func(s *seampb.Step) bool { return s.Kind == seampb.Step_ADD && string(s.Key) == string(d.Key) })
-		return r, nil, &LegError{Leg: legs[i], Key: d.Key, Err: declines[d.Reason], Total: d.Counter}
+		return r, nil, &LegError{Leg: legs[d.Step], Key: d.Key, Err: declines[d.Reason], Total: d.Counter}
 	}
 	if failed := answer.Branch.FailedCheck; !answer.Branch.Succeeded {
 		failure = &LegError{Leg: t.checkLegs[failed], Key: t.checks[failed].Key, Err: ErrConditionFailed}

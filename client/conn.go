@@ -304,25 +304,11 @@ func (cn *conn) read() error {
 	}
 }
 
-// stepGroup is how many steps of transactions one goroutine takes from a batch.
-const stepGroup = 48
-
-// deliver gives calls their responses. The answer to a step sets off the next steps, which is too
-// much work for the one connection that has all the answers of a hot range.
+// deliver gives calls their responses.
 func deliver(calls []*call, responses []*seampb.Response) {
-	first, steps := 0, 0
-	for i, resp := range responses {
-		if resp.Txn.GetOutcome() != nil {
-			steps++
-		}
-		if steps == stepGroup && i+1 < len(responses) {
-			go deliver(slices.Clone(calls[first:i+1]), slices.Clone(responses[first:i+1]))
-			first, steps = i+1, 0
-		}
-	}
-	for i, k := range calls[first:] {
+	for i, k := range calls {
 		if k != nil {
-			k.answered(responses[first+i])
+			k.answered(responses[i])
 		}
 	}
 }

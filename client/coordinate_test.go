@@ -94,3 +94,42 @@ func TestTransfersOutliveTheirCoordinators(t *testing.T) {
 		cluster.WaitHealthy()
 	}
 }
+
+// Each client reaches one node only. Its transfers are passed on from there, and must apply once though answers are lost.
+func TestTransactionsThroughAnyNodeApplyOnce(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
+	root := clientOf(t, cluster.Endpoints()...)
+	for i, key := range []string{"a", "b", "c"} { // so that each node is fit to coordinate
+		check(t, root.Split(ctx, []byte(key)))
+		for root.TransferLeader(ctx, []byte(key), cluster.Node(i).StoreID()) != nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	const each = 50
+	var wg sync.WaitGroup
+	for _, only := range cluster.Endpoints() {
+		var lose atomic.Bool
+		c, err := client.New(client.Config{Endpoints: []string{only}, Timeout: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != only {
+				return nil, errors.New("no route")
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return deafConn{conn, &lose}, err
+		}})
+		check(t, err)
+		defer c.Close()
+		wg.Go(func() {
+			for i := range each {
+				lose.Store(i%20 == 10)
+				if got, err := c.Commit(ctx, client.NewTxn().Transfer([]byte("a"), []byte("c"), 1)); err != nil || got.Replayed {
+					t.Errorf("through %s: %+v, %v", only, got, err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	if got, err := root.Get(ctx, []byte("c")); err != nil || string(got.Value) != strconv.Itoa(3*each) {
+		t.Errorf("%d transfers left %q, %v", 3*each, got.Value, err)
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 const (
@@ -37,7 +36,7 @@ type addressBook struct {
 	c       *Client
 	byStore atomic.Pointer[map[uint64]store] // replaced, never changed
 	// heard also takes a store's own word, for which nobody has vouched. Only transactions use it.
-	heard atomic.Pointer[txn.Heard]
+	heard atomic.Pointer[map[uint64]uint64]
 
 	mu     sync.RWMutex
 	byAddr map[string]*node
@@ -53,7 +52,7 @@ type store struct {
 func (b *addressBook) init(c *Client) {
 	b.c, b.byAddr = c, make(map[string]*node)
 	b.byStore.Store(&map[uint64]store{})
-	b.heard.Store(new(txn.Heard))
+	b.heard.Store(&map[uint64]uint64{})
 	if local := c.config.Local; local != nil {
 		b.at(local.Addr()).local = true
 	}
@@ -100,14 +99,14 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 	for {
 		old := b.byStore.Load()
 		var next map[uint64]store
-		var news txn.Heard
+		var news map[uint64]uint64
 		for _, a := range addresses {
 			if a.GetAddr() == "" {
 				continue
 			}
 			if s := (store{b.wayTo(a), a.Zone, a.Incarnation}); (*old)[a.Store] != s {
 				if next == nil {
-					next, news = maps.Clone(*old), txn.Heard{}
+					next, news = maps.Clone(*old), map[uint64]uint64{}
 				}
 				next[a.Store] = s
 				news[a.Store] = a.Incarnation
@@ -122,9 +121,13 @@ func (b *addressBook) learn(addresses []*seampb.Address) bool {
 	}
 }
 
-func (b *addressBook) hear(news txn.Heard) {
-	for old := b.heard.Load(); !b.heard.CompareAndSwap(old, new(old.With(news))); {
-		old = b.heard.Load()
+func (b *addressBook) hear(news map[uint64]uint64) {
+	for {
+		old := b.heard.Load()
+		next := maps.Clone(*old)
+		if maps.Copy(next, news); b.heard.CompareAndSwap(old, &next) {
+			return
+		}
 	}
 }
 
@@ -223,7 +226,10 @@ func (c *Client) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (
 	if failures != nil {
 		return false, failures[0]
 	}
-	return c.learn(resp), nil
+	if news = c.learn(resp); req.Everyone {
+		c.candidates.learn(&c.nodes, resp.Addresses)
+	}
+	return news, nil
 }
 
 // ForgetRoutes makes the client find every range afresh. It is needed only if the cluster

@@ -74,3 +74,24 @@ func ExampleTxn_Else() {
 	// user 1 is now erin
 	// erin is taken by user 1
 }
+
+// One payer is in two legs, and the statement's entry says what they left.
+func ExampleTxn_PutEntry() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	frank, entry := []byte("balance/frank"), []byte("statement/frank/rent")
+	pay := client.NewTxn().
+		Transfer(frank, []byte("balance/gina"), 70, client.Floor(0)).
+		Add(frank, -1, client.Floor(0), client.MustExist()).Add([]byte("balance/fees"), 1).
+		PutEntry(entry, []client.Field{client.SequenceOf(frank), client.Text(": rent, leaving "), client.BalanceOf(frank)})
+
+	if _, err := c.Add(ctx, frank, 100); err != nil {
+		log.Fatal(err)
+	}
+	if _, err := c.Commit(ctx, pay, client.RequestID(string(entry))); err != nil {
+		log.Fatal(err)
+	}
+	r, err := c.Get(ctx, entry)
+	fmt.Println(string(r.Value), err)
+	// Output: 2: rent, leaving 29 <nil>
+}

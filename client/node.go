@@ -36,6 +36,8 @@ type node struct {
 	shunned atomic.Bool
 	// doubted is set while a new connection waits for a voucher.
 	doubted atomic.Bool
+	// unfitUntil is when it may next be sent a transaction.
+	unfitUntil atomic.Int64 // mono
 	// slow is set while the node says that it is much slower than its peers.
 	slow    atomic.Bool
 	latency latency

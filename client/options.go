@@ -161,6 +161,7 @@ type WriteOption struct {
 	floor        int64
 	hasFloor     bool
 	wantPrevious bool
+	mustExist    bool
 	conditions   []*seampb.Condition
 	eachPiece    func(Piece) error
 	fromStart    bool
@@ -179,7 +180,7 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 		if option.eachPiece != nil {
 			o.eachPiece = option.eachPiece
 		}
-		o.wantPrevious = o.wantPrevious || option.wantPrevious
+		o.wantPrevious, o.mustExist = o.wantPrevious || option.wantPrevious, o.mustExist || option.mustExist
 		o.fromStart, o.toEnd = o.fromStart || option.fromStart, o.toEnd || option.toEnd
 		o.conditions = append(o.conditions, option.conditions...)
 	}
@@ -212,12 +213,17 @@ func Floor(floor int64) WriteOption { return WriteOption{floor: floor, hasFloor:
 // WithPrevious makes a write return the value that the key had before.
 func WithPrevious() WriteOption { return WriteOption{wantPrevious: true} }
 
-// WithTotal makes an add in a [Txn] return the counter's new value. It must then have the
-// key to itself, which costs throughput on a busy one. [Client.Add] always returns it.
+// WithTotal makes an add in a [Txn] return the counter's new value. The add then gets a
+// version of its own, where those of a batch would share one. [Client.Add] always returns it.
 //
-// That is why it is off by default. Use it only where the total is needed. Its cost was worked out, and not
-// measured (journal/transactions.md).
+// That is why it is off by default: a busy counter's history grows with every such add. Use it only where the caller needs
+// the total; [BalanceOf] puts it in a journal entry for less. Its cost was not measured (journal/batched-transactions.md).
 func WithTotal() WriteOption { return WriteOption{wantPrevious: true} }
+
+// MustExist makes an add in a [Txn] fail with [ErrAbsent] if its key has no value. A [Txn.Transfer] applies it to both.
+//
+// It is off by default, so that a counter needs no opening. Use it where a mistyped account must not be created. No cost was measured.
+func MustExist() WriteOption { return WriteOption{mustExist: true} }
 
 // If makes a write to one key fail with [ErrConditionFailed] unless all the
 // conditions hold.

@@ -43,6 +43,8 @@ func (k *call) failed(e *seampb.Error) {
 	switch {
 	case err == errSpill:
 		k.spill()
+	case err == errPassedBack:
+		k.finish(&seampb.Response{Error: e}, nil)
 	case err != nil:
 		k.finish(nil, err)
 	case again:
@@ -56,11 +58,11 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if k.finished {
 		return false, nil
 	}
-	if e != errNoRoute && e != errNoAddress || k.last == nil {
+	if e != errNoRoute && e != errNoAddress && e != errNoCoordinator || k.last == nil {
 		k.last = e
 	}
-	if k.inFlight = false; k.req.Txn != nil && k.judgeTxn(e) {
-		return false, nil
+	if k.inFlight = false; k.req.Txn != nil {
+		return k.judgeTxn(e)
 	}
 	if err := k.verdict(e); err != nil {
 		return false, err
@@ -73,13 +75,7 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	k.scout, k.detour = false, false
 	k.failures++
 	if e.Code == seampb.Error_OVERLOADED {
-		// Under overload most calls end here, and a timer for each would overload the client too.
-		now := k.c.mono()
-		if reason := k.expired(now); reason != nil {
-			return false, k.giveUp(reason)
-		}
-		time.AfterFunc(overloadPause(k.failures, k.deadline()-now), func() { k.c.overloaded.attempt(k) })
-		return false, nil
+		return false, k.pauseForOverload()
 	}
 	if k.c.routes.Lookup(k.req.Key()) != k.route {
 		if scout {
@@ -106,6 +102,17 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 		time.AfterFunc(backoff(k.failures), k.attempt)
 	}
 	return false, nil
+}
+
+// pauseForOverload passes the call on to a timer, or returns the error that ends it.
+// Under overload most calls end here, and a timer for each would overload the client too.
+func (k *call) pauseForOverload() error {
+	now := k.c.mono()
+	if reason := k.expired(now); reason != nil {
+		return k.giveUp(reason)
+	}
+	time.AfterFunc(overloadPause(k.failures, k.deadline()-now), func() { k.c.overloaded.attempt(k) })
+	return nil
 }
 
 // verdict returns the error with which a failure ends the call, if it does.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/directory"
 )
 
@@ -534,28 +533,19 @@ func TestBadInput(t *testing.T) {
 	}
 }
 
-// The store that leads has rebooted unheard, so the first Commit names an old incarnation and is refused.
-func TestCommitNamesTheIncarnationThatWasHeardBeforeItsVotes(t *testing.T) {
+// The store that leads has rebooted unheard. A step names the incarnation that its session knew of, and the next session knows the new one.
+func TestStepNamesTheIncarnationThatWasHeardBeforeItsSession(t *testing.T) {
 	f := newFake(t, 1)
-	f.locked(func() { f.split("m") })
-	c := f.warm(Config{Coordinates: true})
-	c.nodes.hear(txn.Heard{1: 7})
-	var named []uint64
+	c := f.warm(Config{})
+	c.nodes.hear(map[uint64]uint64{1: 7})
+	heard := c.Heard(nil)
+	c.nodes.hear(map[uint64]uint64{1: 8}) // too late for this session
 	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
-		switch kind := req.Write.Txn.Kind; {
-		case kind == seampb.TxnCommand_PREPARE && named == nil:
-			c.nodes.hear(txn.Heard{1: 8}) // too late for this vote
-		case kind == seampb.TxnCommand_COMMIT:
-			if named = append(named, req.GetIncarnation()); len(named) == 1 {
-				return &seampb.Response{Txn: &seampb.TxnReply{Status: seampb.TxnReply_REBOOTED}, Incarnation: 9}
-			}
-		}
-		return &seampb.Response{Txn: &seampb.TxnReply{Outcome: &seampb.Outcome{Timestamp: 1}}}
+		return &seampb.Response{Step: &seampb.StepReply{Status: seampb.StepReply_REBOOTED}, Incarnation: 9, Timestamp: int64(req.GetIncarnation())}
 	})
-	_, err := c.Commit(testContext(t), NewTxn().Transfer([]byte("a"), []byte("z"), 1))
-	f.locked(func() {
-		if err != nil || !slices.Equal(named, []uint64{7, 9}) {
-			t.Errorf("the Commits named %v, and gave %v", named, err)
-		}
-	})
+	answer := make(chan *seampb.Response, 1)
+	c.GoStep(&seampb.Request{Write: &seampb.Write{Key: []byte("a"), Step: new(seampb.SessionStep)}}, heard, func(resp *seampb.Response) { answer <- resp })
+	if named := (<-answer).Timestamp; named != 7 || c.Heard(nil)[1] != 9 {
+		t.Errorf("the step named %d, and the client has since heard of %v", named, c.Heard(nil))
+	}
 }

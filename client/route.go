@@ -19,6 +19,8 @@ func (k *call) pick() (*node, *seampb.Error) {
 	c := k.c
 	if k.fallback = (fallback{}); k.target.addr != "" {
 		return c.nodes.at(k.target.addr), nil
+	} else if k.req.Txn != nil {
+		return k.pickCoordinator()
 	}
 	key := k.req.Key()
 	if k.route = c.routes.Lookup(key); k.route == nil {

@@ -30,7 +30,7 @@ func (k *call) spill() {
 
 	k.learnFromSuccess()
 	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
-	k.c.GoTransact(ctx, txn.Spill(w), func(result *seampb.TxnResult, err error) {
+	k.c.transact(ctx, txn.Spill(w), k.asked, func(result *seampb.TxnResult, err error) {
 		if cancel(); err != nil {
 			k.finish(nil, err)
 		} else {

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -41,104 +41,138 @@ func (c *Client) Transact(ctx context.Context, txn *seampb.Txn) (result *seampb.
 }
 
 // GoTransact is to [Client.Transact] what [Client.Go] is to [Client.Do].
-func (c *Client) GoTransact(ctx context.Context, txn *seampb.Txn, done func(*seampb.TxnResult, error)) {
-	switch {
-	case txn == nil:
-		done(nil, invalid("the transaction is missing"))
-	case !c.config.Coordinates:
-		c.sendWhole(ctx, txn, done)
-	case c.transacting.Add(1) > int64(c.config.MaxPending):
-		c.transacting.Add(-1)
-		done(nil, errTooManyPending)
-	default:
-		c.coordinatorFor(ctx).Run(txn, &txnCaller{c: c, ctx: ctx, began: c.mono(), done: done})
-	}
+func (c *Client) GoTransact(ctx context.Context, t *seampb.Txn, done func(*seampb.TxnResult, error)) {
+	c.transact(ctx, t, c.mono(), done)
 }
 
-// sendWhole has a node coordinate a transaction: the leader of its likely home, if that can be reached.
-func (c *Client) sendWhole(ctx context.Context, t *seampb.Txn, done func(*seampb.TxnResult, error)) {
-	if err := txn.CheckIfLarge(t); err != nil {
+// transact sends a transaction for which its caller asked at some time. Those of concurrent callers share packets, and their coordinator's batches.
+func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duration, done func(*seampb.TxnResult, error)) {
+	if t == nil {
+		done(nil, invalid("the transaction is missing"))
+		return
+	} else if err := txn.CheckIfLarge(t); err != nil {
 		done(nil, err)
 		return
 	}
-	own := &seampb.Txn{
-		Checks: t.Checks, Then: t.Then, Otherwise: t.Otherwise, RequestId: t.RequestId, Date: t.Date, Whole: t.Whole,
-		Call: max(rand.Uint64(), 1),
-	}
-	home, written := c.homes.Of(own)
-	if len(t.RequestId) == 0 && t.Date == 0 && written != nil {
-		own.RequestId, own.Generated = generateID(written), true
+	both := &struct {
+		seampb.TxnRequest
+		own seampb.Txn
+	}{}
+	own := &both.own
+	own.Checks, own.Then, own.Otherwise, own.RequestId, own.Date, own.Whole = t.Checks, t.Then, t.Otherwise, t.RequestId, t.Date, t.Whole
+	if both.Txn, own.Call = own, max(rand.Uint64(), 1); len(t.RequestId) == 0 && t.Date == 0 {
+		own.RequestId = generateID(t)
+		own.Generated = own.RequestId != nil
 	}
 	k := c.newCall(ctx)
-	if t.Asked != 0 {
+	if k.req.Txn, k.asked = &both.TxnRequest, asked; t.Asked != 0 {
 		k.asked -= time.Duration(max(c.estimate()-t.Asked, 0))
 	}
-	k.req.Txn, k.target = &seampb.TxnRequest{Txn: own, Key: home}, target{leader: true}
 	k.step = func(resp *seampb.Response, err error) { done(resp.GetResult(), err) }
 	k.start()
 }
 
-// generateID names a transaction, so that it can be sent again if its node dies. The ID lies
-// beside a key that it writes, where it needs no other range, and the same certificate will do.
-func generateID(key []byte) []byte {
+// generateID names a transaction that writes, so that it can be sent again if its node dies. The ID lies
+// beside the first key that it writes, where it needs no other range, and the same certificate will do.
+func generateID(t *seampb.Txn) []byte {
 	const mostOfKey = 239 // which makes the longest ID
-	id := append(bytes.Clone(key[:min(len(key), mostOfKey)]), 0)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id, rand.Uint64()), rand.Uint64())
+	for part := range t.Parts {
+		if part.Writes {
+			key := part.Key[:min(len(part.Key), mostOfKey)]
+			id := append(append(make([]byte, 0, len(key)+17), key...), 0)
+			return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id, rand.Uint64()), rand.Uint64())
+		}
+	}
+	return nil
 }
 
-// prepareTxn runs under mu, before each attempt. A transaction's times are fixed by the first that may have been applied.
+var errNoCoordinator = &seampb.Error{}
+
+// pickCoordinator is pick for a transaction. One that a node has not got through goes to the next.
+func (k *call) pickCoordinator() (*node, *seampb.Error) {
+	if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
+		return nil, errNoCoordinator
+	}
+	return k.coordinator, nil
+}
+
+// prepareTxn runs under mu, before each attempt. A transaction's dates are fixed by the first that may have been applied.
 func (k *call) prepareTxn() {
-	left := k.deadline() - k.sent
-	k.req.Txn.Timeout = int64(min(firstTurn<<k.overdue, left-min(left/10, answerTime)))
-	if t := k.req.Txn.Txn; !k.retry.InDoubt() {
-		if t.Asked = k.c.estimate(); t.Generated {
-			t.Date = t.Asked
-		} else {
-			t.Asked -= int64(k.sent - k.asked)
+	req, left := k.req.Txn, k.deadline()-k.sent
+	req.Here, req.Txn.Age = k.turn > 0 || k.c.config.Local != nil, int64(k.sent-k.asked)
+	if k.forwarded {
+		return
+	}
+	req.Timeout = int64(min(firstTurn<<k.overdue, left-min(left/10, answerTime)))
+	if t := req.Txn; !k.retry.InDoubt() && !k.redated {
+		if t.Asked = max(k.c.estimate()-t.Age, 1); t.Generated {
+			t.Date = t.Asked + t.Age
 		}
 	}
 }
 
-// judgeTxn runs under mu, ahead of the usual judgment. It reports whether it has passed the call on to a timer.
-func (k *call) judgeTxn(e *seampb.Error) bool {
+// judgeTxn is judge for a transaction.
+func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	req, now := k.req.Txn, k.c.mono()
-	pause, left := backoff(k.failures+1), k.deadline()-now
-	timedOut := now-k.sent >= time.Duration(req.Timeout) && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME)
-	switch {
-	case len(e.WaitsFor) > 0:
-		req.Key, k.route = e.WaitsFor, k.c.routes.Lookup(e.WaitsFor)
-		return false
-	case e.Code == seampb.Error_FORGOTTEN && !k.retry.InDoubt() && (req.Txn.Generated || !k.doubtedClock):
-		k.doubtedClock = true // it may have been dated by a clock that this answer has corrected
-	case !timedOut:
-		return false
-	case left <= answerTime: // another attempt would only be left in doubt
-		k.retry.Failed(&k.req, e)
-		pause = max(left, 0) + pastDeadline
-	default:
-		k.retry.Failed(&k.req, e)
-		k.overdue, k.turn = min(k.overdue+1, mostDoublings), k.turn+1
+	if e.Unfit {
+		k.coordinator.unfitUntil.Store(int64(now + passOver))
+	}
+	switch t := req.Txn; {
+	case k.forwarded && (!e.Unfit || e.Code != seampb.Error_UNAVAILABLE):
+		return false, errPassedBack
+	case e.Code != seampb.Error_FORGOTTEN || e.GoodBirth == 0:
+	case t.Generated && !k.retry.InDoubt(), !t.Generated && !k.redated:
+		// A slow clock may have dated it. The range's own time, less what has passed since the call, cannot be too late.
+		if t.Asked, k.redated = max(t.Asked, e.GoodBirth-int64(now-k.asked)), true; t.Generated {
+			t.Date = e.GoodBirth
+		}
+		return true, nil
+	}
+	if err := k.verdict(e); err != nil {
+		return false, err
 	}
 	k.failures++
+	pause, left := backoff(k.failures), k.deadline()-now
+	timedOut := e != errNoCoordinator && now-k.sent >= time.Duration(req.Timeout)
+	switch {
+	case e.Unfit && k.failures <= eagerReplicas:
+		return true, nil
+	case e.Code == seampb.Error_OVERLOADED:
+		return false, k.pauseForOverload()
+	case len(e.WaitsFor) > 0: // the backlog of an outage waits here, where it takes no room from other transactions
+		if req.Key, k.route = e.WaitsFor, k.c.routes.Lookup(e.WaitsFor); k.route != nil {
+			k.scout = false
+			k.c.stalls.park(k)
+			return false, nil
+		}
+		k.c.searchSoon(e.WaitsFor)
+	case timedOut && left <= answerTime: // another attempt would only be left in doubt
+		pause = max(left, 0) + pastDeadline
+	case timedOut:
+		k.overdue, k.turn = min(k.overdue+1, mostDoublings), k.turn+1
+	}
 	time.AfterFunc(pause, k.attempt)
-	return true
+	return false, nil
 }
+
+// errPassedBack ends a transaction that was forwarded, with the failure of its one attempt.
+var errPassedBack = errors.New("the first sender must judge the failure")
 
 // Settle returns at once. A transaction is finished by the node that coordinates it, so a program may exit as soon as it has its answer.
 func (c *Client) Settle(context.Context) error { return nil }
 
-// Holds lists what transactions hold in a span, as the leaders of its ranges see it. It
-// gives at most 1,024 holds of each range.
-func (c *Client) Holds(ctx context.Context, start, end []byte) (holds []*seampb.Hold, err error) {
+// Locks lists what transactions have locked in a span, as the leaders of its ranges see it. It
+// gives at most 1,024 locks of each range.
+func (c *Client) Locks(ctx context.Context, start, end []byte) (locks []*seampb.Lock, err error) {
 	span, err := spanOf(start, end)
 	for more := err == nil && !span.Empty(); more; {
 		k := c.newCall(ctx)
-		k.req.RangeOp, k.target = &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: span.Start, Boundary: span.End}, target{leader: true}
+		k.req.RangeOp, k.target = &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: span.Start, Boundary: span.End}, target{leader: true}
 		resp, err := k.wait()
 		if err != nil {
 			return nil, err
 		}
-		holds, span.Start, more = append(holds, resp.Holds...), resp.Resume, len(resp.Resume) > 0
+		locks, span.Start, more = append(locks, resp.Locks...), resp.Resume, len(resp.Resume) > 0
 	}
-	return holds, err
+	return locks, err
 }

@@ -73,7 +73,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 	}
 	check(t, c.Settle(ctx))
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
-		if holds, err := c.Holds(ctx, nil, nil); err == nil && len(holds) == 0 {
+		if holds, err := c.Locks(ctx, nil, nil); err == nil && len(holds) == 0 {
 			break
 		} else if time.Since(began) > 10*time.Second {
 			t.Fatalf("left holds %v, %v", holds, err)

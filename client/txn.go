@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 // It refers to the slices that it was given.
 //
 // All its legs happen at one timestamp, or none does. Conditions and reads see the state
-// just before that. It may name [MaxLegs] keys and spans in any ranges, and write each key once.
+// just before that. It may name [MaxLegs] keys and spans in any ranges, and write each key once, or add to it any number of times.
 type Txn struct {
 	checks []*seampb.Check
 	// checkLegs and stepLegs give the number of the leg that each check and step belongs to.
@@ -34,17 +35,19 @@ func NewTxn() *Txn {
 }
 
 // Transfer moves an amount from one counter to another. It is two legs: the debit,
-// which takes the options, such as a [Floor], and the credit, which takes only [WithTotal].
+// which takes the options, such as a [Floor], and the credit, which takes only [WithTotal] and [MustExist].
 func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *Txn {
 	if amount < 0 { // the floor would guard the wrong account
 		t.refuse("the amount of a transfer is negative")
+	} else if bytes.Equal(from, to) {
+		t.refuse("the transfer is from a counter to itself, which would be written twice")
 	}
-	return t.Add(from, -amount, options...).Add(to, amount, WriteOption{wantPrevious: mergeWriteOptions(options).wantPrevious})
+	o := mergeWriteOptions(options)
+	return t.Add(from, -amount, o).Add(to, amount, WriteOption{wantPrevious: o.wantPrevious, mustExist: o.mustExist})
 }
 
 // Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor],
-// the whole transaction is declined. Adds to one key do not wait for each other unless
-// they ask for the total, [WithTotal].
+// the whole transaction is declined. Several adds to one key run in turn, each with its own floor.
 func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
 	return t.write(&seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: delta}, options)
 }
@@ -52,6 +55,43 @@ func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
 // Put sets a key's value. Like Add and Delete, it takes [If] and [WithPrevious].
 func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
 	return t.write(&seampb.Step{Kind: seampb.Step_PUT, Key: key, Value: value}, options)
+}
+
+// A Field is one piece of the value of a [Txn.PutEntry].
+type Field struct {
+	text []byte
+	// number is set if it is one that is known only once the transaction runs.
+	number *seampb.Placeholder
+}
+
+// Text is a field that is written as it is.
+func Text(text string) Field { return Field{text: []byte(text)} }
+
+// CommitTime is the transaction's timestamp, in decimal.
+func CommitTime() Field {
+	return Field{number: &seampb.Placeholder{Kind: seampb.Placeholder_COMMIT_TIME}}
+}
+
+// BalanceOf is a counter's value after the transaction, which must add to it in the same branch.
+func BalanceOf(counter []byte) Field {
+	return Field{number: &seampb.Placeholder{Kind: seampb.Placeholder_BALANCE, Key: counter}}
+}
+
+// SequenceOf is such a counter's [Item.Version] after the transaction. It puts the entries of
+// one account in order, where their commit times are the same.
+func SequenceOf(counter []byte) Field {
+	return Field{number: &seampb.Placeholder{Kind: seampb.Placeholder_SEQUENCE, Key: counter}}
+}
+
+// PutEntry is [Txn.Put] of a value that is its fields, one after another, such as a line of a statement.
+func (t *Txn) PutEntry(key []byte, fields []Field, options ...WriteOption) *Txn {
+	s := &seampb.Step{Kind: seampb.Step_PUT, Key: key}
+	for _, f := range fields {
+		if s.Value = append(s.Value, f.text...); f.number != nil {
+			s.Placeholders = append(s.Placeholders, &seampb.Placeholder{Kind: f.number.Kind, Key: f.number.Key, Offset: uint32(len(s.Value))})
+		}
+	}
+	return t.write(s, options)
 }
 
 // PutIfAbsent creates a key, on the condition that it does not exist.
@@ -139,7 +179,7 @@ func (t *Txn) write(s *seampb.Step, options []WriteOption) *Txn {
 	case o.hasFloor:
 		s.Floor = new(o.floor)
 	}
-	s.WantValue = o.wantPrevious
+	s.WantValue, s.MustExist = o.wantPrevious, o.mustExist
 	t.check(s.Key, s.End, o.conditions)
 	return t.step(s)
 }

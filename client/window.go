@@ -28,7 +28,7 @@ const (
 // which outlasts a call that has given up.
 const (
 	writeKind = iota
-	// finishKind is the steps that release a transaction's holds, for which others wait.
+	// finishKind is the steps of sessions, for which others wait.
 	finishKind
 	// txnKind is whole transactions. Their coordinator queues them, and knows which wait for something other than capacity.
 	txnKind
@@ -40,7 +40,7 @@ const (
 
 func kindOf(req *seampb.Request) uint64 {
 	switch {
-	case req.Write.GetTxn().Finishes(), len(req.Write.GetTxn().GetHeld()) > 0:
+	case req.Write.GetStep() != nil, req.Reminder != nil:
 		return finishKind
 	case req.Txn != nil:
 		return txnKind

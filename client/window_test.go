@@ -102,28 +102,6 @@ func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 	}
 }
 
-// A limited caller's transactions wait for its own key, and more of them queue than a coordinator lets start.
-func TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
-	f := newFake(t, 1)
-	isGuest := func(ctx context.Context) bool { return ctx.Value(shareKey{}) != nil }
-	c := f.warm(Config{Coordinates: true, Limited: isGuest, Share: func(ctx context.Context) uint16 {
-		share, _ := ctx.Value(shareKey{}).(uint16)
-		return share
-	}})
-	f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return noAnswer })
-	start := func(ctx context.Context, key string) {
-		c.GoCommit(ctx, NewTxn().Put([]byte(key), nil), func(TxnResult, error) {})
-	}
-	guest := context.WithValue(testContext(t), shareKey{}, uint16(7))
-	for range 8 * minWindow {
-		start(guest, "held")
-	}
-	pending := c.pending.Load()
-	if start(testContext(t), "k"); c.pending.Load() == pending {
-		t.Fatal("the transaction was queued behind another caller's")
-	}
-}
-
 // However slow a range's disks are, some attempt of a call that has the time is waited for long enough.
 func TestEachUnansweredAttemptGivesTheNextOneLonger(t *testing.T) {
 	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Hour}}

@@ -195,7 +195,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A removal was called done though only one node knew of it](bugs/bug-removal-that-nobody-heard-of.md) | |
 | [Renewing certificates left no way to revoke the old ones](bugs/bug-renewal-lost-the-old-certificates.md) | |
 | [A transaction that a recovery had divided was reported as done](bugs/bug-repeat-after-a-recovery.md) | |
-| [Repeats go unanswered while the cluster stays slow](bugs/bug-repeat-needs-longer.md) | `repeat-needs-longer` |
+| [Repeats go unanswered while the cluster stays slow](bugs/bug-repeat-needs-longer.md) | |
 | [A repeat stayed behind every newcomer for up to a minute](bugs/bug-repeat-stayed-aside.md) | |
 | [A repeat of a paid transaction was called invalid](bugs/bug-repeat-too-large-to-send.md) | |
 | [With slow syncs, a transaction's repeats each began anew](bugs/bug-repeats-began-anew.md) | |

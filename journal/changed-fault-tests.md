@@ -1183,3 +1183,39 @@ These changed with [straight-to-tables](straight-to-tables.md), and await a seco
 | The storms `threads-engine`, `threads-cramped-engine` and `threads-clearing` hold threads in the flush, the iterator and the install | The functions that they named are gone. |
 | `TestPacksAreBounded`, the test of the record of changed keys, and the mutants `R16 sync-first`, `pack through`, `pack delete`, `R31 fleeting-packed`, `shortcut swept` and `shortcut cleared` are gone | So are their mechanisms. |
 | `bug_range_id_given_twice` | The random range ID in its transcript is another. |
+
+## Locks in the ranges
+
+These changed with [locks in the ranges](locks-in-the-ranges.md), and await a second reader.
+
+| change | why |
+| --- | --- |
+| `eval`'s tests of votes, bars and forged outcomes are `steps_test.go` | Ranges no longer judge a transaction. `TestArbitraryStepsLeaveUnlikeReplicasAlike` and `TestRandomStepsLeaveReplicasAlike` keep their seeds and checks, with the new steps. |
+| `store`'s `holds_test.go` and `claims_test.go` are `locks_test.go`. The tests of wounding, rations, work on holds, lost homes' allowances and steps that read spans are gone | So are their mechanisms. A caller can no longer send a step, and no step reads a span. |
+| `store/restore_test.go` runs the new coordinator | It had chosen pairs of a backup and a restore. It now has every pair of steps. A transfer with no request ID whose Commit meets a reboot now has an unknown outcome, where it used to be asked about. |
+| `TestLeaderInDoubtAcknowledgesNoUnlockThatAReplicaSkips` | No step is put off now, so the replicas differ by a lock, and not by the time that an entry has. |
+| `turns_test.go` floods with plain writes | A limited caller has no steps. The limits are the same. |
+| `TestWaitThatACallerBringsAboutIsNotCounted` has no held key | No caller can keep a lock. |
+| `TestEveryStateOfAPaymentIsSettledSafely` has two sessions in place of two attempts | It is stricter: a restored disk no longer excuses a retry that pays twice, or that is told of a missing write. |
+| `TestRefutedCommitIsCutFromBothHalvesOfALaterSplit` and its mutants are gone | A Commit writes no key, so no tail is cut. |
+| `TestRepeatsAfterASalvageAreAnsweredTruly` | It is stricter: no repeat may be told "done" while a leg is missing, listed or not. It is also looser: a repeat may get "outcome unknown" if any key that it wrote is in a span that is still in doubt. |
+| The storms' oracle takes a salvage's Unlocks as word that their batch has committed | It learns that from whoever passes on a part. |
+| `checkLegs` in `cmd/seam` checks only the legs that are listed as applied | A dropped lock may have been a repeat's, and a record no longer names its attempt. |
+
+## The coordinator of batches
+
+These changed with [batched transactions](batched-transactions.md), and await a second reader.
+
+| change | why |
+| --- | --- |
+| The oracle no longer allows for adds that commute, nor for a transaction in doubt | Stricter. No write may show before its batch is seen to commit, and adds are in real-time order. A rehearsal and a salvage still allow for undecided batches. |
+| Storms send bursts of up to five transactions, with twelve under way in place of six, mostly to a node's own coordinator | So that batches have several. Rivals still die and pause at any step. Transfers now repeat accounts, and require some to exist. |
+| The `txn_*` scripts | Their steps are gone. Each block has its counterpart, but for those of reserved adds, which `txn_batches` replaces, and of ages and recovering a live coordinator for a scan, which have no mechanism now. |
+| `TestRepeatThroughAnotherClientKeepsItsAge` is `TestTransactionGetsPastRivalSessions` | It has the same forty rivals and limits. Its repeats reach one coordinator, as different clients' now do, and it no longer requires that one was needed. |
+| The four tests of queues for two keys | Their callers go through three coordinators, where each had its own, since clients no longer coordinate. Limits and counts are the same. With a session for each caller they failed before sessions took turns, and were not run so afterwards. A caller that leaves without warning hangs up, where its coordinator was killed. |
+| `TestRepeatOfATransactionThatStoodAsideIsNotBehindNewcomers`, and the unit tests of the old coordinator | Removed with their mechanisms. `TestSilentRangeHoldsUpOnlyThoseWhoNeedIt` and `TestQueueTakesFromEachShareInTurn` hold what is left. |
+| `TestWaitingPrepareOfAnAbortedAttemptTakesNoHold` is `TestTransactionThatExpiresLeavesNoLock` | The same story, with a whole transaction. |
+| `TestRepeatOfATransactionThatIsMadeInTimeAppliesOnce` | It holds up the Lock, as a repeat has no Commit. It has two more repeats, and requires "forgotten". |
+| `dead-coordinators`, `held-scan` and the storms' dying coordinator | It dies after up to nine writes in place of seven, since a session takes more. |
+| `forger`, `costly`, and the tests that keep a key held or fill memory with holds | They send the steps of sessions. `keepHeld` asks for its lock again every millisecond, since no two sessions share one. |
+| `TestSTMGoesOnWhileTheFirstRangeIsLost` | Its stand-in node passes on whole transactions, which no longer name a range's key. `txn_lost_home` has a coordinator whose first range is really lost. |

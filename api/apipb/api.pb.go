@@ -152,6 +152,7 @@ const (
 	Error_CONDITION_FAILED Error_Reason = 6
 	Error_OVERFLOW         Error_Reason = 7
 	Error_NOT_A_COUNTER    Error_Reason = 8
+	Error_KEY_ABSENT       Error_Reason = 15
 	// The request is wrong, and changed nothing.
 	Error_INVALID             Error_Reason = 9
 	Error_REQUEST_ID_REUSED   Error_Reason = 10
@@ -173,6 +174,7 @@ var (
 		6:  "CONDITION_FAILED",
 		7:  "OVERFLOW",
 		8:  "NOT_A_COUNTER",
+		15: "KEY_ABSENT",
 		9:  "INVALID",
 		10: "REQUEST_ID_REUSED",
 		11: "PERMISSION_DENIED",
@@ -190,6 +192,7 @@ var (
 		"CONDITION_FAILED":     6,
 		"OVERFLOW":             7,
 		"NOT_A_COUNTER":        8,
+		"KEY_ABSENT":           15,
 		"INVALID":              9,
 		"REQUEST_ID_REUSED":    10,
 		"PERMISSION_DENIED":    11,
@@ -1255,8 +1258,10 @@ type TransferRequest struct {
 	// The transfer is declined if it would leave the payer with less. Without it, the payer may go below 0.
 	Min *int64 `protobuf:"varint,4,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	// As in a transaction.
-	RequestId     *string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
-	RequestDate   int64   `protobuf:"varint,6,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
+	RequestId   *string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
+	RequestDate int64   `protobuf:"varint,6,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
+	// The transfer is declined unless both keys have values.
+	MustExist     bool `protobuf:"varint,7,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1338,13 @@ func (x *TransferRequest) GetRequestDate() int64 {
 	return 0
 }
 
+func (x *TransferRequest) GetMustExist() bool {
+	if x != nil {
+		return x.MustExist
+	}
+	return false
+}
+
 type TransferResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1378,7 +1390,7 @@ func (x *TransferResponse) GetTimestamp() int64 {
 }
 
 // Happens wholly, at one timestamp, or not at all. It may name 128 keys and spans, write each key
-// once, and read 2 MiB. Conditions and reads see the state just before it.
+// once or add to it many times, and read 2 MiB. Conditions and reads see the state just before it.
 type Transaction struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Conditions []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
@@ -2242,11 +2254,13 @@ func (x *Operation_Get) GetKeyBytes() []byte {
 }
 
 type Operation_Put struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	KeyBytes      []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	Value         *string                `protobuf:"bytes,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
-	ValueBytes    []byte                 `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes   []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	Value      *string                `protobuf:"bytes,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	ValueBytes []byte                 `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	// In place of a value: its pieces, such as those of a line of a statement.
+	Fields        []*Operation_Field `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2309,6 +2323,131 @@ func (x *Operation_Put) GetValueBytes() []byte {
 	return nil
 }
 
+func (x *Operation_Put) GetFields() []*Operation_Field {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+// Exactly one is set. Numbers are written in decimal.
+type Operation_Field struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Operation_Field_Text
+	//	*Operation_Field_CommitTime
+	//	*Operation_Field_BalanceOf
+	//	*Operation_Field_SequenceOf
+	Kind          isOperation_Field_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_Field) Reset() {
+	*x = Operation_Field{}
+	mi := &file_api_apipb_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_Field) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_Field) ProtoMessage() {}
+
+func (x *Operation_Field) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_Field.ProtoReflect.Descriptor instead.
+func (*Operation_Field) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 2}
+}
+
+func (x *Operation_Field) GetKind() isOperation_Field_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Operation_Field) GetText() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Field_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+func (x *Operation_Field) GetCommitTime() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Field_CommitTime); ok {
+			return x.CommitTime
+		}
+	}
+	return false
+}
+
+func (x *Operation_Field) GetBalanceOf() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Field_BalanceOf); ok {
+			return x.BalanceOf
+		}
+	}
+	return ""
+}
+
+func (x *Operation_Field) GetSequenceOf() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Field_SequenceOf); ok {
+			return x.SequenceOf
+		}
+	}
+	return ""
+}
+
+type isOperation_Field_Kind interface {
+	isOperation_Field_Kind()
+}
+
+type Operation_Field_Text struct {
+	Text string `protobuf:"bytes,1,opt,name=text,proto3,oneof"`
+}
+
+type Operation_Field_CommitTime struct {
+	// The transaction's timestamp.
+	CommitTime bool `protobuf:"varint,2,opt,name=commit_time,json=commitTime,proto3,oneof"`
+}
+
+type Operation_Field_BalanceOf struct {
+	// This counter after the transaction, which must add to it in the same list of operations.
+	BalanceOf string `protobuf:"bytes,3,opt,name=balance_of,json=balanceOf,proto3,oneof"`
+}
+
+type Operation_Field_SequenceOf struct {
+	// Such a counter's version after the transaction. It orders the entries of one account, where their times are the same.
+	SequenceOf string `protobuf:"bytes,4,opt,name=sequence_of,json=sequenceOf,proto3,oneof"`
+}
+
+func (*Operation_Field_Text) isOperation_Field_Kind() {}
+
+func (*Operation_Field_CommitTime) isOperation_Field_Kind() {}
+
+func (*Operation_Field_BalanceOf) isOperation_Field_Kind() {}
+
+func (*Operation_Field_SequenceOf) isOperation_Field_Kind() {}
+
 type Operation_Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2319,7 +2458,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2470,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2483,7 @@ func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Delete.ProtoReflect.Descriptor instead.
 func (*Operation_Delete) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 2}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 3}
 }
 
 func (x *Operation_Delete) GetKey() string {
@@ -2369,15 +2508,17 @@ type Operation_Add struct {
 	Amount *int64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// The whole transaction is declined if the total would be lower.
 	Min *int64 `protobuf:"varint,4,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	// Adds that return their totals wait for each other.
-	ReturnTotal   bool `protobuf:"varint,5,opt,name=return_total,json=returnTotal,proto3" json:"return_total,omitempty"`
+	// Gives the add a version of its own, where those of a batch would share one.
+	ReturnTotal bool `protobuf:"varint,5,opt,name=return_total,json=returnTotal,proto3" json:"return_total,omitempty"`
+	// The whole transaction is declined if the key has no value.
+	MustExist     bool `protobuf:"varint,6,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2530,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2543,7 @@ func (x *Operation_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Add.ProtoReflect.Descriptor instead.
 func (*Operation_Add) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 3}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 4}
 }
 
 func (x *Operation_Add) GetKey() string {
@@ -2440,6 +2581,13 @@ func (x *Operation_Add) GetReturnTotal() bool {
 	return false
 }
 
+func (x *Operation_Add) GetMustExist() bool {
+	if x != nil {
+		return x.MustExist
+	}
+	return false
+}
+
 // Exactly one field is set.
 type BatchCommitResponse_Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2451,7 +2599,7 @@ type BatchCommitResponse_Outcome struct {
 
 func (x *BatchCommitResponse_Outcome) Reset() {
 	*x = BatchCommitResponse_Outcome{}
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2611,7 @@ func (x *BatchCommitResponse_Outcome) String() string {
 func (*BatchCommitResponse_Outcome) ProtoMessage() {}
 
 func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2759,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\v_request_id\"A\n" +
 	"\vAddResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x03R\x05total\"\xd2\x01\n" +
+	"\x05total\x18\x02 \x01(\x03R\x05total\"\xf1\x01\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
@@ -2619,7 +2767,9 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x03min\x18\x04 \x01(\x03H\x01R\x03min\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tH\x02R\trequestId\x88\x01\x01\x12!\n" +
-	"\frequest_date\x18\x06 \x01(\x03R\vrequestDateB\t\n" +
+	"\frequest_date\x18\x06 \x01(\x03R\vrequestDate\x12\x1d\n" +
+	"\n" +
+	"must_exist\x18\a \x01(\bR\tmustExistB\t\n" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\r\n" +
 	"\v_request_id\"0\n" +
@@ -2648,7 +2798,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"startBytes\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1b\n" +
 	"\tend_bytes\x18\x04 \x01(\fR\bendBytes\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\xdd\x05\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\xc1\a\n" +
 	"\tOperation\x12.\n" +
 	"\x03get\x18\x01 \x01(\v2\x1a.seam.api.v1.Operation.GetH\x00R\x03get\x12.\n" +
 	"\x03put\x18\x02 \x01(\v2\x1a.seam.api.v1.Operation.PutH\x00R\x03put\x127\n" +
@@ -2659,24 +2809,36 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"deleteSpan\x1a4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\x8f\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xc5\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x19\n" +
 	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x88\x01\x01\x12$\n" +
 	"\vvalue_bytes\x18\x04 \x01(\fH\x01R\n" +
-	"valueBytes\x88\x01\x01B\b\n" +
+	"valueBytes\x88\x01\x01\x124\n" +
+	"\x06fields\x18\x05 \x03(\v2\x1c.seam.api.v1.Operation.FieldR\x06fieldsB\b\n" +
 	"\x06_valueB\x0e\n" +
-	"\f_value_bytes\x1a7\n" +
+	"\f_value_bytes\x1a\x8c\x01\n" +
+	"\x05Field\x12\x14\n" +
+	"\x04text\x18\x01 \x01(\tH\x00R\x04text\x12!\n" +
+	"\vcommit_time\x18\x02 \x01(\bH\x00R\n" +
+	"commitTime\x12\x1f\n" +
+	"\n" +
+	"balance_of\x18\x03 \x01(\tH\x00R\tbalanceOf\x12!\n" +
+	"\vsequence_of\x18\x04 \x01(\tH\x00R\n" +
+	"sequenceOfB\x06\n" +
+	"\x04kind\x1a7\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\x9e\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xbd\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x1b\n" +
 	"\x06amount\x18\x03 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x15\n" +
 	"\x03min\x18\x04 \x01(\x03H\x01R\x03min\x88\x01\x01\x12!\n" +
-	"\freturn_total\x18\x05 \x01(\bR\vreturnTotalB\t\n" +
+	"\freturn_total\x18\x05 \x01(\bR\vreturnTotal\x12\x1d\n" +
+	"\n" +
+	"must_exist\x18\x06 \x01(\bR\tmustExistB\t\n" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
@@ -2715,14 +2877,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\f\n" +
-	"\bDECLINED\x10\x03\"\xa5\x04\n" +
+	"\bDECLINED\x10\x03\"\xb5\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
 	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
-	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xa5\x02\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xb5\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -2733,7 +2895,9 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\tBELOW_MIN\x10\x05\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x06\x12\f\n" +
 	"\bOVERFLOW\x10\a\x12\x11\n" +
-	"\rNOT_A_COUNTER\x10\b\x12\v\n" +
+	"\rNOT_A_COUNTER\x10\b\x12\x0e\n" +
+	"\n" +
+	"KEY_ABSENT\x10\x0f\x12\v\n" +
 	"\aINVALID\x10\t\x12\x15\n" +
 	"\x11REQUEST_ID_REUSED\x10\n" +
 	"\x12\x15\n" +
@@ -2771,7 +2935,7 @@ func file_api_apipb_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_apipb_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_apipb_api_proto_goTypes = []any{
 	(Comparison_Relation)(0),            // 0: seam.api.v1.Comparison.Relation
 	(RequestStatusResponse_State)(0),    // 1: seam.api.v1.RequestStatusResponse.State
@@ -2803,9 +2967,10 @@ var file_api_apipb_api_proto_goTypes = []any{
 	(*Error)(nil),                       // 27: seam.api.v1.Error
 	(*Operation_Get)(nil),               // 28: seam.api.v1.Operation.Get
 	(*Operation_Put)(nil),               // 29: seam.api.v1.Operation.Put
-	(*Operation_Delete)(nil),            // 30: seam.api.v1.Operation.Delete
-	(*Operation_Add)(nil),               // 31: seam.api.v1.Operation.Add
-	(*BatchCommitResponse_Outcome)(nil), // 32: seam.api.v1.BatchCommitResponse.Outcome
+	(*Operation_Field)(nil),             // 30: seam.api.v1.Operation.Field
+	(*Operation_Delete)(nil),            // 31: seam.api.v1.Operation.Delete
+	(*Operation_Add)(nil),               // 32: seam.api.v1.Operation.Add
+	(*BatchCommitResponse_Outcome)(nil), // 33: seam.api.v1.BatchCommitResponse.Outcome
 }
 var file_api_apipb_api_proto_depIdxs = []int32{
 	21, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
@@ -2821,44 +2986,45 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	9,  // 10: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
 	28, // 11: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
 	29, // 12: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
-	30, // 13: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
-	31, // 14: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
+	31, // 13: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
+	32, // 14: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
 	19, // 15: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
 	19, // 16: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
 	3,  // 17: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
 	3,  // 18: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
 	21, // 19: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
 	17, // 20: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	32, // 21: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	33, // 21: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
 	1,  // 22: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
 	2,  // 23: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
-	22, // 24: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	27, // 25: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 26: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 27: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 28: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	10, // 29: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	11, // 30: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	13, // 31: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	15, // 32: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	17, // 33: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	23, // 34: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	25, // 35: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	3,  // 36: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 37: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 38: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	12, // 39: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	12, // 40: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	14, // 41: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	16, // 42: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	22, // 43: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	24, // 44: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	26, // 45: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	36, // [36:46] is the sub-list for method output_type
-	26, // [26:36] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	30, // 24: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
+	22, // 25: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	27, // 26: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 27: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 28: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 29: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	10, // 30: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	11, // 31: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	13, // 32: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	15, // 33: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	17, // 34: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	23, // 35: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	25, // 36: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	3,  // 37: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 38: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 39: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	12, // 40: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	12, // 41: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	14, // 42: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	16, // 43: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	22, // 44: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	24, // 45: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	26, // 46: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	37, // [37:47] is the sub-list for method output_type
+	27, // [27:37] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }
@@ -2895,15 +3061,21 @@ func file_api_apipb_api_proto_init() {
 	file_api_apipb_api_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[27].OneofWrappers = []any{
+		(*Operation_Field_Text)(nil),
+		(*Operation_Field_CommitTime)(nil),
+		(*Operation_Field_BalanceOf)(nil),
+		(*Operation_Field_SequenceOf)(nil),
+	}
 	file_api_apipb_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_apipb_api_proto_rawDesc), len(file_api_apipb_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

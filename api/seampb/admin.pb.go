@@ -2113,7 +2113,7 @@ var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\x1a\x1fapi/seampb/system_records.proto\")\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x1fapi/seampb/system_records.proto\")\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05forceJ\x04\b\x02\x10\x03\"|\n" +
 	"\fInitResponse\x12\x18\n" +
@@ -2400,7 +2400,6 @@ func file_api_seampb_admin_proto_init() {
 		return
 	}
 	file_api_seampb_kv_proto_init()
-	file_api_seampb_legs_proto_init()
 	file_api_seampb_system_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

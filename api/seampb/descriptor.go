@@ -118,5 +118,5 @@ func (w *Write) HasUnknownFields() bool {
 			}
 		}
 	}
-	return unknown > 0 || w.Txn != nil && w.Txn.hasUnknownFields()
+	return unknown > 0 || w.Step != nil && w.Step.hasUnknownFields()
 }

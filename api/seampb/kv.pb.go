@@ -279,8 +279,8 @@ const (
 	RangeOp_RESTORE RangeOp_Kind = 130
 	// Ends the range's doubt about request IDs, if it lies between key and boundary. It answers as RESTORE does.
 	RangeOp_CLEAR_DOUBT RangeOp_Kind = 131
-	// Lists the holds from key up to boundary or the range's end, whichever is first.
-	RangeOp_HOLDS RangeOp_Kind = 4
+	// Lists the locks from key up to boundary or the range's end, whichever is first.
+	RangeOp_LOCKS RangeOp_Kind = 4
 	// Ends a dispute in favor of the given store's replica. Those that may differ from it are rebuilt.
 	RangeOp_KEEP RangeOp_Kind = 5
 )
@@ -295,7 +295,7 @@ var (
 		3:   "TRANSFER",
 		130: "RESTORE",
 		131: "CLEAR_DOUBT",
-		4:   "HOLDS",
+		4:   "LOCKS",
 		5:   "KEEP",
 	}
 	RangeOp_Kind_value = map[string]int32{
@@ -306,7 +306,7 @@ var (
 		"TRANSFER":    3,
 		"RESTORE":     130,
 		"CLEAR_DOUBT": 131,
-		"HOLDS":       4,
+		"LOCKS":       4,
 		"KEEP":        5,
 	}
 )
@@ -863,11 +863,13 @@ type Request struct {
 	// For whom a node asks, if the request deletes a span.
 	Actor *Actor      `protobuf:"bytes,141,opt,name=actor,proto3" json:"actor,omitempty"`
 	Txn   *TxnRequest `protobuf:"bytes,150,opt,name=txn,proto3" json:"txn,omitempty"`
+	// Only nodes may send one, to the node that coordinates its session.
+	Reminder *Reminder `protobuf:"bytes,320,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	// An operator asks, and is served by a cluster that awaits "seam open". It counts only with an admin's certificate, or without TLS.
 	Admin bool `protobuf:"varint,130,opt,name=admin,proto3" json:"admin,omitempty"`
-	// Comes with a step of a transaction that passes on what ranges have said: votes, or a decision. It is the receiving
-	// store's incarnation as the coordinator had heard of it before it asked them, or 0 if it had not. A store in another
-	// may have been restored since, together with those ranges. It takes a COMMIT only as a question, and refuses the rest.
+	// Comes with a step that passes on what ranges have said: a Commit, or Unlocks. It is the receiving store's incarnation as the
+	// coordinator had heard of it before it opened the session, or 0 if it had not. A store in another may have been restored since,
+	// together with those ranges, and refuses the step.
 	Incarnation   *uint64 `protobuf:"fixed64,70,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -952,6 +954,13 @@ func (x *Request) GetTxn() *TxnRequest {
 	return nil
 }
 
+func (x *Request) GetReminder() *Reminder {
+	if x != nil {
+		return x.Reminder
+	}
+	return nil
+}
+
 func (x *Request) GetAdmin() bool {
 	if x != nil {
 		return x.Admin
@@ -966,14 +975,16 @@ func (x *Request) GetIncarnation() uint64 {
 	return 0
 }
 
-// TxnRequest asks a node to coordinate a transaction. Any node can.
+// TxnRequest asks a node to see to a transaction. It passes that on if another should coordinate.
 type TxnRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   *Txn                   `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	// The key by whose route the node was chosen. If another leads its range, the response has the route.
+	// The key whose range it has last waited for, if any. Only the sender uses it.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Nanoseconds after which the node gives up.
-	Timeout       int64 `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout int64 `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// The node is not to pass it on.
+	Here          bool `protobuf:"varint,4,opt,name=here,proto3" json:"here,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1040,13 @@ func (x *TxnRequest) GetTimeout() int64 {
 	return 0
 }
 
+func (x *TxnRequest) GetHere() bool {
+	if x != nil {
+		return x.Here
+	}
+	return false
+}
+
 // Write changes one key, or deletes a span. It is evaluated when its range
 // applies it.
 //
@@ -1053,8 +1071,8 @@ type Write struct {
 	Replay bool  `protobuf:"varint,6,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The caller's own name for the write, scoped to its key.
 	RequestId []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Makes it a step of a transaction, whose attempt is (nonce, born). Its mutation is empty. Only nodes may send one.
-	Txn *TxnCommand `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
+	// Makes it a step of a session. It then needs nothing else but the key.
+	Step *SessionStep `protobuf:"bytes,320,opt,name=step,proto3" json:"step,omitempty"`
 	// The cluster's clock from before the first use of request_id, or 0. It is no part of the name. If the
 	// name has no record, and one from that time may have been forgotten, the answer is FORGOTTEN.
 	Date int64 `protobuf:"fixed64,100,opt,name=date,proto3" json:"date,omitempty"`
@@ -1151,9 +1169,9 @@ func (x *Write) GetRequestId() []byte {
 	return nil
 }
 
-func (x *Write) GetTxn() *TxnCommand {
+func (x *Write) GetStep() *SessionStep {
 	if x != nil {
-		return x.Txn
+		return x.Step
 	}
 	return nil
 }
@@ -1693,9 +1711,9 @@ type Response struct {
 	// SEAL: the range may have been written to, so the scan must begin again.
 	// With Read.if_unchanged: a key that the answer covers may have been written to.
 	Changed bool `protobuf:"varint,23,opt,name=changed,proto3" json:"changed,omitempty"`
-	// The answer to a step of a transaction. With it, resume is the range's end.
-	Txn   *TxnReply `protobuf:"bytes,70,opt,name=txn,proto3" json:"txn,omitempty"`
-	Holds []*Hold   `protobuf:"bytes,71,rep,name=holds,proto3" json:"holds,omitempty"`
+	// The answer to a step of a session, or to a Reminder.
+	Step  *StepReply `protobuf:"bytes,320,opt,name=step,proto3" json:"step,omitempty"`
+	Locks []*Lock    `protobuf:"bytes,321,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The answer to a TxnRequest.
 	Result *TxnResult `protobuf:"bytes,150,opt,name=result,proto3" json:"result,omitempty"`
 	// That of the store which answered, if the request named another.
@@ -1885,16 +1903,16 @@ func (x *Response) GetChanged() bool {
 	return false
 }
 
-func (x *Response) GetTxn() *TxnReply {
+func (x *Response) GetStep() *StepReply {
 	if x != nil {
-		return x.Txn
+		return x.Step
 	}
 	return nil
 }
 
-func (x *Response) GetHolds() []*Hold {
+func (x *Response) GetLocks() []*Lock {
 	if x != nil {
-		return x.Holds
+		return x.Locks
 	}
 	return nil
 }
@@ -1991,11 +2009,14 @@ type Error struct {
 	Route *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	// With BAD_BIRTH: a born that the range would have taken, even if clocks that
 	// ran ahead have left it in the future. A write not in doubt may be born again.
+	// With a transaction's FORGOTTEN: the range's time, if a slow clock may explain the refusal.
 	GoodBirth int64 `protobuf:"fixed64,4,opt,name=good_birth,json=goodBirth,proto3" json:"good_birth,omitempty"`
 	// With INVALID_ARGUMENT: the request ID names a different transaction.
 	Reused bool `protobuf:"varint,150,opt,name=reused,proto3" json:"reused,omitempty"`
-	// With UNAVAILABLE: the transaction should wait until the range of this key answers. The route is that range's.
-	WaitsFor      []byte `protobuf:"bytes,151,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	// With UNAVAILABLE: the transaction should wait until the range of this key answers.
+	WaitsFor []byte `protobuf:"bytes,151,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	// The node does not coordinate transactions for now. Another may.
+	Unfit         bool `protobuf:"varint,340,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,6 +2091,13 @@ func (x *Error) GetWaitsFor() []byte {
 		return x.WaitsFor
 	}
 	return nil
+}
+
+func (x *Error) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
 }
 
 // Descriptor says which keys a range holds, and where. Of two that overlap,
@@ -2408,7 +2436,7 @@ type ReplicaInfo struct {
 	LastIndex uint64 `protobuf:"varint,62,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The changes of members that are in the replica's log, and that route does not show yet.
 	LoggedMemberChanges uint32 `protobuf:"varint,63,opt,name=logged_member_changes,json=loggedMemberChanges,proto3" json:"logged_member_changes,omitempty"`
-	// The replica has every write up to this. It is before closed while a transaction holds a key that it may write, or its request ID.
+	// The resolved timestamp: the replica has every write up to this. It is before closed while a key is locked.
 	Complete int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How often, as leader, it has kept reads or writes waiting until it had to send them away.
 	Timeouts uint64 `protobuf:"varint,80,opt,name=timeouts,proto3" json:"timeouts,omitempty"`
@@ -3177,7 +3205,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x18api/seampb/changes.proto\x1a\x15api/seampb/item.proto\x1a\x15api/seampb/legs.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x18api/seampb/changes.proto\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -3203,7 +3231,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\x12\x13\n" +
-	"\x04more\x18\x98\x02 \x01(\rR\x04more\"\xdd\x02\n" +
+	"\x04more\x18\x98\x02 \x01(\rR\x04more\"\x8d\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
@@ -3211,15 +3239,17 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\brange_op\x18\x04 \x01(\v2\x10.seam.v1.RangeOpR\arangeOp\x12-\n" +
 	"\apart_of\x18\x8c\x01 \x01(\v2\x13.seam.v1.SpanDeleteR\x06partOf\x12%\n" +
 	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12&\n" +
-	"\x03txn\x18\x96\x01 \x01(\v2\x13.seam.v1.TxnRequestR\x03txn\x12\x15\n" +
+	"\x03txn\x18\x96\x01 \x01(\v2\x13.seam.v1.TxnRequestR\x03txn\x12.\n" +
+	"\breminder\x18\xc0\x02 \x01(\v2\x11.seam.v1.ReminderR\breminder\x12\x15\n" +
 	"\x05admin\x18\x82\x01 \x01(\bR\x05admin\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"X\n" +
+	"\f_incarnation\"l\n" +
 	"\n" +
 	"TxnRequest\x12\x1e\n" +
 	"\x03txn\x18\x01 \x01(\v2\f.seam.v1.TxnR\x03txn\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\atimeout\x18\x03 \x01(\x03R\atimeout\"\xcd\x02\n" +
+	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x12\n" +
+	"\x04here\x18\x04 \x01(\bR\x04here\"\xd7\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -3229,10 +3259,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04born\x18\x05 \x01(\x10R\x04born\x12\x16\n" +
 	"\x06replay\x18\x06 \x01(\bR\x06replay\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\fR\trequestId\x12%\n" +
-	"\x03txn\x18F \x01(\v2\x13.seam.v1.TxnCommandR\x03txn\x12\x12\n" +
+	"request_id\x18\a \x01(\fR\trequestId\x12)\n" +
+	"\x04step\x18\xc0\x02 \x01(\v2\x14.seam.v1.SessionStepR\x04step\x12\x12\n" +
 	"\x04date\x18d \x01(\x10R\x04date\x12\x12\n" +
-	"\x04asks\x18e \x01(\bR\x04asksJ\x04\b2\x103J\x04\bG\x10H\"\xca\x02\n" +
+	"\x04asks\x18e \x01(\bR\x04asksJ\x04\b2\x103J\x04\bF\x10GJ\x04\bG\x10H\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3313,8 +3343,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bTRANSFER\x10\x03\x12\f\n" +
 	"\aRESTORE\x10\x82\x01\x12\x10\n" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
-	"\x05HOLDS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\x89\a\n" +
+	"\x05LOCKS\x10\x04\x12\b\n" +
+	"\x04KEEP\x10\x05\"\x8e\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3339,13 +3369,13 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05claim\x18\x1e \x01(\v2\x0e.seam.v1.ClaimR\x05claim\x12\x18\n" +
 	"\awritten\x18\x15 \x01(\x10R\awritten\x12\x12\n" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +
-	"\achanged\x18\x17 \x01(\bR\achanged\x12#\n" +
-	"\x03txn\x18F \x01(\v2\x11.seam.v1.TxnReplyR\x03txn\x12#\n" +
-	"\x05holds\x18G \x03(\v2\r.seam.v1.HoldR\x05holds\x12+\n" +
+	"\achanged\x18\x17 \x01(\bR\achanged\x12'\n" +
+	"\x04step\x18\xc0\x02 \x01(\v2\x12.seam.v1.StepReplyR\x04step\x12$\n" +
+	"\x05locks\x18\xc1\x02 \x03(\v2\r.seam.v1.LockR\x05locks\x12+\n" +
 	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
-	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bH\x10I\"\x9e\x01\n" +
+	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\x9e\x01\n" +
 	"\rRequestStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\";\n" +
@@ -3354,7 +3384,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x00\x12\v\n" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
-	"\aUNKNOWN\x10\x03\"\x85\x03\n" +
+	"\aUNKNOWN\x10\x03\"\x9c\x03\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3362,7 +3392,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\x12\x17\n" +
 	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x12\x1c\n" +
-	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\"\xbc\x01\n" +
+	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\x12\x15\n" +
+	"\x05unfit\x18\xd4\x02 \x01(\bR\x05unfit\"\xbc\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\f\n" +
 	"\bREDIRECT\x10\x01\x12\x0e\n" +
@@ -3541,20 +3572,21 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Address)(nil),          // 32: seam.v1.Address
 	(*SpanDelete)(nil),       // 33: seam.v1.SpanDelete
 	(*Actor)(nil),            // 34: seam.v1.Actor
-	(*Txn)(nil),              // 35: seam.v1.Txn
-	(*Load)(nil),             // 36: seam.v1.Load
-	(*TxnCommand)(nil),       // 37: seam.v1.TxnCommand
-	(*Condition)(nil),        // 38: seam.v1.Condition
-	(*ChangesQuery)(nil),     // 39: seam.v1.ChangesQuery
-	(*SystemOp)(nil),         // 40: seam.v1.SystemOp
-	(*RestoreStep)(nil),      // 41: seam.v1.RestoreStep
-	(*Item)(nil),             // 42: seam.v1.Item
-	(*SystemRecord)(nil),     // 43: seam.v1.SystemRecord
-	(*RestoreStatus)(nil),    // 44: seam.v1.RestoreStatus
-	(*TxnReply)(nil),         // 45: seam.v1.TxnReply
-	(*Hold)(nil),             // 46: seam.v1.Hold
-	(*TxnResult)(nil),        // 47: seam.v1.TxnResult
-	(*Changes)(nil),          // 48: seam.v1.Changes
+	(*Reminder)(nil),         // 35: seam.v1.Reminder
+	(*Txn)(nil),              // 36: seam.v1.Txn
+	(*Load)(nil),             // 37: seam.v1.Load
+	(*SessionStep)(nil),      // 38: seam.v1.SessionStep
+	(*Condition)(nil),        // 39: seam.v1.Condition
+	(*ChangesQuery)(nil),     // 40: seam.v1.ChangesQuery
+	(*SystemOp)(nil),         // 41: seam.v1.SystemOp
+	(*RestoreStep)(nil),      // 42: seam.v1.RestoreStep
+	(*Item)(nil),             // 43: seam.v1.Item
+	(*SystemRecord)(nil),     // 44: seam.v1.SystemRecord
+	(*RestoreStatus)(nil),    // 45: seam.v1.RestoreStatus
+	(*StepReply)(nil),        // 46: seam.v1.StepReply
+	(*Lock)(nil),             // 47: seam.v1.Lock
+	(*TxnResult)(nil),        // 48: seam.v1.TxnResult
+	(*Changes)(nil),          // 49: seam.v1.Changes
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3568,56 +3600,57 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	33, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
 	34, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
 	13, // 10: seam.v1.Request.txn:type_name -> seam.v1.TxnRequest
-	35, // 11: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
-	15, // 12: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	36, // 13: seam.v1.Write.load:type_name -> seam.v1.Load
-	37, // 14: seam.v1.Write.txn:type_name -> seam.v1.TxnCommand
-	0,  // 15: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	38, // 16: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	15, // 17: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 18: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 19: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	17, // 20: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	39, // 21: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
-	3,  // 22: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 23: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	40, // 24: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	41, // 25: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
-	21, // 26: seam.v1.Response.error:type_name -> seam.v1.Error
-	42, // 27: seam.v1.Response.item:type_name -> seam.v1.Item
-	42, // 28: seam.v1.Response.items:type_name -> seam.v1.Item
-	25, // 29: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	43, // 30: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	44, // 31: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
-	11, // 32: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	45, // 33: seam.v1.Response.txn:type_name -> seam.v1.TxnReply
-	46, // 34: seam.v1.Response.holds:type_name -> seam.v1.Hold
-	47, // 35: seam.v1.Response.result:type_name -> seam.v1.TxnResult
-	20, // 36: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	48, // 37: seam.v1.Response.changes:type_name -> seam.v1.Changes
-	5,  // 38: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 39: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	24, // 40: seam.v1.Error.route:type_name -> seam.v1.Route
-	23, // 41: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 42: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 43: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 44: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	24, // 45: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 46: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 47: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 48: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 49: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 50: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 51: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 52: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 53: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 54: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 55: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	54, // [54:56] is the sub-list for method output_type
-	52, // [52:54] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 11: seam.v1.Request.reminder:type_name -> seam.v1.Reminder
+	36, // 12: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
+	15, // 13: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	37, // 14: seam.v1.Write.load:type_name -> seam.v1.Load
+	38, // 15: seam.v1.Write.step:type_name -> seam.v1.SessionStep
+	0,  // 16: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	39, // 17: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	15, // 18: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 19: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 20: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	17, // 21: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	40, // 22: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
+	3,  // 23: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 24: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	41, // 25: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	42, // 26: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
+	21, // 27: seam.v1.Response.error:type_name -> seam.v1.Error
+	43, // 28: seam.v1.Response.item:type_name -> seam.v1.Item
+	43, // 29: seam.v1.Response.items:type_name -> seam.v1.Item
+	25, // 30: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	44, // 31: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	45, // 32: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
+	11, // 33: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	46, // 34: seam.v1.Response.step:type_name -> seam.v1.StepReply
+	47, // 35: seam.v1.Response.locks:type_name -> seam.v1.Lock
+	48, // 36: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	20, // 37: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	49, // 38: seam.v1.Response.changes:type_name -> seam.v1.Changes
+	5,  // 39: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 40: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	24, // 41: seam.v1.Error.route:type_name -> seam.v1.Route
+	23, // 42: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 43: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 44: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 45: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	24, // 46: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 47: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 48: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 49: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 50: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 51: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 52: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 53: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 54: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 55: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 56: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	55, // [55:57] is the sub-list for method output_type
+	53, // [53:55] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3627,8 +3660,8 @@ func file_api_seampb_kv_proto_init() {
 	}
 	file_api_seampb_changes_proto_init()
 	file_api_seampb_item_proto_init()
-	file_api_seampb_legs_proto_init()
 	file_api_seampb_restore_proto_init()
+	file_api_seampb_steps_proto_init()
 	file_api_seampb_system_records_proto_init()
 	file_api_seampb_txn_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}

@@ -50,10 +50,22 @@ func (t *Txn) messages() int {
 	n := 2 * len(t.GetChecks())
 	for _, steps := range [...][]*Step{t.GetThen(), t.GetOtherwise()} {
 		for _, s := range steps {
-			if n++; s.GetNested() != nil {
+			if n += 1 + len(s.GetPlaceholders()); s.GetNested() != nil {
 				n += 1 + s.Nested.messages()
 			}
 		}
 	}
 	return n
+}
+
+// DeletesSpan reports whether a request is a span delete, or a transaction that may make one.
+func (r *Request) DeletesSpan() bool {
+	if r.Txn != nil {
+		for part := range r.Txn.Txn.Parts {
+			if part.Writes && part.End != nil {
+				return true
+			}
+		}
+	}
+	return r.Write.DeletesSpan()
 }

@@ -5,6 +5,7 @@ import "fmt"
 // Why a request ID is refused. A write and a transaction say the same.
 const (
 	WhyForgotten = "the request ID may have been used, and its record lost or forgotten: it is too old, or its span is in doubt after a salvage or an upgrade (see seam doubt)"
+	WhyTooOld    = "the call is older than its range's memory of request IDs"
 	WhyNamesFull = "the range has no room for another request ID until it splits, or some expire; see request.max-bytes"
 )
 

@@ -21,10 +21,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/ops/local"
-	"github.com/seamkv/seam/internal/storage/backup"
-	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // A payment has keys of its own, so their values say how often each of its legs was applied.
@@ -182,8 +179,11 @@ type losses struct {
 		Until               int64 `json:",string"`
 	}
 	Transactions []struct {
-		ID, Fate string
-		Legs     []struct{ Key, State string }
+		Session, Fate string
+		Legs          []struct {
+			Key, State string
+			Writes     []string
+		}
 	}
 }
 
@@ -208,43 +208,16 @@ func (l losses) lists(key string) bool {
 	return false
 }
 
-// checkLegs requires that each leg which the report lists is in the state that it gives. The report is of attempts,
-// so a leg that it dropped has a value if another attempt at the payment has committed.
-func (l losses) checkLegs(t *testing.T, has map[string]bool, dir string) {
-	committed := committedAttempts(t, dir)
+// checkLegs requires that each leg which the report lists as applied has a value. One that
+// it dropped may have one too, since its lock may have been a repeat's, or a late copy's.
+func (l losses) checkLegs(t *testing.T, has map[string]bool) {
 	for _, txn := range l.Transactions {
 		for _, leg := range txn.Legs {
-			parts := strings.Split(leg.Key, "/")
-			if len(parts) != 3 || leg.State == "unseen" || has[leg.Key] == (leg.State == "applied") {
-				continue
-			}
-			if by := committed[parts[1]]; leg.State == "applied" || by == txn.ID {
+			if strings.Count(leg.Key, "/") == 2 && leg.State == "applied" && len(leg.Writes) > 0 && !has[leg.Key] {
 				t.Errorf("the report is wrong about %s: %+v", leg.Key, txn)
-			} else {
-				t.Logf("%s was dropped from attempt %s, and the record of its request ID names attempt %q", leg.Key, txn.ID, by)
 			}
 		}
 	}
-}
-
-// committedAttempts returns what the records in a salvage's files name, by payment.
-func committedAttempts(t *testing.T, dir string) map[string]string {
-	bucket, err := backup.Open(dir)
-	must(t, err)
-	manifest, err := backup.ReadManifest(t.Context(), bucket)
-	must(t, err)
-	attempts := map[string]string{}
-	for _, span := range manifest.Spans {
-		must(t, backup.ReadSpan(t.Context(), bucket, span, func(c *backup.Chunk) error {
-			for _, r := range c.Records {
-				if outcome := eval.OutcomeIn(mvcc.Record{ID: mvcc.RecordID{ID: [16]byte(r.Id)}, Data: r.Data}); outcome != nil {
-					attempts[string(r.Key[len("a/"):])] = fmt.Sprintf("%016x", outcome.Nonce)
-				}
-			}
-			return nil
-		}))
-	}
-	return attempts
 }
 
 // judge requires that the report explains each missing leg of a payment that was acknowledged, or has another leg.

@@ -127,7 +127,7 @@ func TestSalvageKeepsWhatCallersWereTold(t *testing.T) {
 				r.ok("doubt", "clear", "", "")
 			}
 			r.ok("open")
-			report.checkLegs(t, r.applied(), dir)
+			report.checkLegs(t, r.applied())
 			report.judge(t, sent, r.applied(), d.harm)
 			r.repeat(sent, func(p *payment) bool {
 				return d.harm != noLoss || report.lists(p.id) && !report.spanMayLack(p.id, 0, oldDisk) // an undecided ID in a sound span

@@ -153,7 +153,7 @@ type backupWatch struct {
 	*session
 	nodes   *admin.Client
 	to      string
-	steps   *steps
+	steps   *stages
 	trouble string
 }
 

@@ -99,7 +99,7 @@ func newRoot() *cobra.Command {
 	}{
 		{"Run a cluster:", []*cobra.Command{newStart(), newInit(), newCerts(), newLocal()}},
 		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newDelRange(), newAdd(), newTransfer(), newImport(), newExport()}},
-		{"Operate a cluster:", []*cobra.Command{newStatus(), newEvents(), newAudit(), newConfig(), newPolicy(), newPin(), newCheck(), newRange(), newNode(), newHolds(), newUpgrade(), newBackup(), newSalvage(), newRestore(), newDoubt(), newOpen()}},
+		{"Operate a cluster:", []*cobra.Command{newStatus(), newEvents(), newAudit(), newConfig(), newPolicy(), newPin(), newCheck(), newRange(), newNode(), newLocks(), newUpgrade(), newBackup(), newSalvage(), newRestore(), newDoubt(), newOpen()}},
 		{"Try it and measure it:", []*cobra.Command{newDemo(), newBench()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title})

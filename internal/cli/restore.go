@@ -178,16 +178,16 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, at
 		humanize.IBytes(uint64(result.Bytes)), m.Cluster, clockTime(int64(result.Timestamp)), result.advice())
 }
 
-// steps shows a long command's progress: as a bar on a terminal, and otherwise as a line now and then.
-type steps struct {
+// stages shows a long command's progress: as a bar on a terminal, and otherwise as a line now and then.
+type stages struct {
 	s       *session
 	bar     *progress
 	printed time.Time
 }
 
-func (s *session) steps() *steps { return &steps{s, s.progress(""), time.Now()} }
+func (s *session) steps() *stages { return &stages{s, s.progress(""), time.Now()} }
 
-func (p *steps) update(step string, done, total int) {
+func (p *stages) update(step string, done, total int) {
 	p.bar.what = step
 	if p.bar.update(done, total-done); p.bar.w == nil {
 		p.say(fmt.Sprintf("%s: %d/%d", step, done, total))
@@ -195,7 +195,7 @@ func (p *steps) update(step string, done, total int) {
 }
 
 // say is for progress whose end is not known.
-func (p *steps) say(text string) {
+func (p *stages) say(text string) {
 	const lineEvery = 10 * time.Second
 	if p.bar.w != nil {
 		fmt.Fprintf(p.bar.w, "\r%s\x1b[K", text)

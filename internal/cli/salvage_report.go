@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
@@ -23,7 +23,7 @@ type salvageJSON struct {
 	SoundSpans int      `json:"sound_spans"`
 	// Doubtful spans are in key order.
 	Doubtful     []doubtfulSpanJSON `json:"doubtful"`
-	Transactions []attemptJSON      `json:"transactions"`
+	Transactions []doubtJSON        `json:"transactions"`
 	// Unreadable describes the damaged replicas that were passed over.
 	Unreadable []string `json:"unreadable,omitempty"`
 	Done       bool     `json:"done"`
@@ -46,11 +46,12 @@ type doubtfulSpanJSON struct {
 	Until int64 `json:"until,string"`
 }
 
-type attemptJSON struct {
-	ID        string `json:"id"`
-	RequestID string `json:"request_id,omitempty"`
-	Born      int64  `json:"born,string"`
-	Home      string `json:"home"`
+// doubtJSON is some of a session's work.
+type doubtJSON struct {
+	Session    string   `json:"session"`
+	Opened     int64    `json:"opened,string"`
+	Home       string   `json:"home"`
+	RequestIDs []string `json:"request_ids"`
 	// Fate is "undecided", "presumed" or "partial".
 	Fate string           `json:"fate"`
 	Legs []settledLegJSON `json:"legs"`
@@ -62,14 +63,16 @@ type settledLegJSON struct {
 	End *string `json:"end,omitempty"`
 	// State is "applied", "dropped" or "unseen".
 	State string `json:"state"`
-	// Writes are those of each branch, if they are known. A put has its value.
+	// Locked is the time up to which the key has every write.
+	Locked int64 `json:"locked,string"`
+	// Writes are in order, if they are known. A put has its value.
 	Writes []string `json:"writes,omitempty"`
 }
 
 var fates = map[salvage.Fate]string{salvage.Undecided: "undecided", salvage.Presumed: "presumed", salvage.Partial: "partial"}
 
 func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
-	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []attemptJSON{}}
+	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []doubtJSON{}}
 	for _, v := range run.Survivors {
 		r.Nodes = append(r.Nodes, survivorJSON{v.Store, run.Addrs[v.Store]})
 	}
@@ -84,8 +87,12 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
 		})
 	}
 	for _, d := range result.Doubts {
-		r.Transactions = append(r.Transactions, attemptJSON{
-			ID: fmt.Sprintf("%016x", d.Nonce), RequestID: keys.Escape(d.RequestID), Born: d.Born, Home: keys.Escape(d.Home), Fate: fates[d.Fate],
+		ids := []string{}
+		for _, id := range d.RequestIDs {
+			ids = append(ids, keys.Escape(id))
+		}
+		r.Transactions = append(r.Transactions, doubtJSON{
+			Session: fmt.Sprintf("%016x", d.Session.Nonce), Opened: d.Session.Opened, Home: keys.Escape(d.Session.Home), RequestIDs: ids, Fate: fates[d.Fate],
 			Legs: slices.Concat(describeLegs(d.Applied, "applied"), describeLegs(d.Dropped, "dropped"), describeLegs(d.Unseen, "unseen")),
 		})
 	}
@@ -95,18 +102,19 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
 	return r
 }
 
-func describeLegs(legs []*seampb.Leg, state string) (shown []settledLegJSON) {
+func describeLegs(legs []steps.Part, state string) (shown []settledLegJSON) {
 	for _, l := range legs {
-		leg := settledLegJSON{Key: keys.Escape(l.Key), State: state}
+		leg := settledLegJSON{Key: keys.Escape(l.Key), State: state, Locked: l.Grant}
 		if l.IsSpan() {
 			leg.End = new(keys.Escape(l.End))
 		}
-		for _, w := range l.Writes {
-			text := describeWrite(w)
-			if w.Kind == seampb.Step_PUT {
-				text += " " + keys.Escape(w.Value)
+		for c := range l.Each() {
+			switch c.Kind {
+			case steps.Put:
+				leg.Writes = append(leg.Writes, "put "+keys.Escape(c.Value))
+			case steps.Delete:
+				leg.Writes = append(leg.Writes, "delete")
 			}
-			leg.Writes = append(leg.Writes, text)
 		}
 		shown = append(shown, leg)
 	}
@@ -133,18 +141,19 @@ func (r salvageJSON) write(w io.Writer) {
 	}
 	t.Flush()
 	if len(r.Transactions) > 0 {
-		fmt.Fprintf(w, "%s in doubt. With --json, the values are shown whole.\n", plural(len(r.Transactions), "transaction"))
-		t = newTable(w, "TRANSACTION", "REQUEST ID", "BEGAN", "FATE", "KEY", "LEG", "WRITES")
+		fmt.Fprintln(w, "Transactions on these keys are in doubt. With --json, the values are shown whole.")
+		t = newTable(w, "SESSION", "FATE", "KEY", "REQUEST ID", "LOCKED", "LEG", "WRITES")
 		for _, a := range r.Transactions {
 			for _, l := range a.Legs {
 				if l.End != nil {
 					l.Key += ".." + *l.End
 				}
-				t.row(a.ID, a.RequestID, utc(a.Born), a.Fate, l.Key, l.State, fmt.Sprintf("%.60s", strings.Join(l.Writes, " or ")))
+				isID := map[bool]string{true: "yes"}[slices.Contains(a.RequestIDs, l.Key)]
+				t.row(a.Session, a.Fate, l.Key, isID, utc(l.Locked), l.State, fmt.Sprintf("%.60s", strings.Join(l.Writes, ", ")))
 			}
 		}
 		t.Flush()
-		fmt.Fprintln(w, "Each is one attempt, and another may have applied, or may yet. Make a dropped write only if your records show that it is missing.")
+		fmt.Fprintln(w, "A dropped key may have been about to be written, or not. Make a dropped write only if your records show that it is missing.")
 	}
 	fmt.Fprintln(w, "A transaction whose write is missing keeps its other writes, whether it is listed or not.")
 }

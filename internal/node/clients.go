@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/publicapi"
 	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/node/transactions"
 	"github.com/seamkv/seam/internal/ops/restore"
 )
 
@@ -23,6 +24,10 @@ import (
 type local struct{ *server.Server }
 
 func (l local) Submit(reqs []*seampb.Request, to client.Responder) {
+	if req := reqs[0]; req.Txn != nil || req.Reminder != nil { // which come alone
+		l.Coordinate(to.Context(), req, to.Respond)
+		return
+	}
 	l.Server.Submit(to.Context(), reqs, to)
 }
 
@@ -37,16 +42,42 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 
 func (n *Node) gather(ctx context.Context) (int64, bool) { return n.client.GatherMarks(ctx) }
 
-func (n *Node) coordinate(ctx context.Context, req *seampb.TxnRequest, respond func(*seampb.Response)) {
-	n.client.Coordinate(ctx, req, respond)
+func (n *Node) coordinate(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
+	n.transactions.Serve(ctx, share, req, respond)
+}
+
+// home is that of the node's next session. A node that is on its way out, or serves no client, has none.
+func (n *Node) home(last []byte, moveOn bool) (store uint64, key []byte) {
+	in := n.instance.Load()
+	if in == nil || in.links.Load() == nil || n.server.Draining() || in.members().View().Refusal() != "" {
+		return 0, nil
+	}
+	if key, ok := in.store.LedKey(last, moveOn); ok {
+		return in.id, key
+	}
+	return 0, nil
+}
+
+func (n *Node) addressOf(store uint64) string {
+	if in := n.instance.Load(); in != nil && in.links.Load() != nil {
+		if m, _ := in.members().View().Member(store); m.Facts != nil {
+			return m.Address().Addr
+		}
+	}
+	return ""
 }
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.New(client.Config{
 		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn,
-		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second, Coordinates: true,
+		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	n.transactions = transactions.New(transactions.Config{Client: n.client, Home: n.home, Addresses: n.addresses, AddressOf: n.addressOf})
+	n.wg.Go(func() { n.transactions.Run(n.ctx) })
+	return nil
 }
 
 // dial opens a connection for the node's own client. That does not say whose certificate it

@@ -31,6 +31,7 @@ import (
 	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/node/systemapi"
+	"github.com/seamkv/seam/internal/node/transactions"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -47,18 +48,19 @@ type Node struct {
 	addr, httpAddr string
 	certs          *certs.Source // nil if insecure
 
-	lock      io.Closer
-	port      *transport.Port
-	directory *directory.Table
-	history   *history.History
-	disk      reading[vfs.DiskUsage]
-	server    *server.Server
-	client    *client.Client // behind both APIs, relayed reads and transactions
-	system    *systemapi.Service
-	backups   *backupapi.Service
-	surveyor  *admin.Client // behind the console
-	web       *preauth.Listener
-	http      *http.Server
+	lock         io.Closer
+	port         *transport.Port
+	directory    *directory.Table
+	history      *history.History
+	disk         reading[vfs.DiskUsage]
+	server       *server.Server
+	client       *client.Client // behind both APIs, relayed reads and transactions
+	transactions *transactions.Service
+	system       *systemapi.Service
+	surveyor     *admin.Client // behind the console
+	web          *preauth.Listener
+	http         *http.Server
+	backups      *backupapi.Service
 
 	// instance is the latest, even while it is stopped. It is nil if the node
 	// started on a full disk, until there is room.

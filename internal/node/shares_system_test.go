@@ -20,6 +20,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
@@ -38,12 +39,12 @@ func pester(ctx context.Context, t *testing.T, addr string, config *tls.Config, 
 	}()
 }
 
-// keepHeld has transactions hold a key until ctx ends. Adds share their key, so one of them always does.
+// keepHeld has a key locked until ctx ends. Each lock is a dead session's, and the next is asked for as soon as a leader has ended that.
 func keepHeld(ctx context.Context, t *testing.T, addr string, config *tls.Config, key []byte) {
-	pester(ctx, t, addr, config, time.Second, func() *seampb.Request {
-		add := []*seampb.Leg{{Key: key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_ADD}}}}
-		prepare := &seampb.TxnCommand{Legs: add, Home: key, Since: 1, Patience: int64(5 * time.Second)}
-		return &seampb.Request{Write: &seampb.Write{Key: key, Nonce: rand.Uint64() | 1, Born: 1, Mutation: &seampb.Mutation{}, Txn: prepare}}
+	pester(ctx, t, addr, config, time.Millisecond, func() *seampb.Request {
+		step := &seampb.SessionStep{Session: &seampb.Session{Home: key, Nonce: rand.Uint64() | 1, Opened: 1}}
+		step.Locks = steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: key}})
+		return &seampb.Request{Write: &seampb.Write{Key: key, Step: step}}
 	})
 }
 

@@ -4,12 +4,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/credentials"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
@@ -30,12 +30,11 @@ func (s *secured) stepper(config *tls.Config) stepper {
 }
 
 // send returns the leader's answer, or a refusal that is final.
-func (c stepper) send(key string, nonce uint64, born int64, step *seampb.TxnCommand) (answer *seampb.Response) {
+func (c stepper) send(req *seampb.Request) (answer *seampb.Response) {
 	c.t.Helper()
-	w := &seampb.Write{Key: []byte(key), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: step}
 	eventually(c.t, "a step to be answered", func() bool {
 		for _, stream := range c.streams {
-			must(c.t, stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Write: w}}}))
+			must(c.t, stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{req}}))
 			for answer = nil; answer == nil; {
 				batch, err := stream.Recv()
 				if must(c.t, err); len(batch.Responses) > 0 {
@@ -51,27 +50,35 @@ func (c stepper) send(key string, nonce uint64, born int64, step *seampb.TxnComm
 	return answer
 }
 
-func putting(key string) []*seampb.Leg {
-	return []*seampb.Leg{{Key: []byte(key), Report: seampb.Leg_VALUE, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("paid")}}}}
-}
-
-// A node holds a key, and callers of every other role send steps under its attempt's nonce, which they can list.
+// A node locks a key, and callers of every other role send steps of its session, which they can list.
 func TestOnlyANodeMaySendSteps(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t)
 	root := connect(t, s.Endpoints(), s.TLS(certs.Admin))
 	_, guest := s.issue(certs.Client, []byte("guest/"))
-	born, legs := root.Now(), putting("guest/k")
-	vote := s.stepper(s.TLS(certs.Node)).send("guest/k", 7, born, &seampb.TxnCommand{Legs: legs, Home: []byte("guest/home"), Patience: int64(time.Second)})
-	if vote.Error != nil {
-		t.Fatalf("a node's Prepare is answered %v", vote)
+	key, node := []byte("guest/k"), s.stepper(s.TLS(certs.Node))
+	session := &seampb.Session{Home: key, Nonce: 7}
+	request := func(step *seampb.SessionStep) *seampb.Request {
+		step.Session = session
+		return &seampb.Request{Write: &seampb.Write{Key: key, Step: step}}
+	}
+	session.Opened = node.send(request(&seampb.SessionStep{Kind: seampb.SessionStep_OPEN})).Timestamp
+	locked := node.send(request(&seampb.SessionStep{Locks: steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: key}})}))
+	if locked.Error != nil {
+		t.Fatalf("a node's Lock is answered %v", locked)
+	}
+	paidAt := seampb.CommitFrom(locked.Timestamp + 1)
+	put := steps.AppendChange(nil, steps.Change{Timestamp: paidAt, Value: []byte("paid"), Writes: 1})
+	parts := steps.AppendPart(nil, steps.Part{Extent: steps.Extent{Key: key}, Grant: locked.Timestamp, Through: paidAt, Changes: put})
+	forged := []*seampb.Request{{Reminder: &seampb.Reminder{Session: session, Parts: parts}}}
+	for kind := range seampb.SessionStep_Kind_name {
+		forged = append(forged, request(&seampb.SessionStep{Kind: seampb.SessionStep_Kind(kind), Parts: parts, Batch: 1}))
 	}
 	for role, config := range map[string]*tls.Config{"a guest": guest, "a client": s.TLS(certs.Client), "an admin": s.TLS(certs.Admin)} {
 		caller := s.stepper(config)
-		for kind := range seampb.TxnCommand_Kind_name {
-			step := &seampb.TxnCommand{Kind: seampb.TxnCommand_Kind(kind), Outcome: vote.Txn.Outcome}
-			if answer := caller.send("guest/k", 7, born, step); answer.Error.GetCode() != seampb.Error_REFUSED {
-				t.Fatalf("the %v of %s is answered %v", step.Kind, role, answer)
+		for _, req := range forged {
+			if answer := caller.send(req); answer.Error.GetCode() != seampb.Error_REFUSED {
+				t.Fatalf("%s sent %v, and is answered %v", role, req, answer)
 			}
 		}
 	}

@@ -1,6 +1,6 @@
 # Repeats go unanswered while the cluster stays slow
 
-This is N25 of [the ninth check](../promise-checks.md#the-ninth-check), and U13. What is left of it is the known issue `repeat-needs-longer`. It costs time, and no answer is wrong.
+This is N25 of [the ninth check](../promise-checks.md#the-ninth-check), and U13. It was the known issue `repeat-needs-longer`, until [batches](../batched-transactions.md) made a repeat one commit. It cost time, and no answer was wrong.
 
 ## How it showed
 
@@ -54,4 +54,4 @@ Longer calls did not make the starved runs pass, so none of these is likely to.
 
 ## Tests
 
-`TestRepeatIsAnsweredInTheTimeThatSufficedForItsFirstCall` is the expected failure. `TestRepeatIsAnsweredInTheTimeOfFourCommits` shows what does suffice.
+`TestRepeatIsAnsweredInTheTimeOfOneCommit` has the limit of the test that was the expected failure.

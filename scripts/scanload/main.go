@@ -6,6 +6,7 @@
 // which is not linearizable shows a last key that is ahead of the first.
 //
 // With -ledger it measures instead how many short scans a second a ledger's cluster serves.
+// With -mixed it measures etcd's transactions beside scans.
 package main
 
 import (
@@ -71,7 +72,10 @@ func (t *tally) String() string {
 }
 
 func main() {
-	flag.Parse()
+	if flag.Parse(); *mixed {
+		runMixed()
+		return
+	}
 	c := connect()
 	if *ledger != "" {
 		statements(c)

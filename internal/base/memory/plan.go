@@ -34,9 +34,8 @@ type Plan struct {
 	Requests int64
 	// Clients is for the Pool: messages that are arriving, gRPC calls, and unsent responses.
 	Clients int64
-	// Holds is for those of transactions, in all of the node's ranges. Once that or a range's
-	// limit is used up, each caller may still add HoldRation in the time that a hold lasts.
-	Holds, HoldRation int64
+	// Holds is for the locks and batches of transactions, in all of the node's ranges.
+	Holds int64
 	// Connections is how many clients may connect.
 	Connections int
 }
@@ -51,7 +50,6 @@ func PlanFor(total int64) Plan {
 		Requests:    max(total, Smallest) / 32,
 		Clients:     max(total, Smallest) / 16,
 		Holds:       max(total, Smallest) / 16,
-		HoldRation:  Holds(total) / 4,
 		Connections: int(max(total, Smallest) / 8 / ConnectionBytes),
 	}
 }
@@ -80,5 +78,5 @@ func HeapLimit(total int64, cgo bool) int64 {
 // SpanDeletes is the most that a range's span deletes may take while they await collection.
 func SpanDeletes(total int64) int64 { return max(total/16, 8<<20) }
 
-// Holds is the most that transactions' holds may take in a range.
+// Holds is the most that transactions' locks and batches may take in a range.
 func Holds(total int64) int64 { return max(total/64, 8<<20) }

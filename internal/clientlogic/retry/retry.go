@@ -38,11 +38,12 @@ type State struct {
 func (s *State) InDoubt() bool { return s.doubt }
 
 // Prepare readies a write for an attempt, at a time of the cluster's clock. Its birth
-// is fixed by the first attempt that may have been applied, or by its caller if it
-// is a step of a transaction. With a request ID it is dated back by the age of the call, which
+// is fixed by the first attempt that may have been applied. A step of a session has none. With a request ID it is dated back by the age of the call, which
 // may be a repeat of another, and must not outlast that one's record unnoticed.
 func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
-	if w.Replay = s.doubt; s.doubt || w.Txn != nil {
+	if w.Step != nil {
+		return
+	} else if w.Replay = s.doubt; s.doubt {
 		return
 	}
 	if w.Born = max(now, s.goodBirth); len(w.RequestId) > 0 {
@@ -51,10 +52,10 @@ func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
 }
 
 // Unanswered takes an attempt that was sent, and whose answer will not be waited for.
-// Of a transaction's steps, only its Commit can leave a doubt. A whole one has a request ID unless it only reads.
+// A step of a session is safe to repeat. A transaction has a request ID unless it only reads.
 func (s *State) Unanswered(request *seampb.Request) {
 	w := request.Write
-	s.doubt = s.doubt || len(request.Txn.GetTxn().GetRequestId()) > 0 || w != nil && !w.Asks && (w.Txn == nil || w.Txn.Kind == seampb.TxnCommand_COMMIT)
+	s.doubt = s.doubt || len(request.Txn.GetTxn().GetRequestId()) > 0 || w != nil && !w.Asks && w.Step == nil
 }
 
 // Failed takes the failure of an attempt.

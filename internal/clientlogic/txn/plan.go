@@ -1,7 +1,10 @@
+// Package txn says what a transaction means: which keys it names, whether it is valid, what it does
+// to them, and what its caller is told. It is pure. Package kv/coordinator locks the keys and commits.
 package txn
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,45 +12,117 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
+// The errors that a coordinator makes. The Go client gives them to its users.
+var (
+	ErrInvalid         = errors.New("invalid request")
+	ErrRefused         = errors.New("refused")
+	ErrUnknownOutcome  = errors.New("outcome unknown")
+	ErrForgotten       = fmt.Errorf("%w", ErrUnknownOutcome)
+	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction", ErrInvalid)
+)
+
 const (
 	// MaxLegs is how many different keys and spans a transaction may name.
 	MaxLegs = 128
-	// maxParts bounds its steps, and likewise its checks.
+	// maxParts bounds its steps, and likewise its checks and its placeholders.
 	maxParts = 1024
 	maxDepth = 32
 	// maxBytes is enough to swap the largest value for another.
 	maxBytes         = 2*keys.MaxValueSize + 64<<10
 	maxRequestIDSize = 256
-	// maxCommitBytes bounds it together with what its votes saw, so that its Commit fits in a request.
+	// maxCommitBytes bounds it together with what it saw, so that its writes and its record fit in a request.
 	maxCommitBytes = maxBytes + 576<<10
+	// maxDigits is the most that a number takes as text.
+	maxDigits = 20
+	noLeg     = -1
+	usualLegs = 4
 )
 
-// A plan is a transaction cut into legs.
-type plan struct {
-	txn  *seampb.Txn
-	size int
-	// legs are in the order of their keys. Their indexes are in the order in which they were named.
-	legs []*seampb.Leg
-	// stepLegs has the leg of each step, or nil. Steps are numbered depth first, and so are blocks.
-	stepLegs []*seampb.Leg
-	// empty has the checks of spans that have no keys.
-	empty *seampb.Leg
-	// fingerprint is 0 unless it has a request ID.
-	fingerprint uint64
-	// failures are the steps that decline the transaction if they are reached.
-	failures       []*seampb.Obstacle
-	blocks, checks uint32
+// A Plan is a valid transaction, cut into legs. It must not be copied.
+type Plan struct {
+	Txn *seampb.Txn
+	// Size is about what its writes take.
+	Size int
+	// Legs are in the order in which they were first named. Records refer to them so.
+	Legs []Leg
+	// Name is the leg that is spelled like the request ID, or negative. Fingerprint is of a transaction that has one.
+	Name        int
+	Fingerprint uint64
+
+	// steps are numbered depth first, and so are blocks, which are the Txn and those nested in it.
+	steps []step
+	// empty has the checks of spans that can have no keys.
+	empty                        []check
+	blocks, checks, placeholders uint32
+
+	fewLegs  [usualLegs]Leg
+	fewSteps [usualLegs]step
+}
+
+// A Leg is all that a transaction may do with one key or span.
+type Leg struct {
+	// End is nil for a key. Empty means the end of the keyspace.
+	Key, End []byte
+	// Writes is set if some branch changes it.
+	Writes        bool
+	adds, touches bool
+	report        report
+	checks        []check
+}
+
+// A report is what the result says of the items that a leg finds.
+type report uint8
+
+const (
+	reportNothing report = iota
+	reportMetadata
+	// reportValue leaves out a large one.
+	reportValue
+	// reportWhole gives the value however large, or all the items of a span.
+	reportWhole
+)
+
+type check struct {
+	block, index uint32
+	*seampb.Condition
+}
+
+type step struct {
+	*seampb.Step
+	leg int
+	// It runs if every block listed here succeeds, and every one that is listed negated fails.
+	guard []int32
+}
+
+// IsSpan reports whether the leg is of a span, and not of one key.
+func (l *Leg) IsSpan() bool { return l.End != nil }
+
+// Covers reports whether a key is the leg's, or in its span.
+func (l *Leg) Covers(key []byte) bool {
+	if l.IsSpan() {
+		return keys.Span{Start: l.Key, End: l.End}.Contains(key)
+	}
+	return bytes.Equal(l.Key, key)
 }
 
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
 }
 
-func (p *plan) make(t *seampb.Txn) error {
-	p.txn, p.legs, p.stepLegs = t, make([]*seampb.Leg, 0, 4), make([]*seampb.Leg, 0, 4)
-	switch p.size = t.SizeVT(); {
-	case p.size > maxBytes:
-		return invalid("the transaction has %d bytes, and the limit is %d", p.size, maxBytes)
+// CheckIfLarge returns the error that a coordinator would, for a transaction so large that a node might not decode it.
+func CheckIfLarge(t *seampb.Txn) error {
+	if t.SizeVT() <= maxParts { // each part, and each level, takes some bytes
+		return nil
+	}
+	return new(Plan).Make(t)
+}
+
+// Make checks a transaction and plans it. The plan keeps it, so it must not change.
+func (p *Plan) Make(t *seampb.Txn) error {
+	p.Txn, p.Legs, p.steps, p.Name = t, p.fewLegs[:0], p.fewSteps[:0], noLeg
+	switch p.Size = t.SizeVT(); {
+	case p.Size > maxBytes:
+		return invalid("the transaction has %d bytes, and the limit is %d", p.Size, maxBytes)
 	case len(t.GetRequestId()) > maxRequestIDSize:
 		return invalid("the request ID has %d bytes, and the limit is %d", len(t.RequestId), maxRequestIDSize)
 	case t.GetDate() < 0, t.GetDate() != 0 && len(t.RequestId) == 0:
@@ -61,44 +136,27 @@ func (p *plan) make(t *seampb.Txn) error {
 	if err := p.checkWrittenOnce(); err != nil {
 		return err
 	}
-	var named *seampb.Leg
-	if len(t.RequestId) > 0 {
-		named = p.legOf(t.RequestId, nil)
+	if p.Size += int(p.placeholders) * maxDigits; len(t.RequestId) > 0 {
+		p.Name = p.legOf(t.RequestId, nil)
+		p.Fingerprint = p.fingerprint()
+	} else if len(p.Legs) == 0 { // it still needs a timestamp
+		p.legOf([]byte{0}, nil)
 	}
-	if p.detach(); named != nil {
-		scope := &seampb.Scope{Digest: fingerprintOf(t), Legs: bare(p.legs)}
-		p.fingerprint = scope.Fingerprint(t.RequestId)
-		named.Name = &seampb.Name{Fingerprint: p.fingerprint, Date: t.Date, Generated: t.Generated}
-	}
-	slices.SortStableFunc(p.legs, func(a, b *seampb.Leg) int { return bytes.Compare(a.Key, b.Key) })
 	return nil
 }
 
-// detach copies what the legs have of the caller's memory. A step may still be on its way
-// when the caller is answered.
-func (p *plan) detach() {
-	room := make([]byte, 0, p.size)
-	keep := func(b []byte) []byte {
-		if b == nil {
-			return nil
-		}
-		room = append(room, b...)
-		return slices.Clip(room[len(room)-len(b):])
-	}
-	for _, l := range p.legs {
-		l.Key, l.End = keep(l.Key), keep(l.End)
-		for _, c := range l.Checks {
-			c.Condition = c.Condition.CloneVT()
-		}
-		for _, w := range l.Writes {
-			if w.Value = keep(w.Value); w.Floor != nil {
-				w.Floor = new(*w.Floor)
-			}
-		}
-	}
+// Writes reports whether some branch changes a key.
+func (p *Plan) Writes() bool {
+	return slices.ContainsFunc(p.Legs, func(l Leg) bool { return l.Writes })
 }
 
-func (p *plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
+// Grows reports whether it may store anything but deletes and the record of a generated ID.
+func (p *Plan) Grows() bool {
+	return p.Name != noLeg && !p.Txn.Generated ||
+		slices.ContainsFunc(p.steps, func(s step) bool { return s.leg != noLeg && s.Kind != seampb.Step_READ && s.Kind != seampb.Step_DELETE })
+}
+
+func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 	p.blocks, p.checks = p.blocks+1, p.checks+uint32(len(t.GetChecks()))
 	block := p.blocks
 	switch {
@@ -115,16 +173,15 @@ func (p *plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 		if !c.GetCondition().Known() {
 			return invalid("a check has no condition, or an unknown target or relation")
 		}
-		l, err := p.name(c.Key, c.End)
+		leg, err := p.name(c.Key, c.End)
 		if err != nil {
 			return err
-		} else if l == nil {
-			if p.empty == nil {
-				p.empty = &seampb.Leg{End: []byte{}, Index: MaxLegs + 1}
-			}
-			l = p.empty
 		}
-		l.Checks = append(l.Checks, &seampb.LegCheck{Id: &seampb.CheckID{Block: block, Index: uint32(i)}, Condition: c.Condition})
+		list := &p.empty
+		if leg != noLeg {
+			list = &p.Legs[leg].checks
+		}
+		*list = append(*list, check{block, uint32(i), c.Condition})
 	}
 	if len(t.Checks) == 0 && len(t.Otherwise) == 0 {
 		return p.addSteps(t.Then, guard, depth)
@@ -135,10 +192,10 @@ func (p *plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 	return p.addSteps(t.Otherwise, append(slices.Clip(guard), -int32(block)), depth)
 }
 
-func (p *plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
+func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 	for _, s := range steps {
-		number := uint32(len(p.stepLegs))
-		if p.stepLegs = append(p.stepLegs, nil); number >= maxParts {
+		number := len(p.steps)
+		if p.steps = append(p.steps, step{s, noLeg, guard}); number >= maxParts {
 			return invalid("the transaction has more than %d steps", maxParts)
 		}
 		if s.GetKind() == seampb.Step_NESTED {
@@ -146,112 +203,129 @@ func (p *plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 				return err
 			}
 			continue
-		}
-		if s.GetKind() == seampb.Step_FAIL {
-			p.failures = append(p.failures, &seampb.Obstacle{Guard: guard, Step: number, Reason: seampb.Decline_FAILED})
+		} else if s.GetKind() == seampb.Step_FAIL {
 			continue
 		}
 		if err := checkStep(s); err != nil {
 			return err
 		}
-		l, err := p.name(s.Key, s.End)
+		if err := p.checkPlaceholders(s, steps); err != nil {
+			return err
+		}
+		leg, err := p.name(s.Key, s.End)
 		if err != nil {
 			return err
-		} else if l == nil {
+		} else if leg == noLeg {
 			continue
 		}
-		p.stepLegs[number], l.Report = l, max(l.Report, p.reportOf(s))
-		if s.Kind != seampb.Step_READ {
-			l.Writes = append(l.Writes, &seampb.LegWrite{Kind: s.Kind, Value: s.Value, Delta: s.Delta, Floor: s.Floor, Guard: guard, Step: number})
-		}
+		l := &p.Legs[leg]
+		p.steps[number].leg, l.report = leg, max(l.report, p.reportOf(s))
+		l.Writes, l.adds = l.Writes || s.Kind != seampb.Step_READ, l.adds || s.Kind == seampb.Step_ADD
+		l.touches = l.touches || s.Kind == seampb.Step_TOUCH
 	}
 	return nil
 }
 
 func checkStep(s *seampb.Step) error {
-	switch {
+	switch size := len(s.GetValue()) + maxDigits*len(s.GetPlaceholders()); {
 	case s == nil || s.Kind < seampb.Step_READ || s.Kind > seampb.Step_TOUCH:
 		return invalid("a step is missing, or of an unknown kind")
 	case s.End != nil && s.Kind != seampb.Step_READ && s.Kind != seampb.Step_DELETE:
 		return invalid("only a read or a delete can be of a span")
 	case s.Floor != nil && s.Kind != seampb.Step_ADD:
 		return invalid("only an add takes a floor")
-	case len(s.Value) > keys.MaxValueSize:
-		return invalid("the value of %q has %d bytes, and the limit is %d", s.Key, len(s.Value), keys.MaxValueSize)
+	case s.MustExist && s.Kind != seampb.Step_ADD:
+		return invalid("only an add can require that its key exists")
+	case len(s.Placeholders) > 0 && s.Kind != seampb.Step_PUT:
+		return invalid("only a put takes placeholders")
+	case size > keys.MaxValueSize:
+		return invalid("the value of %q has %d bytes, and the limit is %d", s.Key, size, keys.MaxValueSize)
 	}
 	return nil
 }
 
-// reportOf says what a step needs of its leg's vote. What is too large for that can be read from the
+func (p *Plan) checkPlaceholders(s *seampb.Step, beside []*seampb.Step) error {
+	if p.placeholders += uint32(len(s.Placeholders)); p.placeholders > maxParts {
+		return invalid("the transaction has more than %d placeholders", maxParts)
+	}
+	var offset uint32
+	for _, h := range s.Placeholders {
+		added := func(o *seampb.Step) bool { return o.GetKind() == seampb.Step_ADD && bytes.Equal(o.Key, h.Key) }
+		switch {
+		case h == nil || h.Kind < seampb.Placeholder_COMMIT_TIME || h.Kind > seampb.Placeholder_SEQUENCE:
+			return invalid("a placeholder is missing, or of an unknown kind")
+		case h.Offset < offset || int(h.Offset) > len(s.Value):
+			return invalid("a placeholder of %q is out of order, or beyond the value", s.Key)
+		case h.Kind != seampb.Placeholder_COMMIT_TIME && !slices.ContainsFunc(beside, added):
+			return invalid("the value of %q names the counter %q, and no add in the same branch does", s.Key, h.Key)
+		}
+		offset = h.Offset
+	}
+	return nil
+}
+
+// reportOf says what a step needs of its leg. What is too large for that can be read from the
 // history, except by a repeat, which may come later than that lasts (R32).
-func (p *plan) reportOf(s *seampb.Step) seampb.Leg_Report {
+func (p *Plan) reportOf(s *seampb.Step) report {
 	switch {
 	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
-		return seampb.Leg_NOTHING
-	case s.WantValue && (len(p.txn.RequestId) > 0 && !p.txn.Generated || p.txn.Whole):
-		return seampb.Leg_WHOLE
+		return reportNothing
+	case s.WantValue && (len(p.Txn.RequestId) > 0 && !p.Txn.Generated || p.Txn.Whole):
+		return reportWhole
 	case s.End != nil:
-		return seampb.Leg_NOTHING
+		return reportNothing
 	case s.WantValue:
-		return seampb.Leg_VALUE
+		return reportValue
 	}
-	return seampb.Leg_METADATA
+	return reportMetadata
 }
 
-// name returns the leg of a key or a span, or nil if that is an empty span.
-func (p *plan) name(key, end []byte) (*seampb.Leg, error) {
+// name returns the leg of a key or a span, or noLeg if that is an empty span.
+func (p *Plan) name(key, end []byte) (int, error) {
 	switch order := bytes.Compare(key, end); {
 	case end == nil && len(key) == 0:
-		return nil, invalid("the key is empty")
+		return noLeg, invalid("the key is empty")
 	case end == nil && len(key) > keys.MaxKeySize, max(len(key), len(end)) > keys.MaxKeySize+1:
-		return nil, invalid("a key has %d bytes, and the limit is %d", max(len(key), len(end)), keys.MaxKeySize)
+		return noLeg, invalid("a key has %d bytes, and the limit is %d", max(len(key), len(end)), keys.MaxKeySize)
 	case len(end) > 0 && order > 0:
-		return nil, invalid("the span is reversed: its start %q is after its end %q", key, end)
+		return noLeg, invalid("the span is reversed: its start %q is after its end %q", key, end)
 	case len(end) > 0 && order == 0:
-		return nil, nil
+		return noLeg, nil
 	}
-	l := p.legOf(key, end)
-	if len(p.legs) > MaxLegs {
-		return nil, invalid("too many legs: the transaction names more than %d keys and spans", MaxLegs)
+	leg := p.legOf(key, end)
+	if len(p.Legs) > MaxLegs {
+		return noLeg, invalid("too many legs: the transaction names more than %d keys and spans", MaxLegs)
 	}
-	return l, nil
+	return leg, nil
 }
 
-func (p *plan) legOf(key, end []byte) *seampb.Leg {
-	for _, l := range p.legs {
-		if bytes.Equal(l.Key, key) && l.IsSpan() == (end != nil) && bytes.Equal(l.End, end) {
-			return l
+func (p *Plan) legOf(key, end []byte) int {
+	for i := range p.Legs {
+		if l := &p.Legs[i]; bytes.Equal(l.Key, key) && l.IsSpan() == (end != nil) && bytes.Equal(l.End, end) {
+			return i
 		}
 	}
-	l := &seampb.Leg{Key: key, End: end, Index: uint32(len(p.legs))}
-	p.legs = append(p.legs, l)
-	return l
+	p.Legs = append(p.Legs, Leg{Key: key, End: end})
+	return len(p.Legs) - 1
 }
 
-// checkWrittenOnce makes sure that no key gets two versions at the transaction's one timestamp.
-func (p *plan) checkWrittenOnce() error {
-	for i, a := range p.legs {
-		for _, b := range p.legs[i:] {
-			if (a == b || a.IsSpan() || b.IsSpan()) && a.Meets(b) && clash(a.Writes, b.Writes) {
-				if a.IsSpan() {
-					a = b
-				}
-				return invalid("the key %q is written twice", a.Key)
+// checkWrittenOnce makes sure that no key gets two versions at the transaction's one timestamp. Deletes make one, and so do adds.
+func (p *Plan) checkWrittenOnce() error {
+	for i, a := range p.steps {
+		for _, b := range p.steps[:i] {
+			if a.leg == noLeg || b.leg == noLeg || a.Kind == seampb.Step_READ || b.Kind == seampb.Step_READ ||
+				a.Kind == b.Kind && (a.Kind == seampb.Step_DELETE || a.Kind == seampb.Step_ADD) {
+				continue
+			}
+			key, other := a, b // one is no delete, and so is of a key
+			if a.End != nil {
+				key, other = b, a
+			}
+			meet := a.leg == b.leg || other.End != nil && p.Legs[other.leg].Covers(key.Key)
+			if meet && !slices.ContainsFunc(a.guard, func(block int32) bool { return slices.Contains(b.guard, -block) }) {
+				return invalid("the key %q is written twice", key.Key)
 			}
 		}
 	}
 	return nil
-}
-
-// clash reports whether two writes, not both deletes, may run together.
-func clash(some, others []*seampb.LegWrite) bool {
-	for _, a := range some {
-		for _, b := range others {
-			apart := slices.ContainsFunc(a.Guard, func(block int32) bool { return slices.Contains(b.Guard, -block) })
-			if a != b && !apart && (a.Kind != seampb.Step_DELETE || b.Kind != seampb.Step_DELETE) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -29,7 +29,7 @@ var stepKinds = map[seampb.Mutation_Kind]seampb.Step_Kind{
 // Spill returns the transaction that stands for a write to one key. It shares the write's memory.
 func Spill(w *seampb.Write) *seampb.Txn {
 	t := blockOf(w, w.Mutation)
-	t.RequestId, t.Date, t.Asked = SpillID(w.Key, w.RequestId), w.Date, w.Born
+	t.RequestId, t.Date = SpillID(w.Key, w.RequestId), w.Date
 	return t
 }
 

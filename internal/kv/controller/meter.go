@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
@@ -61,6 +63,17 @@ func (m *Meter) Count(key []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.samples = append(m.samples[max(len(m.samples)+1-sampleSize, 0):], bytes.Clone(key))
+}
+
+// CountWrite takes a write. A step counts once for each key that it locks.
+func (m *Meter) CountWrite(w *seampb.Write) {
+	if w.Step == nil {
+		m.Count(w.Key)
+		return
+	}
+	for l := range steps.Locks(w.Step.Locks) {
+		m.Count(l.Key)
+	}
 }
 
 // Load is in requests a second. It may be called from anywhere.

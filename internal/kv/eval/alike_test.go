@@ -2,7 +2,6 @@ package eval
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/arbitrary"
 )
@@ -27,29 +27,6 @@ func TestArbitraryStepsLeaveUnlikeReplicasAlike(t *testing.T) {
 	for seed := range seeds {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { playArbitraryLog(t, seed) }) {
 			break
-		}
-	}
-}
-
-// A merge joins holds from left to right, and a restart loads them in the order of their votes.
-func TestRestartAfterAMergeLeavesHoldsInTheSameOrder(t *testing.T) {
-	play := func(habit func(*twin)) (order string) {
-		r := newTwin(t)
-		r.reshape()
-		left, right := steps{r.ranges[0], 1}, steps{r.ranges[1], 1}
-		deleteAll := spanning(writing("a", seampb.Step_DELETE))
-		left.Closed = right.prepare(deleteAll)
-		left.prepare(deleteAll)
-		r.reshape()
-		habit(r)
-		for h := range left.Holds.Holds().All() {
-			order += string(h.Leg.Key)
-		}
-		return order
-	}
-	for i, habit := range habits {
-		if got := play(habit); got != "ba" {
-			t.Errorf("replica %d has the holds %q", i, got)
 		}
 	}
 }
@@ -94,6 +71,7 @@ func playArbitraryLog(t *testing.T, seed uint64) {
 			w, proposal := log.Next(now), Proposal{At: now + log.Int64N(2), Spills: log.IntN(10) == 0, NamesFull: log.IntN(10) == 0}
 			if ValidateWrite(w) == nil {
 				everywhere(fmt.Sprintf("%.600v", w), func(r *twin) string { return r.take(proposal, w) })
+				log.Answered(w, twins[0].answer)
 			}
 		}
 		for i, habit := range habits {
@@ -112,6 +90,8 @@ type twin struct {
 	ranges []*replica
 	// past is all that it has read.
 	past map[string]string
+	// answer is its latest.
+	answer *seampb.Response
 }
 
 func newTwin(t *testing.T) *twin {
@@ -139,7 +119,8 @@ func (r *twin) closed() int64 { return max(r.ranges[0].Closed, r.ranges[len(r.ra
 func (r *twin) take(proposal Proposal, w *seampb.Write) string {
 	part := r.rangeOf(w.Key)
 	part.proposal, part.Handled = proposal, 0
-	answer, _ := part.apply(w).MarshalVT()
+	r.answer = part.apply(w)
+	answer, _ := r.answer.MarshalVT()
 	return fmt.Sprintf("the answer %x, closed at %d, having handled %d", answer, part.Closed, part.Handled)
 }
 
@@ -178,13 +159,7 @@ func (r *twin) collectGarbage() {
 	}
 }
 
-// savedRecords is a holds.Writer.
-type savedRecords map[string][]byte
-
-func (s savedRecords) SetMeta(key, value []byte) { s[string(key)] = slices.Clone(value) }
-func (s savedRecords) DeleteMeta(key []byte)     { delete(s, string(key)) }
-
-// restart empties the cache, puts the data in tables, and loads the holds from their records.
+// restart empties the cache, puts the data in tables, and loads the locks from their records.
 func (r *twin) restart() {
 	first := r.ranges[0]
 	check(r.t, first.batch.Commit())
@@ -192,12 +167,9 @@ func (r *twin) restart() {
 	check(r.t, first.engine.Close())
 	r.open()
 	for _, part := range r.ranges {
-		saved := savedRecords{}
-		part.Holds.SaveAll(saved, nil)
-		part.Holds = new(holds.Table)
-		for _, name := range slices.Sorted(maps.Keys(saved)) {
-			check(r.t, part.Holds.Load(saved[name]))
-		}
+		var err error
+		part.Locks, _, err = locks.Decode(part.Locks.Encode(nil), 0)
+		check(r.t, err)
 	}
 }
 
@@ -218,7 +190,7 @@ func (r *twin) takeSnapshot() {
 		check(r.t, part.engine.Install(received, part.bounds, nil))
 		part.Tombstones, err = mvcc.DecodeTombstones(part.Tombstones.Encode())
 		check(r.t, err)
-		part.Holds, _, err = holds.Decode(part.Holds.Encode(nil))
+		part.Locks, _, err = locks.Decode(part.Locks.Encode(nil), 0)
 		check(r.t, err)
 	}
 }
@@ -229,7 +201,10 @@ func (r *twin) contents() string {
 	for _, name := range arbitrary.Keys {
 		key := []byte(name)
 		part := r.rangeOf(key)
-		latest := mvcc.Earliest(part.Closed, part.Holds.Holds().Doubt(&seampb.Leg{Key: key}))
+		latest := part.Closed
+		if lock := part.Locks.Earliest(steps.Extent{Key: key}); lock != nil {
+			latest = lock.Number
+		}
 		for at := latest; at >= max(part.GCThreshold, latest-20, 1); at-- {
 			got := describeItem(part.read(at, &seampb.Read{Key: key}).Item)
 			scan := part.read(at, &seampb.Read{Shape: seampb.Read_SCAN, Key: key, End: keys.Next(key)})
@@ -249,7 +224,7 @@ func (r *twin) contents() string {
 		stored, err := v.Digest(part.Thresholds())
 		v.Close()
 		check(r.t, err)
-		lines = append(lines, fmt.Sprintf("%d bytes of holds and decisions, and the digests %x and %x", part.Holds.Bytes(), part.Digest(), stored))
+		lines = append(lines, fmt.Sprintf("%d bytes of locks and sessions, and the digests %x and %x", part.Locks.Bytes(), part.Digest(), stored))
 	}
 	return strings.Join(lines, "\n")
 }

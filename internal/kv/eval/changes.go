@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -68,7 +69,7 @@ func (p *changesPage) Record(r mvcc.Record) {
 
 // committedAt returns 0 for a record that vouches for no write, and so does no harm by being known too early.
 func committedAt(r mvcc.Record) (int64, error) {
-	if len(r.Data) == 1 && r.Data[0] == unknownFormat {
+	if steps.IsUnknown(r.Data) {
 		return 0, nil
 	}
 	status, err := statusIn(r.Data, r.ID == TransactionRecordID)

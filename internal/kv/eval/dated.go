@@ -2,6 +2,7 @@ package eval
 
 import (
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -32,6 +33,6 @@ func (s *State) EndDated(b *mvcc.Batch, bounds keys.Span) (dropped int64) {
 	if s.DatedThreshold <= s.RequestThreshold {
 		return 0
 	}
-	s.PutRequestRecord(b, mvcc.Record{Key: bounds.Start, ID: droppedMark, Timestamp: s.DatedThreshold, Data: []byte{unknownFormat}})
+	s.PutRequestRecord(b, mvcc.Record{Key: bounds.Start, ID: droppedMark, Timestamp: s.DatedThreshold, Data: steps.UnknownRecord()})
 	return s.DatedThreshold
 }

@@ -43,6 +43,9 @@ func (r *replica) apply(w *seampb.Write) *seampb.Response {
 	if err := Validate(&seampb.Request{Write: w}); err != nil {
 		r.t.Fatal(err)
 	}
+	if w.Step.Unlocks() {
+		check(r.t, Unlock(r.batch, &r.State, r.proposal, w.Step))
+	}
 	out := new(seampb.Response)
 	blocked, err := Write(r.batch, &r.State, r.bounds, r.proposal, w, out)
 	if check(r.t, err); blocked {

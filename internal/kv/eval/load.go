@@ -15,7 +15,7 @@ import (
 
 // Occupied reports whether a range holds anything that Clear must not drop.
 func (s *State) Occupied(b *mvcc.Batch, bounds keys.Span) (occupied bool, err error) {
-	if s.Holds.Holds() != nil {
+	if s.Locks.Locked() {
 		return true, nil
 	}
 	err = b.Scan(bounds, s.Tombstones, func([]byte, mvcc.Version) bool {
@@ -75,7 +75,7 @@ func (a *attempt) loadRecord(r *seampb.RequestRecord) error {
 
 func validateLoad(w *seampb.Write) *seampb.Error {
 	switch {
-	case w.Txn != nil, len(w.RequestId) > 0, w.Mutation.SizeVT() > 0:
+	case len(w.RequestId) > 0, w.Mutation.SizeVT() > 0:
 		return invalid("a load is no other kind of write as well")
 	case slices.ContainsFunc(w.Load.Versions, func(v *seampb.Item) bool { return !v.Loadable() }),
 		slices.ContainsFunc(w.Load.Records, func(r *seampb.RequestRecord) bool { return !r.Loadable() }):

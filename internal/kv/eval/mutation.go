@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"bytes"
-	"cmp"
 	"strconv"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -54,10 +52,8 @@ func (o *outcome) add(m *seampb.Mutation, present mvcc.Version) {
 			return
 		}
 	}
-	total := counter + m.Delta
-	overflows := (total < counter) != (m.Delta < 0)
-	switch {
-	case m.Floor != nil && (overflows && m.Delta < 0 || !overflows && total < *m.Floor):
+	switch total, belowFloor, overflows := seampb.Add(counter, m.Delta, m.Floor); {
+	case belowFloor:
 		o.total, o.belowFloor = counter, true
 	case overflows:
 		o.err = invalid("adding %d to %d overflows 64 bits", m.Delta, counter)
@@ -68,37 +64,11 @@ func (o *outcome) add(m *seampb.Mutation, present mvcc.Version) {
 
 func allHold(conditions []*seampb.Condition, v mvcc.Version) bool {
 	for _, c := range conditions {
-		if !holdsOf(c, v) {
+		if !c.Holds(v.Value, v.Count, v.Created, v.Timestamp) {
 			return false
 		}
 	}
 	return true
-}
-
-func holdsOf(c *seampb.Condition, v mvcc.Version) bool {
-	var order int
-	switch c.Target {
-	case seampb.Condition_VALUE:
-		if !v.Live() {
-			return false
-		}
-		order = bytes.Compare(v.Value, c.Value)
-	case seampb.Condition_VERSION:
-		order = cmp.Compare(v.Count, c.Number)
-	case seampb.Condition_CREATED:
-		order = cmp.Compare(v.Created, c.Number)
-	case seampb.Condition_MODIFIED:
-		order = cmp.Compare(v.Timestamp, c.Number)
-	}
-	switch c.Relation {
-	case seampb.Condition_NOT_EQUAL:
-		return order != 0
-	case seampb.Condition_LESS:
-		return order < 0
-	case seampb.Condition_GREATER:
-		return order > 0
-	}
-	return order == 0
 }
 
 // report fills in the response to a write that found previous at ts.

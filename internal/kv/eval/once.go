@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -105,11 +106,10 @@ func (a *attempt) answerWith(record []byte, fingerprint uint64, out *seampb.Resp
 }
 
 func decodeRecord(record []byte, fingerprint uint64, out *seampb.Response) error {
-	if len(record) >= recordHeaderSize && binary.LittleEndian.Uint64(record[1:]) != fingerprint {
+	if recorded, _, ok := steps.OpenRecord(record); ok && recorded != fingerprint {
 		return refuse(out, invalid("the request ID was already used for a different write to this key"))
 	}
-	_, err := openRecord(record, out)
-	return err
+	return openRecord(record, out)
 }
 
 // answerFromVersion repeats the answer of a first attempt that changed the key.
@@ -132,10 +132,7 @@ func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint
 	if err := a.evaluate(&response); err != nil {
 		return err
 	}
-	record := newRecord(fingerprint, response.SizeVT())
-	if _, err := response.MarshalToSizedBufferVT(record[recordHeaderSize:]); err != nil {
-		return err
-	}
+	record := steps.AppendRecord(nil, fingerprint, &response)
 	if a.s.putRecord(a.b, mvcc.Record{Key: a.w.Key, ID: id, Timestamp: ts, Data: record}); out == nil {
 		return nil
 	}

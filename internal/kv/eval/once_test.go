@@ -211,7 +211,7 @@ func TestReplicasAgreeHoweverMuchTheyHaveCollected(t *testing.T) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add([]byte{recordFormat, 0, 0, 0, 0, 0, 0, 0, 0, 0x28, 1})
+	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0, 0x28, 1})
 	f.Fuzz(func(_ *testing.T, record []byte) { _ = decodeRecord(record, 0, new(seampb.Response)) })
 }
 

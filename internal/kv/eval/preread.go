@@ -3,6 +3,7 @@ package eval
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -15,8 +16,8 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	switch {
 	case !bounds.Contains(w.Key), w.Load != nil:
 		return nil
-	case w.Txn != nil:
-		return prereadLegs(b, tombstones, bounds, w.Txn)
+	case w.Step != nil:
+		return prereadLocks(b, tombstones, bounds, w.Step.Locks)
 	case len(w.RequestId) > 0, w.Asks:
 		_, _, err = b.Record(w.Key, requestRecordID(w.RequestId), 0)
 	case w.Replay || a.deletesSpan():
@@ -34,36 +35,27 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 	return err
 }
 
-// prereadLegs also reads for the Resolve that will follow a Prepare.
-func prereadLegs(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, c *seampb.TxnCommand) (err error) {
-	legs := c.Legs
-	for i := 0; i < len(legs) && err == nil; i++ {
-		switch l := legs[i]; {
-		case l.IsSpan():
-			err = prereadSpan(b, tombstones, l.Clip(bounds))
-		case bounds.Contains(l.Key):
-			if l.Name != nil {
-				_, _, err = b.Record(l.Key, nameRecordID(l.Name), 0)
+// prereadLocks also reads for the Unlocks that will follow.
+func prereadLocks(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, list []byte) (err error) {
+	for l := range steps.Locks(list) {
+		switch {
+		case !bounds.Contains(l.Key):
+		case !l.IsSpan():
+			if l.Flags&steps.WantsRecord != 0 {
+				_, _, err = b.Record(l.Key, TransactionRecordID, 0)
 			}
-			if err == nil && (len(l.Writes) > 0 || looksAtKey(l)) {
+			if l.Flags&steps.WantsGenerated != 0 && err == nil {
+				_, _, err = b.Record(l.Key, generatedRecordID, 0)
+			}
+			if err == nil {
 				_, err = b.Present(l.Key, tombstones)
 			}
+		case l.Flags&steps.Clears != 0:
+			_, _, err = b.LiveKeys(l.Span().Intersect(bounds), tombstones, maxPointDeletes)
 		}
-	}
-	return err
-}
-
-// prereadSpan reads the first megabyte of a leg that is checked or listed. The leg may be nil.
-func prereadSpan(b *mvcc.Batch, tombstones mvcc.Tombstones, l *seampb.Leg) (err error) {
-	span, room := keys.Span{Start: l.GetKey(), End: l.GetEnd()}, maxScanBytes
-	switch {
-	case l != nil && readsSpan(l):
-		err = b.Scan(span, tombstones, func(key []byte, v mvcc.Version) bool {
-			room -= len(key) + len(v.Value) + itemOverhead
-			return room > 0
-		})
-	case len(l.GetWrites()) > 0:
-		_, _, err = b.LiveKeys(span, tombstones, maxPointDeletes)
+		if err != nil {
+			break
+		}
 	}
 	return err
 }

@@ -5,33 +5,16 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// A record begins with its format.
-const (
-	// recordFormat is followed by a fingerprint of the request, and its answer.
-	recordFormat     = 1
-	recordHeaderSize = 1 + 8
-	// unknownFormat stands alone. Nobody can tell whether the request has applied.
-	unknownFormat = 2
-)
-
-// newRecord returns a record's header, and room for the rest.
-func newRecord(fingerprint uint64, size int) []byte {
-	record := make([]byte, recordHeaderSize+size)
-	record[0] = recordFormat
-	binary.LittleEndian.PutUint64(record[1:], fingerprint)
-	return record
-}
-
 // openRecord decodes the answer in a record.
-func openRecord(record []byte, answer interface{ UnmarshalVT([]byte) error }) (fingerprint uint64, err error) {
-	if len(record) < recordHeaderSize || record[0] != recordFormat || answer.UnmarshalVT(record[recordHeaderSize:]) != nil {
-		return 0, fmt.Errorf("%w: a request's record", mvcc.ErrCorrupt)
+func openRecord(record []byte, answer interface{ UnmarshalVT([]byte) error }) error {
+	if _, encoded, ok := steps.OpenRecord(record); !ok || answer.UnmarshalVT(encoded) != nil {
+		return fmt.Errorf("%w: a request's record", mvcc.ErrCorrupt)
 	}
-	return binary.LittleEndian.Uint64(record[1:]), nil
+	return nil
 }
 
 // requestRecordID returns the ID of the record that a write's request ID has, under the write's key.
@@ -47,25 +30,9 @@ var TransactionRecordID = requestRecordID(nil)
 // isRare reports whether a record is of a kind that most ranges need not look for. See State.RareUntil.
 func isRare(id mvcc.RecordID) bool { return binary.BigEndian.Uint64(id.ID[:]) == 0 }
 
-// OutcomeRecord returns the record that a leg with a name gets once its transaction has committed.
-// It ages from ts, or from its date if that is later.
-func OutcomeRecord(l *seampb.Leg, decided *seampb.Outcome, ts int64) mvcc.Record {
-	return mvcc.Record{Key: l.Key, ID: nameRecordID(l.Name), Timestamp: max(ts, l.Name.Date+1), Data: encodeOutcome(decided, l.Name.Fingerprint)}
-}
-
 // UnknownRecord returns a record that answers every transaction of a request ID with "outcome unknown".
 func UnknownRecord(requestID []byte, ts int64) mvcc.Record {
-	return mvcc.Record{Key: requestID, ID: TransactionRecordID, Timestamp: ts, Data: []byte{unknownFormat}}
-}
-
-// OutcomeIn returns the decision in the record of a transaction's request ID. It returns nil
-// for any other record, and for one that does not know the outcome.
-func OutcomeIn(r mvcc.Record) *seampb.Outcome {
-	if r.ID.ID != TransactionRecordID.ID {
-		return nil
-	}
-	decided, _, _ := decodeOutcome(r.Data)
-	return decided
+	return mvcc.Record{Key: requestID, ID: TransactionRecordID, Timestamp: ts, Data: steps.UnknownRecord()}
 }
 
 // RequestRecords calls fn, in the order of their keys, for the records of request IDs that are later than

@@ -1,10 +1,10 @@
 package eval
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -18,116 +18,117 @@ import (
 // spillMark is the record of a key that has sent request IDs away, up to its timestamp.
 var spillMark = mvcc.RecordID{Kind: mvcc.NamedRecord, ID: [16]byte{15: 1}}
 
-// spillLead is how far ahead a mark is stamped, so that a busy key needs few.
-const spillLead = int64(time.Minute)
+// markLead is how far ahead a mark is stamped, so that a busy key needs few.
+const markLead = int64(time.Minute)
 
-// A request is a request ID as one call gives it.
-type request struct {
-	key []byte
-	id  mvcc.RecordID
-	// date is from before the ID's first use, or 0. asked is when this call was made.
-	date, asked int64
+// record returns a key's record, or nil if it has none that counts. It is valid until the next read.
+func (a *attempt) record(key []byte, id mvcc.RecordID) ([]byte, error) {
+	after := a.s.RequestThreshold
+	if id.Kind == mvcc.AttemptRecord {
+		after = a.s.GCThreshold
+	} else if isRare(id) && a.s.RareUntil <= after {
+		return nil, nil
+	}
+	record, found, err := a.b.Record(key, id, after)
+	if !found {
+		return nil, err
+	}
+	return record, err
 }
 
-// A finding is what a range knows of a request.
-type finding int
-
-const (
-	// unseen means that it has not applied.
-	unseen finding = iota
-	recorded
-	// forgotten means that it may have applied, and that no call will learn more.
-	forgotten
-	// late means that records have expired since this call was made.
-	late
-	// spilled means that its record, if it has one, is a transaction's.
-	spilled
-)
-
-// find returns the record too, if there is one. That is valid until the next read.
-func (a *attempt) find(r request) (_ finding, record []byte, err error) {
+// memory says in m how far the range's records can be relied on.
+func (a *attempt) memory(m *seampb.RequestMemory) *seampb.RequestMemory {
 	s := a.s
-	has := func(id mvcc.RecordID, after int64) (found bool) {
-		if err == nil {
-			record, found, err = a.b.Record(r.key, id, after)
-		}
-		return found && err == nil
+	m.Generated, m.Dated, m.Called, m.Full = s.GCThreshold, max(s.RequestThreshold, s.DatedThreshold), max(s.RequestThreshold, s.CallThreshold), a.proposed.NamesFull
+	if s.InDoubt() {
+		m.Doubt = s.Doubt
 	}
-	hasRare := func(id mvcc.RecordID) bool {
-		return s.RareUntil > s.RequestThreshold && r.id != TransactionRecordID && has(id, s.RequestThreshold)
-	}
-	f := unseen
-	switch {
-	case r.id == generatedRecordID: // which no earlier cluster can have seen, so it is never in doubt
-		if has(r.id, s.GCThreshold) {
-			f = recorded
-		} else if r.date < s.GCThreshold {
-			f = forgotten
-		}
-	case has(r.id, s.RequestThreshold), hasRare(secondHalf(r.id)):
-		if f = recorded; len(record) == 1 && record[0] == unknownFormat {
-			f = forgotten
-		}
-	case s.InDoubt(), r.date != 0 && r.date < max(s.RequestThreshold, s.DatedThreshold), r.date == 0 && hasRare(droppedMark):
-		f = forgotten
-	case r.asked < s.earliestCall():
-		f = late
-	case hasRare(spillMark):
-		f = spilled
-	}
-	return f, record, err
+	return m
 }
 
-// earliestCall returns the time from which a call that finds no record is no repeat that was made in time.
-func (s *State) earliestCall() int64 { return max(s.RequestThreshold, s.CallThreshold) }
-
-// request returns that of a write which is no step of a transaction.
-func (a *attempt) request() request {
-	r := request{a.w.Key, requestRecordID(a.w.RequestId), a.w.Date, a.w.Born}
-	if r.asked == 0 && !a.w.Replay { // it says nothing of its age
-		r.asked = a.s.Closed
+// find says what the range knows of a write's request ID, and gives its record until the next read.
+// If spilled is set, the ID has no record here, but may have one as a transaction's.
+func (a *attempt) find(id mvcc.RecordID) (f steps.Finding, record []byte, spilled bool, err error) {
+	w := a.w
+	look := func(id mvcc.RecordID) (record []byte) {
+		if err == nil {
+			record, err = a.record(w.Key, id)
+		}
+		return record
 	}
-	return r
+	ofWrite := id != TransactionRecordID
+	if record = look(id); record == nil && ofWrite {
+		record = look(secondHalf(id))
+	}
+	r := steps.Request{Date: w.Date, Asked: w.Born}
+	if r.Asked == 0 && !w.Replay { // it says nothing of its age
+		r.Asked = a.s.Closed
+	}
+	if f = r.Find(record, a.memory(new(seampb.RequestMemory))); record == nil && ofWrite && w.Date == 0 && look(droppedMark) != nil {
+		f = steps.Forgotten
+	}
+	spilled = f == steps.Unseen && ofWrite && look(spillMark) != nil
+	return f, record, spilled, err
 }
 
 // stamp returns the time from which a new record ages. A merge takes the later
 // threshold, so even a slow clock must not make a record look old.
-func (a *attempt) stamp() int64 { return max(a.s.Closed, a.proposed.Latest, a.w.Date+1) }
+func (a *attempt) stamp(date int64) int64 { return max(a.s.Closed, a.proposed.Latest, date+1) }
 
 func (a *attempt) byRequestID(out *seampb.Response) error {
-	r := a.request()
-	switch f, record, err := a.find(r); {
+	id := requestRecordID(a.w.RequestId)
+	switch f, record, spilled, err := a.find(id); {
 	case err != nil:
 		return err
-	case f == recorded:
+	case f == steps.Recorded:
 		return a.answerWith(record, fingerprintOf(a.w), out)
-	case f == forgotten:
+	case f == steps.Forgotten:
 		return refuse(out, &seampb.Error{Code: seampb.Error_FORGOTTEN, Message: seampb.WhyForgotten})
-	case f == late:
+	case f == steps.Late:
 		return a.refuseAsTooOld(out)
-	case !a.deletesSpan() && (f == spilled || a.proposed.Spills):
+	case !a.deletesSpan() && (spilled || a.proposed.Spills):
 		return a.spill(out)
 	case a.proposed.NamesFull:
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNamesFull})
 	}
-	return a.evaluateAndRecord(r.id, a.stamp(), fingerprintOf(a.w), out)
+	return a.evaluateAndRecord(id, a.stamp(a.w.Date), fingerprintOf(a.w), out)
 }
 
 func (a *attempt) spill(out *seampb.Response) error {
-	_, marked, err := a.b.Record(a.w.Key, spillMark, a.stamp())
+	_, marked, err := a.b.Record(a.w.Key, spillMark, a.stamp(a.w.Date))
 	if err != nil {
 		return err
 	}
 	if !marked {
-		a.s.putRecord(a.b, mvcc.Record{Key: a.w.Key, ID: spillMark, Timestamp: a.stamp() + spillLead, Data: []byte{unknownFormat}})
+		a.s.putRecord(a.b, mvcc.Record{Key: a.w.Key, ID: spillMark, Timestamp: a.stamp(a.w.Date) + markLead, Data: steps.UnknownRecord()})
 	}
-	return refuse(out, &seampb.Error{Code: seampb.Error_SPILL, Message: "the key has had request.max-bytes of request IDs, and takes new ones only in transactions"})
+	return refuse(out, &seampb.Error{Code: seampb.Error_SPILL, Message: WhySpilled})
+}
+
+// WhySpilled comes with Error_SPILL.
+const WhySpilled = "the key has had request.max-bytes of request IDs, and takes new ones only in transactions"
+
+// MaySpill reports whether Spills could be true of a write at a time.
+func (s *State) MaySpill(w *seampb.Write, latest int64) bool {
+	return s.RareUntil > max(s.Closed, latest) && len(w.RequestId) > 0 && !w.Asks && w.Mutation.GetKind() != seampb.Mutation_DELETE_SPAN
+}
+
+// Spills reports whether applying a write would only send it away, as it would in every later state until its call is late.
+// That needs no entry, since a key takes no new ID while it has a mark.
+func Spills(b *mvcc.Batch, s *State, latest int64, w *seampb.Write) (bool, error) {
+	a := attempt{b: b, s: s, proposed: Proposal{Latest: max(latest, w.Born)}, w: w}
+	_, marked, err := b.Record(w.Key, spillMark, a.stamp(w.Date))
+	if !marked || err != nil {
+		return false, err
+	}
+	_, _, spilled, err := a.find(requestRecordID(w.RequestId))
+	return spilled && err == nil, err
 }
 
 // NamesPiece reports whether a write is a span delete with a request ID. Each repeat of the whole
-// sends every piece again, one after another, so one that has a record must not wait for holds.
+// sends every piece again, one after another, so one that has a record must not wait for locks.
 func NamesPiece(w *seampb.Write) bool {
-	return len(w.RequestId) > 0 && w.Txn == nil && w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN
+	return len(w.RequestId) > 0 && w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN
 }
 
 // repeatsPiece reports whether the write is such a piece, and byRequestID will answer it from a record.
@@ -135,44 +136,18 @@ func (a *attempt) repeatsPiece() (bool, error) {
 	if !NamesPiece(a.w) {
 		return false, nil
 	}
-	f, _, err := a.find(a.request())
-	return f == recorded, err
+	f, _, _, err := a.find(requestRecordID(a.w.RequestId))
+	return f == steps.Recorded, err
 }
 
 // generatedRecordID is TransactionRecordID for an ID that a client has made up. It expires with the history.
 var generatedRecordID = mvcc.RecordID{Kind: mvcc.AttemptRecord, ID: TransactionRecordID.ID}
 
-func nameRecordID(name *seampb.Name) mvcc.RecordID {
-	if name.Generated {
+func recordIDOf(kind steps.Kind) mvcc.RecordID {
+	if kind == steps.Generated {
 		return generatedRecordID
 	}
 	return TransactionRecordID
-}
-
-// lookUpName says in reply why a transaction's request ID cannot be used, if it cannot.
-func (a *attempt) lookUpName(l *seampb.Leg, reply *seampb.TxnReply) error {
-	f, record, err := a.find(request{l.Key, nameRecordID(l.Name), l.Name.Date, cmp.Or(a.w.Txn.Asked, a.w.Born)})
-	switch {
-	case err != nil:
-	case f == recorded:
-		a.s.Handled += int64(len(record))
-		var fingerprint uint64
-		reply.Status = seampb.TxnReply_REPLAY
-		if reply.Outcome, fingerprint, err = decodeOutcome(record); fingerprint != l.Name.Fingerprint {
-			reply.Status, reply.Outcome = seampb.TxnReply_REUSED, nil
-		}
-	case f == forgotten:
-		reply.Status = seampb.TxnReply_FORGOTTEN
-	case f == late:
-		reply.Status = seampb.TxnReply_LATE
-	case a.proposed.NamesFull && !l.Name.Generated:
-		reply.Status = seampb.TxnReply_NAMES_FULL
-	}
-	return err
-}
-
-func (a *attempt) recordName(l *seampb.Leg, decided *seampb.Outcome) {
-	a.s.putRecord(a.b, OutcomeRecord(l, decided, a.stamp()))
 }
 
 // tell answers a write that only asks what became of a request ID.
@@ -180,15 +155,15 @@ func (a *attempt) tell(out *seampb.Response) error {
 	if out == nil {
 		return nil
 	}
-	switch f, record, err := a.find(a.request()); {
+	switch f, record, spilled, err := a.find(requestRecordID(a.w.RequestId)); {
 	case err != nil:
 		return err
-	case f == recorded:
+	case f == steps.Recorded:
 		out.Request, err = statusIn(record, len(a.w.RequestId) == 0)
 		return err
-	case f == spilled:
+	case spilled:
 		return refuse(out, &seampb.Error{Code: seampb.Error_SPILL, Message: "the key has had its request IDs kept by transactions"})
-	case f == unseen:
+	case f == steps.Unseen:
 		out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_ABSENT}
 	default:
 		out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN}
@@ -204,13 +179,13 @@ func statusIn(record []byte, ofTransaction bool) (*seampb.RequestStatus, error) 
 		return &seampb.RequestStatus{State: seampb.RequestStatus_APPLIED, Timestamp: ts}
 	}
 	if ofTransaction {
-		decided, _, err := decodeOutcome(record)
-		if err != nil {
+		decided := new(seampb.Outcome)
+		if err := openRecord(record, decided); err != nil {
 			return nil, err
 		}
 		return status(decided.Declined() != nil || decided.FirstFailed(1) != nil, decided.Timestamp), nil
 	}
 	var answer seampb.Response
-	_, err := openRecord(record, &answer)
+	err := openRecord(record, &answer)
 	return status(answer.Error != nil || answer.BelowFloor || answer.Skipped > 0, answer.Timestamp), err
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
 // request makes a new call at the key k.
@@ -15,19 +17,33 @@ func (r *replica) request(id string, date int64, m *seampb.Mutation) *seampb.Res
 	return r.apply(&seampb.Write{Key: []byte("k"), Mutation: m, RequestId: []byte(id), Date: date, Born: r.Closed})
 }
 
-// transaction commits a new attempt, which adds 1 to the key that is spelled like its request ID.
-func (r *replica) transaction(id string, name *seampb.Name) seampb.TxnReply_Status {
-	w := r.newWrite(id, new(seampb.Mutation))
-	leg := &seampb.Leg{Key: w.Key, Name: name, Writes: []*seampb.LegWrite{{Kind: seampb.Step_ADD, Delta: 1}}}
-	w.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: []*seampb.Leg{leg}}
-	return r.apply(w).Txn.Status
+// A name is what a transaction says of its request ID.
+type name = steps.Request
+
+// transaction plays a coordinator. It records the ID if that is new, and has room.
+func (r *replica) transaction(id string, n *name) steps.Finding {
+	asked, response := name{Generated: n.Generated, Date: n.Date, Asked: r.Closed}, r.apply(ours.Exchange(nil, steps.WantsRecord|steps.WantsGenerated, id))
+	g, change := bystep.Grant(response), bystep.Record(r.Closed+1)
+	if change.Date = n.Date; n.Generated {
+		g.Record, change.Kind = g.Generated, steps.Generated
+	}
+	found, part := asked.Find(g.Record, response.Step.Memory), bystep.Part(id, g.Timestamp)
+	if found == steps.Unseen && response.Step.Memory.Full {
+		found = noRoom
+	} else if found == steps.Unseen {
+		part = bystep.Part(id, g.Timestamp, change)
+	}
+	r.apply(ours.Unlock(part))
+	return found
 }
+
+const noRoom = steps.Finding(99)
 
 func (r *replica) ask(key, id string) *seampb.Response {
 	return r.apply(&seampb.Write{Key: []byte(key), Mutation: new(seampb.Mutation), RequestId: []byte(id), Asks: true})
 }
 
-func expectStatus(t *testing.T, got, want seampb.TxnReply_Status) {
+func expectStatus(t *testing.T, got, want steps.Finding) {
 	t.Helper()
 	if got != want {
 		t.Fatalf("got %v, want %v", got, want)
@@ -41,10 +57,10 @@ func TestRequestIDIsFoundWhateverItsDate(t *testing.T) {
 		for i, digit := range dates {
 			date := int64(digit - '0')
 			deletion, sum := r.request("close", date, deleteUpTo("l")), r.request("pay", date, add(70))
-			if status := r.transaction("t", &seampb.Name{Date: date}); i == 0 {
+			if status := r.transaction("t", &name{Date: date}); i == 0 {
 				added, deleted = sum, deletion
 			} else {
-				expectStatus(t, status, seampb.TxnReply_REPLAY)
+				expectStatus(t, status, steps.Recorded)
 			}
 			same(t, sum, added)
 			same(t, deletion, deleted)
@@ -59,7 +75,7 @@ func TestKeySpillsForAsLongAsItWouldHaveKeptTheRecords(t *testing.T) {
 	r.proposal.Spills = true
 	same(t, r.request("old", 0, add(1)), first)
 	expect(t, r.request("new", 0, add(1)), `error {code: SPILL}`)
-	r.proposal = Proposal{At: 3 * spillLead}
+	r.proposal = Proposal{At: 3 * markLead}
 	expect(t, r.request("newer", 0, add(1)), `error {code: SPILL}`)
 	marked := r.NamedBytes
 	r.RequestThreshold = r.Closed - 1
@@ -72,7 +88,7 @@ func TestKeySpillsForAsLongAsItWouldHaveKeptTheRecords(t *testing.T) {
 	if got := r.request("close", 0, deleteUpTo("l")); got.Error != nil {
 		t.Errorf("a span delete got %v", got)
 	}
-	r.Closed, r.RequestThreshold = 5*spillLead, 5*spillLead
+	r.Closed, r.RequestThreshold = 5*markLead, 5*markLead
 	if got := r.request("newest", 0, add(1)); got.Total != 1 {
 		t.Errorf("after a quiet request.keep, an add got %v", got)
 	}
@@ -84,7 +100,7 @@ func TestFullRangeAnswersOnlyOldNames(t *testing.T) {
 	r.proposal.NamesFull = true
 	same(t, r.request("old", 0, add(1)), first)
 	expect(t, r.request("new", r.Closed, add(1)), `error {code: REFUSED}`)
-	expectStatus(t, r.transaction("t", &seampb.Name{Date: r.Closed}), seampb.TxnReply_NAMES_FULL)
+	expectStatus(t, r.transaction("t", &name{Date: r.Closed}), noRoom)
 	if tally, _ := r.collect(1, 0); tally.NamedBytes != r.NamedBytes {
 		t.Errorf("a collection counted %d bytes, and the writes %d", tally.NamedBytes, r.NamedBytes)
 	}
@@ -102,17 +118,17 @@ func TestDoubtfulSpanAdmitsNoRequestIDThatItHasNoRecordOf(t *testing.T) {
 			for _, date := range []int64{0, founded - 1, founded + 1} {
 				expect(t, r.request("lost", date, add(1)), `error {code: FORGOTTEN}`)
 				expect(t, r.request("lost", date, deleteUpTo("l")), `error {code: FORGOTTEN}`)
-				expectStatus(t, r.transaction("t", &seampb.Name{Date: date}), seampb.TxnReply_FORGOTTEN)
+				expectStatus(t, r.transaction("t", &name{Date: date}), steps.Forgotten)
 			}
 			expect(t, r.ask("t", ""), `request {state: UNKNOWN}`)
-			expectStatus(t, r.transaction("g", &seampb.Name{Date: founded + 1, Generated: true}), seampb.TxnReply_DONE)
+			expectStatus(t, r.transaction("g", &name{Date: founded + 1, Generated: true}), steps.Unseen)
 			r.RequestThreshold = 0
 			same(t, r.request("kept", 0, add(1)), kept)
 
 			end(&r.State)
 			expect(t, r.request("lost", founded-1, add(1)), `error {code: FORGOTTEN}`)
-			expectStatus(t, r.transaction("t", &seampb.Name{Date: founded - 1}), seampb.TxnReply_FORGOTTEN)
-			expectStatus(t, r.transaction("t", &seampb.Name{}), seampb.TxnReply_DONE)
+			expectStatus(t, r.transaction("t", &name{Date: founded - 1}), steps.Forgotten)
+			expectStatus(t, r.transaction("t", &name{}), steps.Unseen)
 			if got := r.request("new", 0, add(1)); got.Total != 2 {
 				t.Errorf("a new request ID got %v", got)
 			}
@@ -139,13 +155,13 @@ func TestMergedRangeDoubtsWhatAnyOfItsPartsDid(t *testing.T) {
 }
 
 func TestGeneratedRequestIDLastsAsLongAsTheHistory(t *testing.T) {
-	r, name := newReplica(t), &seampb.Name{Date: 50, Generated: true}
-	expectStatus(t, r.transaction("t", name), seampb.TxnReply_DONE)
-	r.Closed, r.GCThreshold = 60, name.Date
+	r, generated := newReplica(t), &name{Date: 50, Generated: true}
+	expectStatus(t, r.transaction("t", generated), steps.Unseen)
+	r.Closed, r.GCThreshold = 60, generated.Date
 	r.collect(1, 0)
-	expectStatus(t, r.transaction("t", name), seampb.TxnReply_REPLAY)
+	expectStatus(t, r.transaction("t", generated), steps.Recorded)
 	r.GCThreshold++
-	expectStatus(t, r.transaction("t", name), seampb.TxnReply_FORGOTTEN)
+	expectStatus(t, r.transaction("t", generated), steps.Forgotten)
 	if r.NamedBytes != 0 {
 		t.Error("it takes the room of request IDs")
 	}
@@ -161,12 +177,11 @@ func TestAskingWhatBecameOfARequestID(t *testing.T) {
 	if got := r.request("new", 0, add(1)); got.Total != 71 {
 		t.Errorf("an ID that was asked about got %v", got)
 	}
-	attempt := steps{r, 1}
-	decided := attempt.prepare(named("t")) + 1
+	decided := r.lock(ours, "t") + 1
 	if got := r.ask("t", ""); got != nil {
-		t.Errorf("while an attempt holds the ID, the answer is %v", got)
+		t.Errorf("while a session has locked the ID, the answer is %v", got)
 	}
-	attempt.resolve(decided)
+	r.apply(ours.Unlock(bystep.Part("t", decided-1, bystep.Record(decided))))
 	expect(t, r.ask("t", ""), fmt.Sprintf(`request {state: APPLIED timestamp: %d}`, decided))
 }
 
@@ -175,7 +190,7 @@ func TestRecordsThatAreWrittenBackGiveTheSameAnswers(t *testing.T) {
 	from.request("expired", 0, add(1))
 	from.RequestThreshold = from.Closed
 	first := from.request("paid", 0, add(70))
-	from.transaction("t", &seampb.Name{})
+	from.transaction("t", &name{})
 	from.proposal.Spills = true
 	from.request("spilled", 0, add(70))
 	check(t, from.batch.Commit())
@@ -191,8 +206,8 @@ func TestRecordsThatAreWrittenBackGiveTheSameAnswers(t *testing.T) {
 	same(t, to.request("paid", 0, add(70)), first)
 	expect(t, to.request("spilled", 0, add(70)), `error {code: SPILL}`)
 	expect(t, to.request("expired", 0, add(1)), `error {code: SPILL}`)
-	expectStatus(t, to.transaction("t", &seampb.Name{}), seampb.TxnReply_REPLAY)
-	expectStatus(t, to.transaction("undecided", &seampb.Name{Fingerprint: 7}), seampb.TxnReply_FORGOTTEN)
+	expectStatus(t, to.transaction("t", &name{}), steps.Recorded)
+	expectStatus(t, to.transaction("undecided", &name{}), steps.Forgotten)
 }
 
 func TestDatedRecordsOfFormat13AreFoundByTheirIDs(t *testing.T) {
@@ -200,7 +215,7 @@ func TestDatedRecordsOfFormat13AreFoundByTheirIDs(t *testing.T) {
 	store := func(key string, id mvcc.RecordID, fingerprint uint64) {
 		id.Kind = mvcc.DatedRecord
 		binary.BigEndian.PutUint64(id.ID[:], 20)
-		r.PutRequestRecord(r.batch, Undate(mvcc.Record{Key: []byte(key), ID: id, Timestamp: 21, Data: newRecord(fingerprint, 0)}))
+		r.PutRequestRecord(r.batch, Undate(mvcc.Record{Key: []byte(key), ID: id, Timestamp: 21, Data: steps.AppendRecord(nil, fingerprint, new(seampb.Response))}))
 	}
 	store("k", requestRecordID([]byte("paid")), fingerprintOf(&seampb.Write{Mutation: add(70)}))
 	store("t", TransactionRecordID, 7)
@@ -208,7 +223,7 @@ func TestDatedRecordsOfFormat13AreFoundByTheirIDs(t *testing.T) {
 	r.EndDated(r.batch, keys.Only([]byte("k")))
 
 	expect(t, r.request("paid", 0, add(70)), ``)
-	expectStatus(t, r.transaction("t", &seampb.Name{Fingerprint: 7}), seampb.TxnReply_REPLAY)
+	expectStatus(t, r.transaction("t", &name{}), steps.Recorded)
 	expect(t, r.request("dropped", 0, add(70)), `error {code: FORGOTTEN}`)
 	expect(t, r.request("dropped", 9, add(70)), `error {code: FORGOTTEN}`)
 	if got := r.request("new", r.Closed, add(70)); got.Total != 70 {

@@ -18,7 +18,7 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 	s.LiveBytes = min(leftBytes, s.LiveBytes)
 	other.LiveBytes -= s.LiveBytes
 	s.Tombstones, other.Tombstones = s.Tombstones.Clip(left), s.Tombstones.Clip(right)
-	s.Holds, other.Holds = s.Holds.Clip(left), s.Holds.Clip(right)
+	s.Locks, other.Locks = s.Locks.Clip(left), s.Locks.Clip(right)
 	return other
 }
 
@@ -29,7 +29,7 @@ func (s *State) Join(o *State) {
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
 	s.CallThreshold, s.Doubt, s.RareUntil = max(s.CallThreshold, o.CallThreshold), max(s.Doubt, o.Doubt), max(s.RareUntil, o.RareUntil)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
-	s.Holds = s.Holds.Join(o.Holds)
+	s.Locks = s.Locks.Join(o.Locks)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes
 	s.GarbageSince = mvcc.Earliest(s.GarbageSince, o.GarbageSince)
 	s.RequestsSince = mvcc.Earliest(s.RequestsSince, o.RequestsSince)

@@ -7,7 +7,7 @@
 package eval
 
 import (
-	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -38,11 +38,11 @@ type State struct {
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
 	Tombstones mvcc.Tombstones
-	// LateTombstones counts those that a Resolve added at or before the GC threshold. It is not saved.
+	// LateTombstones counts those that an Unlock added at or before the GC threshold. It is not saved.
 	LateTombstones int
 
-	// Holds is replicated too. A copy of the State shares it.
-	Holds *holds.Table
+	// Locks is replicated too.
+	Locks *locks.Table
 
 	// Handled grows by the bytes of stored values that a write copies or examines. Those
 	// can be far more than its own, and are the same on every replica. It is not saved.
@@ -66,7 +66,7 @@ type State struct {
 
 // Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
 func (s *State) Digest() uint64 {
-	h := hasher{s.Holds.Digest()}
+	h := hasher{s.Locks.Digest()}
 	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Doubt, s.RareUntil)
 	return h.sum
 }
@@ -77,7 +77,7 @@ func (s *State) Thresholds() mvcc.GCOptions {
 }
 
 // SnapshotBytes is the most that a snapshot of the range would carry.
-func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() + s.Holds.Bytes() }
+func (s *State) SnapshotBytes() int64 { return s.StoredBytes + s.Tombstones.Bytes() + s.Locks.Bytes() }
 
 // DataBytes is about how much is stored that is not history.
 func (s *State) DataBytes() int64 {

@@ -3,10 +3,10 @@ package eval
 import (
 	"bytes"
 	"fmt"
-	"math"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 	// maxBound is the longest bound of a span, which may be just after a key.
 	maxBound = keys.MaxKeySize + 1
 	// maxBorn leaves room for timestamps to count on from any birth.
-	maxBorn = math.MaxInt64 - 1<<50
+	maxBorn = steps.MaxTimestamp
 )
 
 func invalid(format string, args ...any) *seampb.Error {
@@ -66,7 +66,7 @@ func validateSpan(start, end []byte) *seampb.Error {
 func ValidateWrite(w *seampb.Write) *seampb.Error {
 	m := w.Mutation
 	switch {
-	case m == nil:
+	case m == nil && w.Step == nil:
 		return invalid("the write has no mutation")
 	case w.HasUnknownFields():
 		return invalid("the write has fields that this version of Seam does not know")
@@ -76,14 +76,14 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
 	case w.Date < 0 || w.Date > maxBorn || w.Date != 0 && len(w.RequestId) == 0 && !w.Asks:
 		return invalid("a date must be a timestamp, and needs a request ID")
-	case w.Asks && (w.Txn != nil || m.SizeVT() > 0):
+	case w.Step != nil:
+		return validateStep(w)
+	case w.Asks && m.SizeVT() > 0:
 		return invalid("a write that asks about a request ID does nothing else")
 	case w.Asks:
 		return validateSpan(w.Key, nil)
 	case w.Load != nil:
 		return validateLoad(w)
-	case w.Txn != nil:
-		return validateTxn(w)
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
 		return invalid("a write needs a request ID, or a nonce and the time of its birth")
 	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0:
@@ -165,7 +165,7 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 		if err := validateSpan(op.Boundary, nil); err != nil { // a range may have split at the bound of a span delete
 			return err
 		}
-	case seampb.RangeOp_HOLDS:
+	case seampb.RangeOp_LOCKS:
 		return validateSpan(op.Key, op.Boundary)
 	case seampb.RangeOp_TRANSFER, seampb.RangeOp_KEEP:
 		if op.Store == 0 {

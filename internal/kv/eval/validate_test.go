@@ -98,17 +98,12 @@ func TestWriteWithUnknownFieldsIsRefused(t *testing.T) {
 	}
 }
 
-// They would also go into holds and decisions, past every limit on the size of those.
 func TestStepWithUnknownFieldsInAnyPartIsRefused(t *testing.T) {
-	r := parseRequest(t, writeText(`key: "k" mutation {} txn {
-		kind: COMMIT closed {} held {key: "h"}
-		legs {key: "k" name {} checks {id {} condition {}} writes {kind: PUT}}
-		outcome {failed {} obstacles {} sightings {item {}}}
-	}`))
+	r := &seampb.Request{Write: ours.Lock("k")}
 	if err := Validate(r); err != nil {
 		t.Fatal(err)
 	}
-	check(t, protorange.Range(r.Write.Txn.ProtoReflect(), func(p protopath.Values) error {
+	check(t, protorange.Range(r.Write.Step.ProtoReflect(), func(p protopath.Values) error {
 		if part, ok := p.Index(-1).Value.Interface().(protoreflect.Message); ok {
 			if part.SetUnknown([]byte{0xf8, 1, 0}); Validate(r) == nil {
 				t.Errorf("%v may have unknown fields", p.Path)

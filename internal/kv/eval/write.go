@@ -19,7 +19,7 @@ type Proposal struct {
 	At, Latest int64
 	// Spills means that the range's one key has had its share of request IDs, and NamesFull that the range has room for none.
 	Spills, NamesFull bool
-	// Applied is this replica's monotonic clock. Holds note it, and no outcome depends on it.
+	// Applied is this replica's monotonic clock. Locks note it, and no outcome depends on it.
 	Applied time.Duration
 	// Item, unless it is nil, is memory for the response's.
 	Item *seampb.Item
@@ -28,7 +28,7 @@ type Proposal struct {
 // Write applies w, whose key is within bounds, at a timestamp no earlier than
 // it was proposed, to which it raises s.Closed. It fills in out unless that is nil. An
 // error is a failure of the storage; a refusal is in out. A write that is blocked by a
-// transaction's hold has changed nothing, out included (R27).
+// lock has changed nothing, out included (R27). A step's Unlocks must have been given to Unlock.
 func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) (blocked bool, err error) {
 	grown := b.Grown()
 	defer func() { s.grow(b.Grown() - grown) }()
@@ -36,10 +36,10 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	if w.Load != nil {
 		return false, a.load(out)
 	}
-	if w.Txn != nil {
-		return a.transact(out)
+	if w.Step != nil {
+		return false, a.step(out)
 	}
-	if set := s.Holds.Holds(); set != nil && Blocked(set, w, false) {
+	if s.Locks != nil && s.Locks.Earliest(ExtentOf(w)) != nil {
 		if repeat, err := a.repeatsPiece(); !repeat {
 			return err == nil, err
 		}
@@ -63,7 +63,6 @@ type attempt struct {
 	proposed Proposal
 	w        *seampb.Write
 	nonce    uint64 // what its version is marked with
-	seen     int    // the weight of its vote's sightings
 }
 
 func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }

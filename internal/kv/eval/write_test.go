@@ -117,18 +117,11 @@ func TestEstimatesAgreeWithACollection(t *testing.T) {
 // Programs read at a write's revision and at those next to it. A read at a provisional one may be refused for good.
 func TestNoWriteCommitsAtOrNextToAProvisionalTimestamp(t *testing.T) {
 	r, provisional := newReplica(t), int64(0)
-	leg := &seampb.Leg{Key: []byte("k"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}
-	for _, step := range []*seampb.TxnCommand{nil, {Kind: seampb.TxnCommand_COMMIT, Legs: []*seampb.Leg{leg}}} {
-		for off := int64(-2); off <= 2; off++ {
-			provisional = seampb.ProvisionalFrom(provisional + 10)
-			w := r.newWrite("k", put("v"))
-			if r.proposal.At = provisional + off; step != nil {
-				w = &seampb.Write{Key: w.Key, Born: w.Born, Nonce: w.Nonce, Txn: step, Mutation: new(seampb.Mutation)}
-			}
-			r.apply(w)
-			if at := r.get("k").Modified; at < r.proposal.At || provisional-1 <= at && at <= provisional+1 {
-				t.Errorf("%v was proposed %+d from a provisional timestamp, and committed %+d from it", w, off, at-provisional)
-			}
+	for off := int64(-2); off <= 2; off++ {
+		provisional = seampb.ProvisionalFrom(provisional + 10)
+		r.proposal.At = provisional + off
+		if at := r.do("k", put("v")).Timestamp; at < r.proposal.At || provisional-1 <= at && at <= provisional+1 {
+			t.Errorf("a write was proposed %+d from a provisional timestamp, and committed %+d from it", off, at-provisional)
 		}
 	}
 }

@@ -1,11 +1,7 @@
 package legacy
 
 import (
-	"math"
-
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -20,7 +16,7 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 	if err != nil {
 		return state, err
 	}
-	if data.Holds, err = convertHolds(data.Holds); err != nil {
+	if data.Locks, err = Sessions(data.Locks, 0); err != nil {
 		return state, err
 	}
 	// Even a range that lost nothing may lack a record: it dropped its hold on the request ID if the home lost the decision.
@@ -69,27 +65,4 @@ func convertRecords(b *mvcc.Batch, commit func() error, data *eval.State, view *
 		}
 		return nil
 	})
-}
-
-// convertHolds drops the fields that are gone, for which a range would refuse the steps that resolve them.
-func convertHolds(old *holds.Table) (*holds.Table, error) {
-	if old == nil {
-		return nil, nil
-	}
-	table := new(holds.Table)
-	for h := range old.Holds().All() {
-		hold := new(seampb.Hold)
-		if err := decode(wire.Encode(h.Hold), hold); err != nil {
-			return old, err
-		}
-		table.Add(holds.Hold{Hold: hold})
-	}
-	for _, id := range old.DecidedBy(math.MaxInt64) {
-		decision := new(seampb.Decision)
-		if err := decode(wire.Encode(old.Decision(id)), decision); err != nil {
-			return old, err
-		}
-		table.Decide(decision, 0)
-	}
-	return table, nil
 }

@@ -21,7 +21,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldholds"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldpb"
@@ -119,22 +118,33 @@ func Apply(b *mvcc.Batch, data *eval.State, state rangestate.State, encoded []by
 	if err := oldeval.Apply(b, old, state.Range.Span(), entry); err != nil {
 		return state, err
 	}
-	for present, earlier := range numbers(data, old) {
-		*present = *earlier
-	}
-	data.Tombstones, data.LateTombstones, data.SizeStale = old.Tombstones, old.LateTombstones, old.SizeStale
-	data.Holds, _, err = holds.Decode(old.Holds.Encode(nil))
+	takeNumbers(data, old)
+	data.Locks, err = opaque(old.Holds)
 	old.GiveRemains(remains)
-	return marked(state, wire.Encode(remains)), undecodable(err)
+	return marked(state, wire.Encode(remains)), err
 }
 
-// oldState returns a marked range's state as the frozen code has it.
-func oldState(data *eval.State, state rangestate.State) (_ *oldeval.State, _ *oldpb.Remains, err error) {
+// withNumbers returns all of a state that the frozen code has too, but for its holds.
+func withNumbers(data *eval.State) *oldeval.State {
 	old := &oldeval.State{Tombstones: data.Tombstones, LateTombstones: data.LateTombstones, SizeStale: data.SizeStale}
 	for present, earlier := range numbers(data, old) {
 		*earlier = *present
 	}
-	old.Holds, _, err = oldholds.Decode(data.Holds.Encode(nil))
+	return old
+}
+
+// takeNumbers is the reverse of withNumbers.
+func takeNumbers(data *eval.State, old *oldeval.State) {
+	for present, earlier := range numbers(data, old) {
+		*present = *earlier
+	}
+	data.Tombstones, data.LateTombstones, data.SizeStale = old.Tombstones, old.LateTombstones, old.SizeStale
+}
+
+// oldState returns a marked range's state as the frozen code has it.
+func oldState(data *eval.State, state rangestate.State) (_ *oldeval.State, _ *oldpb.Remains, err error) {
+	old := withNumbers(data)
+	old.Holds, _, err = oldholds.Decode(data.Locks.Encode(nil))
 	remains := new(oldpb.Remains)
 	err = cmp.Or(err, remains.UnmarshalVT(state.Legacy))
 	old.TakeRemains(remains)
@@ -173,12 +183,11 @@ func Reach(encoded []byte) (latest int64, writes int) {
 	return latest, len(entry.Writes)
 }
 
-// Divide finishes one half of a marked range, given the holds that the whole had. The present code drops their old fields.
-func Divide(half rangestate.State, data *eval.State, all *holds.Table) (rangestate.State, error) {
+// Divide finishes one half of a marked range, which has all the holds of the whole.
+func Divide(half rangestate.State, data *eval.State) (rangestate.State, error) {
 	if half.Legacy == nil {
 		return half, nil
 	}
-	data.Holds = all
 	s, remains, err := oldState(data, half)
 	if err != nil {
 		return half, err
@@ -186,8 +195,8 @@ func Divide(half rangestate.State, data *eval.State, all *holds.Table) (rangesta
 	span := half.Range.Span()
 	s.Lost, s.Proofs, s.Traces = s.Lost.Within(span), s.Proofs.Clip(span), s.Traces.Clip(span)
 	s.GiveRemains(remains)
-	data.Holds, _, err = holds.Decode(s.Holds.Clip(span).Encode(nil))
-	return marked(half, wire.Encode(remains)), undecodable(err)
+	data.Locks, err = opaque(s.Holds.Clip(span))
+	return marked(half, wire.Encode(remains)), err
 }
 
 // Join gives a merged range the marks of its halves, of which both or neither have one. Their data must be as it was before.

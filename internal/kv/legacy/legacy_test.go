@@ -103,7 +103,7 @@ func describe(engine *mvcc.Engine) (text string) {
 		d := &m.Data
 		old, _, err := legacy.OldState(d, m.State)
 		view := must(engine.Pin(must(m.Span(), err), d.Tombstones))
-		text += fmt.Sprintln(must(view.Digest(d.Thresholds())), d.Holds.Digest(), d.Closed, d.GCThreshold, d.RecordsUntil, old.Lost, old.Proofs, old.Traces)
+		text += fmt.Sprintln(must(view.Digest(d.Thresholds())), d.Locks.Digest(), d.Closed, d.GCThreshold, d.RecordsUntil, old.Lost, old.Proofs, old.Traces)
 		view.Close()
 	}
 	return text

@@ -54,13 +54,11 @@ func (s State) WhyClosed(r *seampb.Request) string {
 		return ""
 	case s.Phase() != seampb.Restoration_REVIEW:
 		return `the cluster is closed until "seam restore" has finished`
-	case r.Admin, endsTransaction(r.Write.GetTxn()):
+	case r.Admin, finishes(r.Write.GetStep()):
 		return ""
 	}
 	return `the cluster has been restored, and serves only administrators until "seam open"`
 }
 
-// endsTransaction reports whether a step can only finish what an administrator has begun.
-func endsTransaction(step *seampb.TxnCommand) bool {
-	return step != nil && step.Kind != seampb.TxnCommand_PREPARE && step.Kind != seampb.TxnCommand_COMMIT
-}
+// finishes reports whether a step takes no locks, and so can do only what an administrator has begun.
+func finishes(step *seampb.SessionStep) bool { return step != nil && len(step.Locks) == 0 }

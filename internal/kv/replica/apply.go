@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"slices"
-
-	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
@@ -23,9 +20,8 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		return nil
 	}
 	handled, first := r.machine.Data.Handled, r.raft.Applied().Index+1
-	scanned := false // there is no telling how long that took, so it ends the range's round
 	for e, ok := r.raft.Next(); ok && !r.raft.Removed(); e, ok = r.raft.Next() {
-		if scanned || r.machine.Data.Handled-handled > apply.MaxHandled || e.Change.GetConvert() != nil && e.Index > first {
+		if r.machine.Data.Handled-handled > apply.MaxHandled || e.Change.GetConvert() != nil && e.Index > first {
 			r.backlogged = true
 			r.host.Schedule(r)
 			break
@@ -52,7 +48,6 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			r.checker.NoteCheck(e.Change)
 			break
 		}
-		scanned = slices.ContainsFunc(writes.GetWrites(), eval.Scans)
 	}
 	if !r.raft.FinishApplying() {
 		return nil
@@ -100,7 +95,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 	}
 	for i, fate := range result.Fates {
 		if fate != apply.Overtaken && fate != apply.PutOff {
-			r.meter.Count(writes.Writes[i].Key)
+			r.meter.CountWrite(writes.Writes[i])
 		}
 	}
 	if proposal != nil {
@@ -166,8 +161,8 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 		r.host.Collect(r)
 	}
 	r.requests.Unpark()
-	if r.machine.Data.Holds != nil {
-		r.requests.WatchHolds()
+	if r.machine.Data.Locks != nil {
+		r.requests.WatchLocks()
 	}
 	r.raft.Settle(changed)
 	if r.raft.Serving() && (changed || !before.Serving || r.leading.WantsSplit()) {

@@ -30,7 +30,7 @@ func (r *Replica) restrictHistory() {
 
 // announce brings the store's directory and counts up to date with a view.
 func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
-	r.requests.CountHolds()
+	r.requests.CountLocks()
 	if v.State.HasData() && rerouted {
 		r.env.Directory.Learn(v.Route())
 	}
@@ -44,11 +44,11 @@ func (r *Replica) publishApplied(v *lifecycle.View) {
 	case d.GCThreshold != v.GCThreshold, d.Recall() != v.Recall:
 		r.restrictHistory()
 	case r.changed, v.LoggedMemberChanges > 0, v.State != r.gate.State(), v.RangeState != r.machine.State, v.Serving != r.raft.Serving(),
-		v.Holds != d.Holds.View(), v.Decisions != d.Holds.Decisions(), !v.Tombstones.Same(d.Tombstones):
+		v.Locks != d.Locks, !v.Tombstones.Same(d.Tombstones):
 		r.publish()
 	default:
 		v.Advance(r.progress())
-		r.requests.CountHolds()
+		r.requests.CountLocks()
 	}
 }
 
@@ -74,7 +74,7 @@ func (r *Replica) newView() *lifecycle.View {
 		GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
 		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
-		Holds: r.machine.Data.Holds.View(), Decisions: r.machine.Data.Holds.Decisions(), Recall: r.machine.Data.Recall(),
+		Locks: r.machine.Data.Locks, Recall: r.machine.Data.Recall(),
 	}
 	v.Advance(r.progress())
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()

@@ -53,7 +53,7 @@ func (r *Replica) Tick() {
 	r.gc.consider()
 	if r.raft.Tick() {
 		r.leading.Tick()
-		r.requests.SweepHolds()
+		r.requests.SweepLocks()
 	}
 	if r.raft.CanApply() || r.raft.Running() && r.requests.HasWrites() {
 		r.host.Schedule(r)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -171,7 +170,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
 	info.InDoubt = v.Recall.InDoubt()
-	info.Complete = cmp.Or(v.Holds.Unstored(), v.Closed()) // R28
+	info.Complete = v.Locks.Resolved(v.Closed())
 	if v.Leader == r.env.Store {
 		r.raft.Describe(info)
 	}

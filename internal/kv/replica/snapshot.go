@@ -62,7 +62,7 @@ func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment apply.Attachm
 	}
 	r.snapshots++
 	data := attachment.Data(h.Progress)
-	data.Holds.Arrived(r.host.Now())
+	data.Locks = data.Locks.Arrived(r.host.Now())
 	r.checker.Refill(h.Sources)
 	r.beginInstall(&records, installation{
 		state: rangestate.State{RangeState: h.RangeState}, data: data,

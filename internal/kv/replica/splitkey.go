@@ -21,7 +21,6 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 	}
 	generation := r.machine.Desc().Generation
 	job := &searchJob{View: data, span: r.machine.Span(), data: r.machine.Data, byLive: byLive, settings: r.env.Settings()}
-	job.snapshotBytes, job.data.Holds = r.machine.Data.SnapshotBytes(), nil
 	job.report = func(found *wire.Split) {
 		r.host.Post(func() {
 			if report(found, generation); r.raft.Leads() {
@@ -35,9 +34,7 @@ func (r *Replica) startSplitSearch(byLive bool, report func(found *wire.Split, g
 type searchJob struct {
 	*mvcc.View
 	span keys.Span
-	// data lacks the holds, which the worker goes on changing. snapshotBytes counts them.
-	data          eval.State
-	snapshotBytes int64
+	data eval.State
 	// byLive is set if it is the live data that must be halved.
 	byLive   bool
 	settings *settings.Settings
@@ -57,7 +54,7 @@ func (j *searchJob) Step() (bool, error) {
 }
 
 func (j *searchJob) size() placement.Size {
-	return placement.Size{Live: j.data.LiveBytes, Stored: j.snapshotBytes, Records: j.data.NamedBytes + j.data.DatedBytes}
+	return placement.Size{Live: j.data.LiveBytes, Stored: j.data.SnapshotBytes(), Records: j.data.NamedBytes + j.data.DatedBytes}
 }
 
 func (j *searchJob) halveLive() (*wire.Split, error) {
@@ -82,7 +79,7 @@ func (j *searchJob) halveStored() (*wire.Split, error) {
 	}
 	t := j.data.Tombstones
 	left, right := t.Clip(keys.Span{Start: j.span.Start, End: key}), t.Clip(keys.Span{Start: key, End: j.span.End})
-	if copied := left.Bytes() + right.Bytes() - t.Bytes(); copied > j.snapshotBytes/2 {
+	if copied := left.Bytes() + right.Bytes() - t.Bytes(); copied > j.data.SnapshotBytes()/2 {
 		return nil, nil
 	}
 	return &wire.Split{Key: key, LeftBytes: leftBytes}, nil

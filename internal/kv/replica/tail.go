@@ -16,7 +16,7 @@ import (
 // An entry of an older format shows none of its writes. The data that is returned has the present format.
 func (r *Replica) Replay(b *mvcc.Batch, tail []raftgroup.Entry, visit func(index uint64, _ *wire.Writes, _ *eval.State)) (*eval.State, error) {
 	m, scratch := r.machine.Clone(), new(apply.Scratch)
-	for _, e := range tail { // what a merge brings in is applied data too, and may have decisions
+	for _, e := range tail { // what a merge brings in is applied data too, and may have batches
 		if c := e.Change.GetCommit(); c != nil && r.holdsRight(c) {
 			visit(r.raft.Applied().Index, nil, &r.host.Local(c.Right.Id).machine.Clone().Data)
 		}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -18,7 +18,7 @@ type hostWith struct {
 
 func (h hostWith) Local(uint64) *Replica { return h.other }
 
-func TestReplayShowsTheDecisionsThatAMergeBringsIn(t *testing.T) {
+func TestReplayShowsTheBatchesThatAMergeBringsIn(t *testing.T) {
 	left, host := liveReplica(t)
 	right, _ := liveReplica(t)
 	left.host = hostWith{host, right}
@@ -27,16 +27,16 @@ func TestReplayShowsTheDecisionsThatAMergeBringsIn(t *testing.T) {
 		t.Fatal(err)
 	}
 	attempt := &wire.Attempt{Left: 1, Right: 2}
-	state.Frozen, left.machine.State.Merge, data.Holds = &wire.Freeze{Attempt: attempt}, &wire.OpenMerge{Attempt: attempt}, new(holds.Table)
-	data.Holds.Decide(&seampb.Decision{Nonce: 1, Born: 1, Home: []byte("h"), Outcome: &seampb.Outcome{}}, 0)
+	batch := locks.New(locks.Batch, locks.AppendSession(nil, &seampb.Session{Home: []byte("h")}), 1, nil, nil, 0)
+	state.Frozen, left.machine.State.Merge, data.Locks = &wire.Freeze{Attempt: attempt}, &wire.OpenMerge{Attempt: attempt}, locks.NewTable(batch)
 	right.machine.Install(state, data)
 	right.become(lifecycle.Frozen)
 
 	merge, shown := raftgroup.Entry{Change: &wire.Change{Commit: &wire.Commit{Freeze: state.Frozen, Right: state.Range}}}, 0
 	merged, err := left.Replay(left.env.Engine.NewBatch(), []raftgroup.Entry{merge}, func(_ uint64, _ *wire.Writes, data *eval.State) {
-		shown += data.Holds.Decisions()
+		shown += len(data.Locks.Records())
 	})
-	if err != nil || merged.Holds.Decisions() != 1 || shown != 1 {
-		t.Errorf("it showed %d decisions: %v", shown, err)
+	if err != nil || len(merged.Locks.Records()) != 1 || shown != 1 {
+		t.Errorf("it showed %d batches: %v", shown, err)
 	}
 }

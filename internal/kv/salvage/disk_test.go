@@ -18,10 +18,10 @@ func TestPieceOfASpanDeleteInADoubtfulTailHasAnUnknownOutcome(t *testing.T) {
 	engine, err := mvcc.Open(vfs.NewMem(), "db", mvcc.Options{})
 	must(t, err)
 	defer engine.Close()
-	piece := func(key string) *seampb.Write {
-		return &seampb.Write{Key: []byte(key), RequestId: []byte("id"), Nonce: 1, Born: 1, Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("z")}}
+	piece := func(key string) entry {
+		return entry{Write: &seampb.Write{Key: []byte(key), RequestId: []byte("id"), Nonce: 1, Born: 1, Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("z")}}}
 	}
-	w := &wreck{left: [3]remains{{log: []*seampb.Write{piece("a/applied"), piece("a/logged")}, applied: 1}}}
+	w := &wreck{payment: &payment{t: t, homes: [2]int{2, 2}}, left: [3]remains{{log: []entry{piece("a/applied"), piece("a/logged")}, applied: 1}}}
 	for support, want := range map[Support]string{Support_SOUND: "", Support_MINORITY: "a/logged"} {
 		bucket, source := backup.InMemory(), &Source{End: []byte("b"), Support: support, Through: 2, Committed: 1}
 		response, err := Disk{Engine: engine, Replay: w.replay}.Export(t.Context(), &Request{Parts: []*Part{{Source: source}}}, bucket)

@@ -5,6 +5,7 @@
 //	support.go  whether a majority shows that replica's log to be complete
 //	disk.go     what a replica holds once its tail is applied, and the file that it is written to
 //	settle.go   what becomes of the transactions that were under way
+//	locks.go    what a replica shows of those, and how its locks end
 //
 // An ended store takes no further step, which its peers cannot tell from a long pause. So the
 // stopped disks are a state of the cluster, though they stopped at different moments. If each

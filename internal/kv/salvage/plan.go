@@ -150,7 +150,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
 				Through: through, Committed: c.known, Complete: c.Complete, LiveBytes: c.LiveBytes,
 			},
-			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through, bit(p.elected[id] == c)},
+			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})
 	}
 	for i, s := range c.Stages[1:] {

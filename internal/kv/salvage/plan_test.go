@@ -143,7 +143,7 @@ type badPages map[uint64]uint64
 
 func (badPages) Examine(requests []*Request) (responses []*Response, _ error) {
 	for _, req := range requests {
-		responses = append(responses, &Response{Attempts: make([]*Attempts, len(req.Parts))})
+		responses = append(responses, &Response{Sessions: make([]*Sessions, len(req.Parts))})
 	}
 	return responses, nil
 }

@@ -99,28 +99,23 @@ func Finish(ctx context.Context, req *FinishRequest, to backup.Bucket) error {
 
 // settle fills in the requests' parts, and the doubts.
 func (r *Result) settle(requests []*Request, stores Stores) error {
-	var sought []*seampb.Attempt
-	isSought := map[uint64]bool{}
+	var sought []*seampb.SessionStep
 	for {
 		parts, err := r.examine(requests, stores, sought)
 		if err != nil {
 			return err
 		}
-		// The record of a request ID proves a decision too, but finding one takes a pass over all the data.
-		before := len(sought)
-		r.Doubts = settleAll(parts)
-		for _, d := range r.Doubts {
-			if !isSought[d.Nonce] {
-				sought, isSought[d.Nonce] = append(sought, &seampb.Attempt{Nonce: d.Nonce, Born: d.Born}), true
-			}
-		}
-		if len(sought) == before && !cutTails(parts) {
+		var unproven []*Batch
+		if r.Doubts, unproven = settleAll(parts); len(unproven) == 0 || sought != nil {
 			return nil
+		}
+		for _, b := range unproven {
+			sought = append(sought, b.Step)
 		}
 	}
 }
 
-func (r *Result) examine(requests []*Request, stores Stores, sought []*seampb.Attempt) ([]examined, error) {
+func (r *Result) examine(requests []*Request, stores Stores, sought []*seampb.SessionStep) ([]examined, error) {
 	var questions []*Request
 	for _, req := range requests {
 		questions = append(questions, &Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts, Sought: sought})
@@ -132,7 +127,7 @@ func (r *Result) examine(requests []*Request, stores Stores, sought []*seampb.At
 	var parts []examined
 	for i, req := range requests {
 		for j, part := range req.Parts {
-			parts = append(parts, examined{part, responses[i].Attempts[j]})
+			parts = append(parts, examined{part, responses[i].Sessions[j]})
 		}
 	}
 	for _, s := range r.Sources {

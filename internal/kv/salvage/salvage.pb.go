@@ -386,10 +386,8 @@ type Source struct {
 	// The last entry that any survivor knows to be committed.
 	Committed uint64 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	// As in the Replica.
-	Complete  int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
-	LiveBytes int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	// The first entry that is proved never to have been committed, or 0. From there on, no write is applied.
-	Refuted       uint64 `protobuf:"varint,11,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	Complete      int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	LiveBytes     int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,122 +492,100 @@ func (x *Source) GetLiveBytes() int64 {
 	return 0
 }
 
-func (x *Source) GetRefuted() uint64 {
-	if x != nil {
-		return x.Refuted
-	}
-	return 0
-}
-
-// Attempts is what a source shows of the transactions that were under way.
-type Attempts struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that are undecided at the end of its tail.
-	Holds []*seampb.Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	// Decisions that are known to be committed. One that a Resolve or a request ID's record shows
-	// has no home. Its held legs are only those that an uncommitted Resolve has ended.
-	Committed []*seampb.Decision `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
-	Logged    []*Logged          `protobuf:"bytes,3,rep,name=logged,proto3" json:"logged,omitempty"`
-	// By nonce: the request IDs that its holds, its tail or the records that were sought show.
-	RequestIds map[uint64][]byte `protobuf:"bytes,5,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Records of request IDs may have expired up to this time.
-	RequestThreshold int64 `protobuf:"fixed64,4,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *Attempts) Reset() {
-	*x = Attempts{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Attempts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Attempts) ProtoMessage() {}
-
-func (x *Attempts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Attempts.ProtoReflect.Descriptor instead.
-func (*Attempts) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Attempts) GetHolds() []*seampb.Hold {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
-}
-
-func (x *Attempts) GetCommitted() []*seampb.Decision {
-	if x != nil {
-		return x.Committed
-	}
-	return nil
-}
-
-func (x *Attempts) GetLogged() []*Logged {
-	if x != nil {
-		return x.Logged
-	}
-	return nil
-}
-
-func (x *Attempts) GetRequestIds() map[uint64][]byte {
-	if x != nil {
-		return x.RequestIds
-	}
-	return nil
-}
-
-func (x *Attempts) GetRequestThreshold() int64 {
-	if x != nil {
-		return x.RequestThreshold
-	}
-	return 0
-}
-
-// Logged is the decision of a Commit that is not known to be committed.
-type Logged struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Decision *seampb.Decision       `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
-	// The home's own, which the tail has applied.
-	Legs []*seampb.Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	// The transaction's, if another range was to hold it.
-	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+// Sessions is what a source shows, at the end of its tail, of those that were under way.
+type Sessions struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Held    []*Held                `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty"`
+	Batches []*Batch               `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The batches that were sought, and of which it has some write. They lack their parts.
+	Proven        []*seampb.SessionStep `protobuf:"bytes,3,rep,name=proven,proto3" json:"proven,omitempty"`
+	Closed        int64                 `protobuf:"fixed64,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Logged) Reset() {
-	*x = Logged{}
+func (x *Sessions) Reset() {
+	*x = Sessions{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sessions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sessions) ProtoMessage() {}
+
+func (x *Sessions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sessions.ProtoReflect.Descriptor instead.
+func (*Sessions) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sessions) GetHeld() []*Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Sessions) GetBatches() []*Batch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *Sessions) GetProven() []*seampb.SessionStep {
+	if x != nil {
+		return x.Proven
+	}
+	return nil
+}
+
+func (x *Sessions) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+// Held is some locks of one grant, which are packed as in a step.
+type Held struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       *seampb.Session        `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Grant         int64                  `protobuf:"fixed64,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	Locks         []byte                 `protobuf:"bytes,3,opt,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
 	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Logged) String() string {
+func (x *Held) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Logged) ProtoMessage() {}
+func (*Held) ProtoMessage() {}
 
-func (x *Logged) ProtoReflect() protoreflect.Message {
+func (x *Held) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -621,44 +597,91 @@ func (x *Logged) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Logged.ProtoReflect.Descriptor instead.
-func (*Logged) Descriptor() ([]byte, []int) {
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
 	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Logged) GetDecision() *seampb.Decision {
+func (x *Held) GetSession() *seampb.Session {
 	if x != nil {
-		return x.Decision
+		return x.Session
 	}
 	return nil
 }
 
-func (x *Logged) GetLegs() []*seampb.Leg {
+func (x *Held) GetGrant() int64 {
 	if x != nil {
-		return x.Legs
-	}
-	return nil
-}
-
-func (x *Logged) GetRequestId() []byte {
-	if x != nil {
-		return x.RequestId
-	}
-	return nil
-}
-
-func (x *Logged) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
+		return x.Grant
 	}
 	return 0
+}
+
+func (x *Held) GetLocks() []byte {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+// Batch is one that a home keeps.
+type Batch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  *seampb.SessionStep    `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// Its Commit is known to be committed, and is not only in the tail.
+	Committed     bool `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Batch) GetStep() *seampb.SessionStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Batch) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
 }
 
 var File_internal_kv_salvage_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x15api/seampb/legs.proto\x1a\x1cinternal/kv/wire/state.proto\"\xe0\x03\n" +
+	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1cinternal/kv/wire/state.proto\"\xe0\x03\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -688,7 +711,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xb5\x02\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\x9b\x02\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -701,24 +724,19 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\bcomplete\x18\t \x01(\x10R\bcomplete\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\n" +
-	" \x01(\x03R\tliveBytes\x12\x18\n" +
-	"\arefuted\x18\v \x01(\x04R\arefuted\"\xc9\x02\n" +
-	"\bAttempts\x12#\n" +
-	"\x05holds\x18\x01 \x03(\v2\r.seam.v1.HoldR\x05holds\x12/\n" +
-	"\tcommitted\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\tcommitted\x12/\n" +
-	"\x06logged\x18\x03 \x03(\v2\x17.seam.salvage.v1.LoggedR\x06logged\x12J\n" +
-	"\vrequest_ids\x18\x05 \x03(\v2).seam.salvage.v1.Attempts.RequestIdsEntryR\n" +
-	"requestIds\x12+\n" +
-	"\x11request_threshold\x18\x04 \x01(\x10R\x10requestThreshold\x1a=\n" +
-	"\x0fRequestIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8e\x01\n" +
-	"\x06Logged\x12-\n" +
-	"\bdecision\x18\x01 \x01(\v2\x11.seam.v1.DecisionR\bdecision\x12 \n" +
-	"\x04legs\x18\x02 \x03(\v2\f.seam.v1.LegR\x04legs\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\fR\trequestId\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index*<\n" +
+	" \x01(\x03R\tliveBytes\"\xad\x01\n" +
+	"\bSessions\x12)\n" +
+	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
+	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
+	"\x06proven\x18\x03 \x03(\v2\x14.seam.v1.SessionStepR\x06proven\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\x10R\x06closed\"^\n" +
+	"\x04Held\x12*\n" +
+	"\asession\x18\x01 \x01(\v2\x10.seam.v1.SessionR\asession\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\x10R\x05grant\x12\x14\n" +
+	"\x05locks\x18\x03 \x01(\fR\x05locks\"O\n" +
+	"\x05Batch\x12(\n" +
+	"\x04step\x18\x01 \x01(\v2\x14.seam.v1.SessionStepR\x04step\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted*<\n" +
 	"\aSupport\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bMINORITY\x10\x01\x12\x0e\n" +
@@ -741,26 +759,25 @@ func file_internal_kv_salvage_salvage_proto_rawDescGZIP() []byte {
 var file_internal_kv_salvage_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_kv_salvage_salvage_proto_goTypes = []any{
-	(Support)(0),              // 0: seam.salvage.v1.Support
-	(*Survivor)(nil),          // 1: seam.salvage.v1.Survivor
-	(*Replica)(nil),           // 2: seam.salvage.v1.Replica
-	(*Stage)(nil),             // 3: seam.salvage.v1.Stage
-	(*Source)(nil),            // 4: seam.salvage.v1.Source
-	(*Attempts)(nil),          // 5: seam.salvage.v1.Attempts
-	(*Logged)(nil),            // 6: seam.salvage.v1.Logged
-	nil,                       // 7: seam.salvage.v1.Survivor.RemovedEntry
-	nil,                       // 8: seam.salvage.v1.Attempts.RequestIdsEntry
-	(*seampb.Descriptor)(nil), // 9: seam.v1.Descriptor
-	(*wire.Reach)(nil),        // 10: seam.wire.v1.Reach
-	(*wire.Position)(nil),     // 11: seam.wire.v1.Position
-	(*wire.RangeState)(nil),   // 12: seam.wire.v1.RangeState
-	(*seampb.Hold)(nil),       // 13: seam.v1.Hold
-	(*seampb.Decision)(nil),   // 14: seam.v1.Decision
-	(*seampb.Leg)(nil),        // 15: seam.v1.Leg
+	(Support)(0),               // 0: seam.salvage.v1.Support
+	(*Survivor)(nil),           // 1: seam.salvage.v1.Survivor
+	(*Replica)(nil),            // 2: seam.salvage.v1.Replica
+	(*Stage)(nil),              // 3: seam.salvage.v1.Stage
+	(*Source)(nil),             // 4: seam.salvage.v1.Source
+	(*Sessions)(nil),           // 5: seam.salvage.v1.Sessions
+	(*Held)(nil),               // 6: seam.salvage.v1.Held
+	(*Batch)(nil),              // 7: seam.salvage.v1.Batch
+	nil,                        // 8: seam.salvage.v1.Survivor.RemovedEntry
+	(*seampb.Descriptor)(nil),  // 9: seam.v1.Descriptor
+	(*wire.Reach)(nil),         // 10: seam.wire.v1.Reach
+	(*wire.Position)(nil),      // 11: seam.wire.v1.Position
+	(*wire.RangeState)(nil),    // 12: seam.wire.v1.RangeState
+	(*seampb.SessionStep)(nil), // 13: seam.v1.SessionStep
+	(*seampb.Session)(nil),     // 14: seam.v1.Session
 }
 var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	2,  // 0: seam.salvage.v1.Survivor.replicas:type_name -> seam.salvage.v1.Replica
-	7,  // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
+	8,  // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
 	9,  // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
 	10, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
 	10, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
@@ -768,17 +785,16 @@ var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	11, // 6: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
 	12, // 7: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
 	0,  // 8: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
-	13, // 9: seam.salvage.v1.Attempts.holds:type_name -> seam.v1.Hold
-	14, // 10: seam.salvage.v1.Attempts.committed:type_name -> seam.v1.Decision
-	6,  // 11: seam.salvage.v1.Attempts.logged:type_name -> seam.salvage.v1.Logged
-	8,  // 12: seam.salvage.v1.Attempts.request_ids:type_name -> seam.salvage.v1.Attempts.RequestIdsEntry
-	14, // 13: seam.salvage.v1.Logged.decision:type_name -> seam.v1.Decision
-	15, // 14: seam.salvage.v1.Logged.legs:type_name -> seam.v1.Leg
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 9: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	7,  // 10: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	13, // 11: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	14, // 12: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	13, // 13: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }

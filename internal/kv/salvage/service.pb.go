@@ -542,8 +542,8 @@ type Request struct {
 	// The one that the store ended in.
 	Incarnation uint64  `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Parts       []*Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Examine: read all the records of request IDs, for the outcomes of these.
-	Sought []*seampb.Attempt `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty"`
+	// Examine: look for the writes of these batches.
+	Sought []*seampb.SessionStep `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty"`
 	// Export: the destination.
 	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -601,7 +601,7 @@ func (x *Request) GetParts() []*Part {
 	return nil
 }
 
-func (x *Request) GetSought() []*seampb.Attempt {
+func (x *Request) GetSought() []*seampb.SessionStep {
 	if x != nil {
 		return x.Sought
 	}
@@ -615,13 +615,17 @@ func (x *Request) GetTo() string {
 	return ""
 }
 
-// Part is a source, and how its holds are to end.
+// Part is a source, and how its locks are to end.
 type Part struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *Source                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	// The decisions that they apply. Every other hold is dropped.
-	Apply         []*seampb.Decision `protobuf:"bytes,2,rep,name=apply,proto3" json:"apply,omitempty"`
-	Unknown       []*Unknown         `protobuf:"bytes,3,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// Every lock that these leave is dropped.
+	Unlocks []*seampb.SessionStep `protobuf:"bytes,2,rep,name=unlocks,proto3" json:"unlocks,omitempty"`
+	// Request IDs whose outcome is to be recorded as unknown, unless they have a record.
+	Unknown [][]byte `protobuf:"bytes,3,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// A bare part for each lock whose writes may be lost, up to until.
+	Dropped       []byte `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Until         int64  `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,69 +667,30 @@ func (x *Part) GetSource() *Source {
 	return nil
 }
 
-func (x *Part) GetApply() []*seampb.Decision {
+func (x *Part) GetUnlocks() []*seampb.SessionStep {
 	if x != nil {
-		return x.Apply
+		return x.Unlocks
 	}
 	return nil
 }
 
-func (x *Part) GetUnknown() []*Unknown {
+func (x *Part) GetUnknown() [][]byte {
 	if x != nil {
 		return x.Unknown
 	}
 	return nil
 }
 
-// Unknown has the outcome of a request ID recorded as unknown, unless another attempt has recorded its own.
-type Unknown struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Unknown) Reset() {
-	*x = Unknown{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Unknown) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Unknown) ProtoMessage() {}
-
-func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+func (x *Part) GetDropped() []byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
-func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Unknown) GetRequestId() []byte {
-	if x != nil {
-		return x.RequestId
+		return x.Dropped
 	}
 	return nil
 }
 
-func (x *Unknown) GetNonce() uint64 {
+func (x *Part) GetUntil() int64 {
 	if x != nil {
-		return x.Nonce
+		return x.Until
 	}
 	return 0
 }
@@ -733,7 +698,7 @@ func (x *Unknown) GetNonce() uint64 {
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Examine: one for each part.
-	Attempts []*Attempts `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Sessions []*Sessions `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// Export: its name.
 	File string `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// In place of either: a source whose replica is damaged, with the error as its reason.
@@ -744,7 +709,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +721,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,12 +734,12 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Response) GetAttempts() []*Attempts {
+func (x *Response) GetSessions() []*Sessions {
 	if x != nil {
-		return x.Attempts
+		return x.Sessions
 	}
 	return nil
 }
@@ -805,7 +770,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +782,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +795,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishRequest) GetTo() string {
@@ -865,7 +830,7 @@ type EnrollRequest_Disk struct {
 
 func (x *EnrollRequest_Disk) Reset() {
 	*x = EnrollRequest_Disk{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +842,7 @@ func (x *EnrollRequest_Disk) String() string {
 func (*EnrollRequest_Disk) ProtoMessage() {}
 
 func (x *EnrollRequest_Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +883,7 @@ var File_internal_kv_salvage_service_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x15api/seampb/legs.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
+	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x16api/seampb/steps.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x11\n" +
 	"\x0fDescribeRequest\"\xa9\x02\n" +
@@ -956,23 +921,21 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"EndRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\"\r\n" +
-	"\vEndResponse\"\xa8\x01\n" +
+	"\vEndResponse\"\xac\x01\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
-	"\x05parts\x18\x03 \x03(\v2\x15.seam.salvage.v1.PartR\x05parts\x12(\n" +
-	"\x06sought\x18\x04 \x03(\v2\x10.seam.v1.AttemptR\x06sought\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"\x94\x01\n" +
+	"\x05parts\x18\x03 \x03(\v2\x15.seam.salvage.v1.PartR\x05parts\x12,\n" +
+	"\x06sought\x18\x04 \x03(\v2\x14.seam.v1.SessionStepR\x06sought\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"\xb1\x01\n" +
 	"\x04Part\x12/\n" +
-	"\x06source\x18\x01 \x01(\v2\x17.seam.salvage.v1.SourceR\x06source\x12'\n" +
-	"\x05apply\x18\x02 \x03(\v2\x11.seam.v1.DecisionR\x05apply\x122\n" +
-	"\aunknown\x18\x03 \x03(\v2\x18.seam.salvage.v1.UnknownR\aunknown\">\n" +
-	"\aUnknown\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8e\x01\n" +
+	"\x06source\x18\x01 \x01(\v2\x17.seam.salvage.v1.SourceR\x06source\x12.\n" +
+	"\aunlocks\x18\x02 \x03(\v2\x14.seam.v1.SessionStepR\aunlocks\x12\x18\n" +
+	"\aunknown\x18\x03 \x03(\fR\aunknown\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\fR\adropped\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x10R\x05until\"\x8e\x01\n" +
 	"\bResponse\x125\n" +
-	"\battempts\x18\x01 \x03(\v2\x19.seam.salvage.v1.AttemptsR\battempts\x12\x12\n" +
+	"\bsessions\x18\x01 \x03(\v2\x19.seam.salvage.v1.SessionsR\bsessions\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
 	"\n" +
 	"unreadable\x18\x03 \x01(\v2\x17.seam.salvage.v1.SourceR\n" +
@@ -1003,7 +966,7 @@ func file_internal_kv_salvage_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(ProbeRequest_Step)(0),     // 0: seam.salvage.v1.ProbeRequest.Step
 	(*Piece)(nil),              // 1: seam.salvage.v1.Piece
@@ -1017,51 +980,48 @@ var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(*EndResponse)(nil),        // 9: seam.salvage.v1.EndResponse
 	(*Request)(nil),            // 10: seam.salvage.v1.Request
 	(*Part)(nil),               // 11: seam.salvage.v1.Part
-	(*Unknown)(nil),            // 12: seam.salvage.v1.Unknown
-	(*Response)(nil),           // 13: seam.salvage.v1.Response
-	(*FinishRequest)(nil),      // 14: seam.salvage.v1.FinishRequest
-	nil,                        // 15: seam.salvage.v1.Description.MembersEntry
-	(*EnrollRequest_Disk)(nil), // 16: seam.salvage.v1.EnrollRequest.Disk
-	(*Survivor)(nil),           // 17: seam.salvage.v1.Survivor
-	(*backup.Manifest)(nil),    // 18: seam.backup.v1.Manifest
-	(*seampb.Attempt)(nil),     // 19: seam.v1.Attempt
-	(*Source)(nil),             // 20: seam.salvage.v1.Source
-	(*seampb.Decision)(nil),    // 21: seam.v1.Decision
-	(*Attempts)(nil),           // 22: seam.salvage.v1.Attempts
+	(*Response)(nil),           // 12: seam.salvage.v1.Response
+	(*FinishRequest)(nil),      // 13: seam.salvage.v1.FinishRequest
+	nil,                        // 14: seam.salvage.v1.Description.MembersEntry
+	(*EnrollRequest_Disk)(nil), // 15: seam.salvage.v1.EnrollRequest.Disk
+	(*Survivor)(nil),           // 16: seam.salvage.v1.Survivor
+	(*backup.Manifest)(nil),    // 17: seam.backup.v1.Manifest
+	(*seampb.SessionStep)(nil), // 18: seam.v1.SessionStep
+	(*Source)(nil),             // 19: seam.salvage.v1.Source
+	(*Sessions)(nil),           // 20: seam.salvage.v1.Sessions
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
-	17, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
-	15, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
+	16, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
+	14, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
 	0,  // 2: seam.salvage.v1.ProbeRequest.step:type_name -> seam.salvage.v1.ProbeRequest.Step
-	18, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
-	16, // 4: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
+	17, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
+	15, // 4: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
 	11, // 5: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
-	19, // 6: seam.salvage.v1.Request.sought:type_name -> seam.v1.Attempt
-	20, // 7: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
-	21, // 8: seam.salvage.v1.Part.apply:type_name -> seam.v1.Decision
-	12, // 9: seam.salvage.v1.Part.unknown:type_name -> seam.salvage.v1.Unknown
-	22, // 10: seam.salvage.v1.Response.attempts:type_name -> seam.salvage.v1.Attempts
-	20, // 11: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	18, // 12: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	2,  // 13: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 14: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 15: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
-	8,  // 16: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 17: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 18: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 19: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 20: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 21: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 22: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
-	9,  // 23: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	13, // 24: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	13, // 25: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	13, // 26: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 6: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
+	19, // 7: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
+	18, // 8: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
+	20, // 9: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
+	19, // 10: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	17, // 11: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	2,  // 12: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 13: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 14: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 15: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 16: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 17: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 18: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 19: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 20: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 21: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 22: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	12, // 23: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	12, // 24: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	12, // 25: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }
@@ -1076,7 +1036,7 @@ func file_internal_kv_salvage_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_service_proto_rawDesc), len(file_internal_kv_salvage_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,255 +8,254 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/locks"
 )
 
-// examined is a part, and what its source shows of the attempts that were under way.
+// A transaction is acknowledged only once all its Unlocks have applied, so sound spans have all its writes, whatever
+// became of its home. What is left to settle is the locks (R37). Each takes the part that its home has kept for it, or is dropped.
+
+// examined is a part, and what its source shows of the sessions that were under way.
 type examined struct {
 	*Part
-	Attempts *Attempts
+	Sessions *Sessions
 }
 
-// Fate is what a salvage did with an attempt that it cannot vouch for.
+// Fate is what a salvage did with some of a session's work that it cannot vouch for.
 type Fate int
 
 const (
-	// Undecided attempts may have committed. Their holds were dropped.
+	// Undecided locks may have had parts in a batch that committed. They were dropped.
 	Undecided Fate = iota
-	// Presumed attempts were applied, by a Commit in the tail of a majority that has an unrecorded disk.
+	// Presumed batches were applied, by a Commit in the tail of a majority that has an unrecorded disk.
 	Presumed
-	// Partial attempts have committed, and some of their writes may have been lost with a majority.
+	// Partial transactions have committed, and some of their writes may have been lost with a majority.
 	Partial
 )
 
-// A Doubt is an attempt that the operator must look into.
+// A Doubt is something that the operator must look into.
 type Doubt struct {
-	Fate  Fate
-	Nonce uint64
-	Born  int64
-	Home  []byte
-	// RequestID is nil if it has none, or that is not known.
-	RequestID []byte
-	// Applied and Dropped are the legs that are known to be in the files, and known not to be.
-	// Unseen are those of the rest, as far as their keys are known, that may have been lost.
-	Applied, Dropped, Unseen []*seampb.Leg
+	Fate    Fate
+	Session *seampb.Session
+	// RequestIDs are those that are known to be among its keys.
+	RequestIDs [][]byte
+	// Applied and Dropped are the parts that are known to be in the files, and known not to be. Unseen
+	// ones may have been lost. A part is bare if nobody knows what it would have written.
+	Applied, Dropped, Unseen []steps.Part
 }
 
-// attempt is all that the parts show of one.
-type attempt struct {
-	nonce uint64
-	born  int64
-	home  []byte
-	holds []*seampb.Hold
-	// committed is proof of its decision, and logged is a decision without proof.
-	committed *seampb.Decision
-	logged    *Logged
-	// resolved are the keys of the holds that it has ended in tails.
-	resolved []*seampb.Leg
-	// requestID is nil if it has none of its caller's, or that is not known.
-	requestID []byte
+// session is all that the parts show of one.
+type session struct {
+	*seampb.Session
+	id      locks.Session
+	held    []*held
+	batches []*Batch
+}
+
+// held is one lock.
+type held struct {
+	steps.Lock
+	grant int64
+	in    examined
+	// applied is set once it has been given a part.
+	applied bool
 }
 
 // settlement has the parts by their keys.
-type settlement struct{ parts *keys.Map[examined] }
-
-func newSettlement(parts []examined) settlement {
-	s := settlement{keys.NewMap[examined]()}
-	for _, p := range parts {
-		s.parts = s.parts.Assign(p.Source.Span(), p)
-	}
-	return s
+type settlement struct {
+	parts *keys.Map[examined]
+	// until is later than every transaction that has left a trace.
+	until int64
 }
 
-// settleAll fills in how the holds end, in some parts that tile the keys (R37). It returns the attempts in doubt, oldest first.
-// It may be called again once more proofs have been added.
-func settleAll(parts []examined) (doubts []*Doubt) {
-	s := newSettlement(parts)
+// settleAll fills in how the locks end, in some parts that tile the keys. It returns what is in doubt, oldest
+// first, and the batches that it would apply if it had proof of them. It may be called again once those have been sought.
+func settleAll(parts []examined) (doubts []*Doubt, unproven []*Batch) {
+	s := settlement{parts: keys.NewMap[examined]()}
 	for _, p := range parts {
-		p.Apply, p.Unknown = nil, nil
-	}
-	for _, a := range gather(parts) {
-		if d := s.settle(a); d != nil {
-			d.Nonce, d.Born, d.Home, d.RequestID = a.nonce, a.born, a.home, a.requestID
-			doubts = append(doubts, d)
+		p.Unlocks, p.Unknown, p.Dropped = nil, nil, nil
+		s.parts, s.until = s.parts.Assign(p.Source.Span(), p), max(s.until, p.Sessions.GetClosed()+1)
+		for _, b := range p.Sessions.GetBatches() {
+			s.until = max(s.until, steps.Latest(b.Step.Parts)+1)
 		}
-	}
-	return doubts
-}
-
-func gather(parts []examined) []*attempt {
-	type id struct {
-		nonce uint64
-		born  int64
-	}
-	all, requestIDs := map[id]*attempt{}, map[uint64][]byte{}
-	find := func(nonce uint64, born int64, home []byte) *attempt {
-		a := all[id{nonce, born}]
-		if a == nil {
-			a = &attempt{nonce: nonce, born: born}
-			all[id{nonce, born}] = a
-		}
-		if len(home) > 0 {
-			a.home = home
-		}
-		return a
 	}
 	for _, p := range parts {
-		for _, h := range p.Attempts.GetHolds() {
-			a := find(h.Nonce, h.Born, h.Home)
-			a.holds = append(a.holds, h)
-		}
-		for _, d := range p.Attempts.GetCommitted() {
-			a := find(d.Nonce, d.Born, d.Home)
-			if a.committed == nil || len(d.Home) > 0 {
-				a.committed = d
-			}
-			if len(d.Home) == 0 {
-				a.resolved = append(a.resolved, d.Held...)
-			}
-		}
-		for _, l := range p.Attempts.GetLogged() {
-			find(l.Decision.Nonce, l.Decision.Born, l.Decision.Home).logged = l
-			if l.RequestId != nil {
-				requestIDs[l.Decision.Nonce] = l.RequestId
+		p.Until = s.until
+	}
+	for _, session := range gather(parts) {
+		var found []*Doubt
+		home := s.parts.At(session.Home).Source.Support
+		for _, b := range session.batches {
+			switch {
+			case b.Committed || home == Support_SOUND || proven(b, parts):
+				found = append(found, s.apply(session, b, false))
+			case home == Support_UNRECORDED:
+				found, unproven = append(found, s.apply(session, b, true)), append(unproven, b)
+			default: // a deposed leader's Commit, after which the session may have ended, and its transactions run again
+				unproven = append(unproven, b)
 			}
 		}
-		maps.Copy(requestIDs, p.Attempts.GetRequestIds())
-	}
-	for _, a := range all {
-		a.requestID = requestIDs[a.nonce]
-	}
-	return slices.SortedFunc(maps.Values(all), func(a, b *attempt) int { return cmp.Or(cmp.Compare(a.born, b.born), cmp.Compare(a.nonce, b.nonce)) })
-}
-
-func (s settlement) settle(a *attempt) *Doubt {
-	if len(a.home) == 0 { // a Resolve is all that is left of it
-		return nil
-	}
-	home := s.parts.At(a.home).Source.Support
-	switch {
-	case a.committed != nil, a.logged != nil && home == Support_SOUND:
-		if d := s.apply(a, Partial); len(d.Unseen) > 0 {
-			return d
+		for _, d := range append(found, s.drop(session, home)) {
+			if d != nil {
+				d.Session, doubts = session.Session, append(doubts, d)
+			}
 		}
-		return nil
-	case a.logged != nil && home == Support_UNRECORDED:
-		return s.apply(a, Presumed)
-	case a.logged != nil: // a deposed leader's Commit may have been barred, and its transaction tried again
-		return s.drop(a)
 	}
-	// A home keeps a decision until every hold is resolved (R30). A doubtful span may have missed either step.
-	least := home
-	for _, l := range a.held() {
-		least = min(least, s.parts.At(l.Key).Source.Support)
-	}
-	switch id := a.requestID; {
-	case least == Support_SOUND || !slices.ContainsFunc(a.held(), stores):
-		return nil
-	case least == Support_UNRECORDED && id != nil && s.parts.At(id).Source.Doubtful():
-		// It has not committed, unless a disk was restored. The span's doubt stops a retry until the operator has ruled that out.
-		return &Doubt{Fate: Undecided, Dropped: a.held()}
-	}
-	return s.drop(a)
+	return doubts, unproven
 }
 
-// stores reports whether applying a leg may change anything.
-func stores(l *seampb.Leg) bool { return len(l.Writes) > 0 || l.Name != nil }
-
-// held returns the legs of the attempt's holds.
-func (a *attempt) held() (legs []*seampb.Leg) {
-	for _, h := range a.holds {
-		legs = append(legs, h.Leg)
+func gather(parts []examined) []*session {
+	all := map[string]*session{}
+	find := func(named *seampb.Session) *session {
+		id := locks.AppendSession(nil, named)
+		if all[string(id)] == nil {
+			all[string(id)] = &session{Session: named, id: id}
+		}
+		return all[string(id)]
 	}
-	return legs
+	for _, p := range parts {
+		for _, h := range p.Sessions.GetHeld() {
+			s := find(h.Session)
+			for l := range steps.Locks(h.Locks) {
+				s.held = append(s.held, &held{Lock: l, grant: h.Grant, in: p})
+			}
+		}
+		for _, b := range p.Sessions.GetBatches() {
+			s := find(b.Step.Session)
+			s.batches = append(s.batches, b)
+		}
+	}
+	for _, s := range all {
+		slices.SortStableFunc(s.held, func(a, b *held) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b *session) int { return cmp.Or(cmp.Compare(a.Opened, b.Opened), bytes.Compare(a.id, b.id)) })
 }
 
-// refute cuts each doubtful tail at the first Commit that cannot have been committed, or that might pay twice, and reports whether it has cut any.
-// A committed attempt holds its request ID until it has recorded it (R32), so the records must have been sought.
-func refute(parts []examined) (cut bool) {
-	s, all := newSettlement(parts), gather(parts)
-	for _, a := range all {
-		if a.logged == nil || a.committed != nil {
+// proven reports whether some source has one of a batch's writes. No Unlock is sent before its batch has committed.
+func proven(b *Batch, parts []examined) bool {
+	return slices.ContainsFunc(parts, func(p examined) bool {
+		return slices.ContainsFunc(p.Sessions.GetProven(), func(o *seampb.SessionStep) bool { return o.Batch == b.Step.Batch && o.Session.EqualVT(b.Step.Session) })
+	})
+}
+
+// heldFor returns the locks that a part would release.
+func (s *session) heldFor(p steps.Part) (found []*held) {
+	first, _ := slices.BinarySearchFunc(s.held, p.Key, func(h *held, key []byte) int { return bytes.Compare(h.Key, key) })
+	for _, h := range s.held[first:] {
+		if p.Before(h.Key) {
+			break
+		} else if (h.grant == p.Grant || s.Legacy) && p.Covers(h.Extent) {
+			found = append(found, h)
+		}
+	}
+	return found
+}
+
+// apply gives a batch's parts to their locks.
+func (s settlement) apply(session *session, b *Batch, presumed bool) *Doubt {
+	d, unlocks, lost := &Doubt{Fate: Presumed}, map[*Part]*seampb.SessionStep{}, map[int64]bool{}
+	for p := range steps.Parts(b.Step.Parts) {
+		locked := session.heldFor(p)
+		for _, h := range locked {
+			if unlocks[h.in.Part] == nil {
+				unlocks[h.in.Part] = &seampb.SessionStep{Session: session.Session, Decision: b.Step.Decision}
+				h.in.Unlocks = append(h.in.Unlocks, unlocks[h.in.Part])
+			}
+			h.applied, unlocks[h.in.Part].Parts = true, steps.AppendPart(unlocks[h.in.Part].Parts, p)
+		}
+		// Nothing has shown a presumed batch's writes, so a lock that is gone was dropped, or its disk is an old copy.
+		missing := presumed && len(locked) == 0 && changes(p, func(c steps.Change) bool { return c.Kind == steps.Put || c.Kind == steps.Record })
+		if !missing && (len(p.Changes) == 0 && !session.Legacy || !s.mayLack(p, locked)) {
+			d.Applied = append(d.Applied, p)
 			continue
 		}
-		home := s.parts.At(a.home).Source
-		if home.Doubtful() && s.lacksItsID(a) {
-			home.Support, home.Reason = Support_MINORITY, "its best replica has a deposed leader's log"
-		} else if home.Support > Support_MINORITY || !slices.ContainsFunc(all, a.mayBeRepeatedBy) {
-			continue
-		}
-		home.Refuted, cut = min(cmp.Or(home.Refuted, a.logged.Index), a.logged.Index), true
-	}
-	return cut
-}
-
-// lacksItsID reports whether a majority shows that the request ID of a logged attempt is not held by it.
-func (s settlement) lacksItsID(a *attempt) bool {
-	id := a.logged.RequestId
-	if id == nil || slices.ContainsFunc(a.held(), isID) {
-		return false
-	}
-	atID := s.parts.At(id)
-	return atID.Source.Support >= Support_UNRECORDED && a.born > atID.Attempts.GetRequestThreshold()
-}
-
-// mayBeRepeatedBy reports whether another attempt may be of the same transaction, and would write a key that a's logged Commit has written.
-func (a *attempt) mayBeRepeatedBy(other *attempt) bool {
-	if other == a || other.committed == nil && other.logged == nil || other.requestID != nil && !bytes.Equal(other.requestID, a.requestID) {
-		return false
-	}
-	theirs := slices.Concat(other.held(), other.resolved, other.logged.GetLegs())
-	return slices.ContainsFunc(a.logged.Legs, func(l *seampb.Leg) bool { return stores(l) && slices.ContainsFunc(theirs, l.Meets) })
-}
-
-func isID(l *seampb.Leg) bool { return l.Name != nil }
-
-// apply gives the attempt's decision to its holds.
-func (s settlement) apply(a *attempt, fate Fate) *Doubt {
-	decision := cmp.Or(a.committed, a.logged.GetDecision())
-	for _, h := range a.holds {
-		if p := s.parts.At(h.Leg.Key); len(p.Apply) == 0 || p.Apply[len(p.Apply)-1] != decision {
-			p.Apply = append(p.Apply, decision)
+		d.Fate, d.Unseen = Partial, append(d.Unseen, p)
+		s.mark(p, changes(p, isRecord))
+		for c := range p.Each() {
+			lost[c.Timestamp] = true
 		}
 	}
-	d := &Doubt{Fate: fate, Applied: append(a.held(), a.logged.GetLegs()...)}
-	atHome := cmp.Or(a.logged.GetDecision(), decision)
-	others := atHome.Held
-	if len(atHome.Home) == 0 { // the home's source may have missed the Commit
-		others = []*seampb.Leg{{Key: a.home}}
+	if !presumed && d.Fate != Partial {
+		return nil
 	}
-	for _, l := range others {
-		for p := range s.parts.Overlapping(spanOf(l)) {
-			seen := slices.ContainsFunc(a.holds, func(h *seampb.Hold) bool { return p.Contains(h.Leg.Key) && h.Leg.Meets(l) })
-			if from := p.Value.Source; from.Support < Support_UNRECORDED && from.Complete < decision.Outcome.GetTimestamp() && !seen {
-				d.Unseen = append(d.Unseen, l)
-				break
-			}
+	if !presumed && !session.Legacy { // all of a transaction's changes have its timestamp, though others may too
+		d.Applied = slices.DeleteFunc(d.Applied, func(p steps.Part) bool { return !changes(p, func(c steps.Change) bool { return lost[c.Timestamp] }) })
+	}
+	for _, p := range slices.Concat(d.Applied, d.Unseen) {
+		if changes(p, isRecord) || session.Legacy && slices.ContainsFunc(session.heldFor(p), (*held).isID) {
+			d.RequestIDs = append(d.RequestIDs, p.Key)
 		}
-	}
-	if len(d.Unseen) > 0 {
-		d.Fate = Partial
-		return s.leaveUnknown(a, d)
 	}
 	return d
 }
 
-// drop leaves the attempt's holds to be dropped.
-func (s settlement) drop(a *attempt) *Doubt {
-	return s.leaveUnknown(a, &Doubt{Fate: Undecided, Applied: a.logged.GetLegs(), Dropped: a.held()})
+// mark has a repeat told that its outcome is unknown, if it wrote under a lock whose part may be lost, or that was on its request ID.
+func (s settlement) mark(p steps.Part, isID bool) {
+	for at := range s.parts.Overlapping(p.Span()) {
+		within, _ := p.Clip(at.Span)
+		if at.Value.Dropped = steps.AppendPart(at.Value.Dropped, steps.Part{Extent: within, Grant: p.Grant}); isID {
+			at.Value.Unknown = append(at.Value.Unknown, p.Key)
+		}
+	}
 }
 
-// leaveUnknown has a retry told that its outcome is unknown.
-func (s settlement) leaveUnknown(a *attempt, d *Doubt) *Doubt {
-	if id := a.requestID; id != nil {
-		p := s.parts.At(id)
-		p.Unknown = append(p.Unknown, &Unknown{RequestId: id, Nonce: a.nonce})
+func isRecord(c steps.Change) bool { return c.Kind == steps.Record }
+
+// changes reports whether a part has one that matches.
+func changes(p steps.Part, match func(steps.Change) bool) bool {
+	return slices.ContainsFunc(slices.Collect(p.Each()), match)
+}
+
+// mayLack reports whether some source that was taken from a minority has neither a part's lock, nor all writes up to its time.
+func (s settlement) mayLack(p steps.Part, locked []*held) bool {
+	for at := range s.parts.Overlapping(p.Span()) {
+		from := at.Value.Source
+		if from.Support < Support_UNRECORDED && from.Complete < p.Through &&
+			!slices.ContainsFunc(locked, func(h *held) bool { return h.in.Source == from }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *held) isID() bool { return h.Flags&steps.WantsRecord != 0 }
+
+// drop deals with the locks that have no part. A home keeps a part until it
+// has applied (R30), so one is in doubt only if its home or its own span may have missed a step.
+func (s settlement) drop(session *session, home Support) *Doubt {
+	if session.Legacy && len(session.Home) == 0 { // adds that have committed, and are written once the rest have ended
+		return nil
+	}
+	d := &Doubt{Fate: Undecided}
+	for _, h := range session.held {
+		least := min(home, h.in.Source.Support)
+		if h.applied || least == Support_SOUND {
+			continue
+		}
+		bare := steps.Part{Extent: h.Extent, Grant: h.grant}
+		if d.Dropped = append(d.Dropped, session.intended(bare)); h.isID() {
+			d.RequestIDs = append(d.RequestIDs, h.Key)
+		}
+		// Unless a disk was restored, it has not committed. The span's doubt stops a retry until the operator has ruled that out.
+		// An old hold may share its key with others that have, and a mark would doubt those for good.
+		if untilCleared := least == Support_UNRECORDED && h.in.Source.Doubtful(); !untilCleared || !session.Legacy {
+			s.mark(bare, h.isID() && !untilCleared)
+		}
+	}
+	if len(d.Dropped) == 0 {
+		return nil
 	}
 	return d
 }
 
-func spanOf(l *seampb.Leg) keys.Span {
-	if l.IsSpan() {
-		return keys.Span{Start: l.Key, End: l.End}
+// intended returns what some batch that was not applied has for a lock, or else the bare part.
+func (s *session) intended(bare steps.Part) steps.Part {
+	for _, b := range s.batches {
+		for p := range steps.Parts(b.Step.Parts) {
+			if p.Grant == bare.Grant && p.Covers(bare.Extent) {
+				return p
+			}
+		}
 	}
-	return keys.Only(l.Key)
+	return bare
 }

@@ -13,15 +13,15 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
-	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
 // A payment adds 1 to "a" and to "b", which are in two ranges. Its request ID is in the first range, or in a third.
-// The first attempt has its home at "a", and may be barred. A second then follows. Every step runs through package eval.
+// Its first session may be ended, and a second then runs it again. Every step runs through package eval.
 type payment struct {
 	t      *testing.T
 	engine *mvcc.Engine
@@ -31,8 +31,21 @@ type payment struct {
 
 var bounds = []keys.Span{{End: []byte("b")}, {Start: []byte("b"), End: []byte("c")}, {Start: []byte("c")}}
 
+// An entry is a step of one of the two sessions.
+type entry struct {
+	name    string
+	session int
+	*seampb.Write
+}
+
 // logs has what each range has committed.
-type logs [3][]*seampb.Write
+type logs [3][]entry
+
+func (e entry) String() string { return fmt.Sprint(e.name, e.session+1) }
+
+func has(log []entry, e entry) bool {
+	return slices.ContainsFunc(log, func(o entry) bool { return o.name == e.name && o.session == e.session })
+}
 
 func must(t *testing.T, err error) {
 	if err != nil {
@@ -43,99 +56,118 @@ func must(t *testing.T, err error) {
 
 func (p *payment) idRange() int { return int(p.id[0] - 'a') }
 
-func (p *payment) legs(r int) (legs []*seampb.Leg) {
+func (p *payment) keys(r int) (keys []string) {
 	if r < 2 {
-		legs = append(legs, &seampb.Leg{Key: []byte{byte('a' + r)}, Writes: []*seampb.LegWrite{{Kind: seampb.Step_ADD, Delta: 1}}})
+		keys = append(keys, string(rune('a'+r)))
 	}
 	if r == p.idRange() {
-		legs = append(legs, &seampb.Leg{Key: []byte(p.id), Name: &seampb.Name{Fingerprint: 1}})
+		keys = append(keys, p.id)
 	}
-	return legs
+	return keys
+}
+
+func (p *payment) session(i int) bystep.Session {
+	s := bystep.New(string(rune('a'+p.homes[i])), uint64(1+i))
+	s.Opened = int64(100 * (1 + i))
+	return s
+}
+
+// apply takes a range from its first state, in which it has both sessions open if it is their home.
+func (p *payment) apply(b *mvcc.Batch, r int, log []entry, each func(done int, _ *eval.State, _ *seampb.Response)) *eval.State {
+	data := new(eval.State)
+	take := func(w *seampb.Write, at int64) *seampb.Response {
+		var out seampb.Response
+		if w.Step.Unlocks() {
+			must(p.t, eval.Unlock(b, data, eval.Proposal{}, w.Step))
+		}
+		_, err := eval.Write(b, data, bounds[r], eval.Proposal{At: at}, w, &out)
+		must(p.t, err)
+		return &out
+	}
+	for i, home := range p.homes {
+		if s := p.session(i); home == r {
+			take(s.AtHome(seampb.SessionStep_OPEN), s.Opened)
+		}
+	}
+	each(0, data, nil)
+	for i, e := range log {
+		each(i+1, data, take(e.Write, int64(1000*(1+e.session))))
+	}
+	return data
 }
 
 // answer returns a range's reply to a step, or nil if it has not logged that.
-func (p *payment) answer(l logs, r, attempt int, kind seampb.TxnCommand_Kind) *seampb.TxnReply {
-	b, data := p.engine.NewBatch(), new(eval.State)
-	for _, w := range l[r] {
-		var out seampb.Response
-		_, err := eval.Write(b, data, bounds[r], eval.Proposal{}, w, &out)
-		if must(p.t, err); w.Nonce == uint64(1+attempt) && w.Txn.Kind == kind {
-			return out.Txn
+func (p *payment) answer(l logs, r int, name string, session int) (reply *seampb.StepReply) {
+	p.apply(p.engine.NewBatch(), r, l[r], func(done int, _ *eval.State, out *seampb.Response) {
+		if done > 0 && l[r][done-1].name == name && l[r][done-1].session == session {
+			reply = out.Step
 		}
-	}
-	return nil
+	})
+	return reply
 }
 
 // sent returns the steps that may have been sent to each range by now, whether or not it has logged them.
-func (p *payment) sent(l logs) (steps logs) {
-	for attempt, home := range p.homes {
-		send := func(r int, c *seampb.TxnCommand) {
-			steps[r] = append(steps[r], &seampb.Write{Key: p.legs(r)[0].Key, Nonce: uint64(1 + attempt), Born: 1, Txn: c})
-		}
-		commit := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: p.legs(home), Outcome: &seampb.Outcome{}}
-		decision := p.answer(l, home, attempt, seampb.TxnCommand_COMMIT).GetOutcome()
-		barred, voted, resolved := p.answer(l, home, attempt, seampb.TxnCommand_INQUIRE) != nil, true, decision != nil
+func (p *payment) sent(l logs) (all logs) {
+	for i, home := range p.homes {
+		s, at := p.session(i), int64(1000*(1+i)+500)
+		send := func(r int, name string, w *seampb.Write) { all[r] = append(all[r], entry{name, i, w}) }
+		committed := p.answer(l, home, "commit", i) != nil
+		ended, granted, unlocked := p.answer(l, home, "end", i) != nil, true, committed
+		var batch []steps.Part
 		for r := range l {
-			if r == home || p.legs(r) == nil {
+			if p.keys(r) == nil {
 				continue
 			}
-			send(r, &seampb.TxnCommand{Legs: p.legs(r), Home: p.legs(home)[0].Key})
-			vote := p.answer(l, r, attempt, seampb.TxnCommand_PREPARE).GetOutcome()
-			voted, commit.Outcome.Timestamp = voted && vote != nil, max(commit.Outcome.Timestamp, vote.GetTimestamp())
-			for _, leg := range p.legs(r) {
-				if commit.Held = append(commit.Held, &seampb.Leg{Key: leg.Key}); isID(leg) {
-					commit.HeldId = uint32(len(commit.Held))
+			lock := s.Lock(p.keys(r)...)
+			lock.Step.Locks = nil
+			for _, key := range p.keys(r) {
+				flags := map[bool]steps.Flags{true: steps.WantsRecord}[key == p.id]
+				lock.Step.Locks = steps.AppendLock(lock.Step.Locks, steps.Lock{Extent: bystep.Extent(key), Flags: flags})
+			}
+			send(r, "lock", lock)
+			var own, bare []steps.Part
+			for j, g := range slices.Collect(steps.Grants(p.answer(l, r, "lock", i).GetGrants())) {
+				key, change := p.keys(r)[j], bystep.Put(at, "paid")
+				if key == p.id {
+					change = bystep.Record(at)
 				}
+				own, bare, granted = append(own, bystep.Part(key, g.Timestamp, change)), append(bare, bystep.Part(key, g.Timestamp)), granted && g.Record == nil && g.Timestamp < at
 			}
-			if vote != nil && (barred || decision != nil) {
-				send(r, &seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: decision})
+			if batch, granted = append(batch, own...), granted && own != nil; committed {
+				send(r, "unlock", s.Unlock(own...))
+			} else if ended && own != nil {
+				send(r, "unlock", s.Unlock(bare...))
 			}
-			resolved = resolved && p.answer(l, r, attempt, seampb.TxnCommand_RESOLVE) != nil
+			unlocked = unlocked && p.answer(l, r, "unlock", i) != nil
 		}
-		if voted {
-			send(home, commit)
+		if granted {
+			send(home, "commit", s.Commit(1, batch...))
 		}
-		if resolved {
-			send(home, &seampb.TxnCommand{Kind: seampb.TxnCommand_CLOSE, Closed: []*seampb.Attempt{{Nonce: uint64(1 + attempt), Born: 1}}})
+		if unlocked {
+			send(home, "forget", s.AtHome(seampb.SessionStep_FORGET))
 		}
-		if attempt == 0 && decision == nil {
-			send(home, &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE})
+		if i == 0 && !committed {
+			send(home, "end", s.AtHome(seampb.SessionStep_END))
 		}
-		if !barred {
-			if attempt == 0 && p.homes[1] != home && p.idRange() != home { // a repeat through another node waits only at the request ID
-				steps[home] = append(steps[home], &seampb.Write{Key: p.legs(home)[0].Key, Nonce: 2, Born: 1, Txn: &seampb.TxnCommand{Legs: p.legs(home), Home: p.legs(p.homes[1])[0].Key}})
-			}
+		if !ended {
 			break
 		}
 	}
-	return steps
+	return all
 }
-
-func has(log []*seampb.Write, step *seampb.Write) bool {
-	return slices.ContainsFunc(log, func(w *seampb.Write) bool { return w.Nonce == step.Nonce && w.Txn.Kind == step.Txn.Kind })
-}
-
-func describe(log []*seampb.Write) (text string) {
-	for _, w := range log {
-		text += fmt.Sprint(w.Txn.Kind, w.Nonce, ", ")
-	}
-	return "[" + text + "]"
-}
-
-func (l logs) String() string { return describe(l[0]) + describe(l[1]) + describe(l[2]) }
 
 // states returns all that the ranges can have committed.
 func (p *payment) states() []logs {
 	all, seen := []logs{{}}, map[string]bool{}
 	for i := 0; i < len(all); i++ {
-		for r, steps := range p.sent(all[i]) {
-			for _, step := range steps {
+		for r, sent := range p.sent(all[i]) {
+			for _, e := range sent {
 				next := all[i]
-				next[r] = append(slices.Clip(next[r]), step)
-				reply := p.answer(next, r, int(step.Nonce-1), step.Txn.Kind)
-				idle := reply == nil || step.Txn.Kind == seampb.TxnCommand_COMMIT && reply.Outcome == nil
-				if !has(all[i][r], step) && !idle && !seen[next.String()] {
-					all, seen[next.String()] = append(all, next), true
+				next[r] = append(slices.Clip(next[r]), e)
+				reply := p.answer(next, r, e.name, e.session)
+				refused := reply.Status != seampb.StepReply_DONE || e.name == "lock" && bystep.Grant(&seampb.Response{Step: reply}).Status != steps.Granted
+				if name := fmt.Sprint(next); !has(all[i][r], e) && !refused && !seen[name] {
+					all, seen[name] = append(all, next), true
 				}
 			}
 		}
@@ -146,30 +178,25 @@ func (p *payment) states() []logs {
 // A remains is what is left of one range.
 type remains struct {
 	support Support
-	log     []*seampb.Write
+	log     []entry
 	applied int
 	// lossy is set unless a majority has truly survived. With Support_UNRECORDED, a disk was restored.
 	lossy bool
 }
 
 func (r remains) String() string {
-	return fmt.Sprintf("%v (lossy: %v) has applied %d of %s", r.support, r.lossy, r.applied, describe(r.log))
+	return fmt.Sprintf("%v (lossy: %v) has applied %d of %v", r.support, r.lossy, r.applied, r.log)
 }
 
 // remainsOf returns the ways in which a range can be left.
-func remainsOf(log, sent []*seampb.Write) []remains {
+func remainsOf(log, sent []entry) []remains {
 	all := []remains{{Support_SOUND, log, len(log), false}, {Support_SOUND, log, 0, false}, {Support_UNRECORDED, log, 0, false}}
 	for _, support := range []Support{Support_MINORITY, Support_UNRECORDED} {
 		for n := range len(log) + 1 {
 			all = append(all, remains{support, log[:n], n, true})
-			for _, step := range sent { // the next one, or a deposed leader's
-				if !has(log[:n], step) && step.Txn.Kind == seampb.TxnCommand_COMMIT {
-					all = append(all, remains{support, append(log[:n:n], step), n, true})
-					// It may have been sent the other attempt's steps too.
-					others := slices.DeleteFunc(slices.Clone(log[n:]), func(w *seampb.Write) bool { return w.Nonce <= step.Nonce })
-					if len(others) > 0 && support == Support_MINORITY {
-						all = append(all, remains{support, slices.Concat(log[:n], []*seampb.Write{step}, others), n, true})
-					}
+			for _, e := range sent { // the next one, or a deposed leader's
+				if !has(log[:n], e) && e.name == "commit" {
+					all = append(all, remains{support, append(log[:n:n], e), n, true})
 				}
 			}
 		}
@@ -185,24 +212,14 @@ type wreck struct {
 }
 
 func (w *wreck) replay(b *mvcc.Batch, s *Source, visit Visitor) (*eval.State, error) {
-	r, data := w.left[s.Range], new(eval.State)
-	for i, step := range r.log {
-		if i == r.applied {
-			visit(uint64(i), nil, data)
+	left := w.left[s.Range]
+	return w.apply(b, int(s.Range), left.log, func(done int, data *eval.State, _ *seampb.Response) {
+		if done == left.applied {
+			visit(uint64(done), nil, data)
+		} else if done > left.applied {
+			visit(uint64(done), &wire.Writes{Writes: []*seampb.Write{left.log[done-1].Write}}, data)
 		}
-		if s.Omits(raftgroup.Entry{Position: rangestate.Position{Index: uint64(i + 1)}}) {
-			continue
-		}
-		if _, err := eval.Write(b, data, s.Span(), eval.Proposal{}, step, nil); err != nil {
-			return nil, err
-		} else if i >= r.applied {
-			visit(uint64(i+1), &wire.Writes{Writes: r.log[i : i+1]}, data)
-		}
-	}
-	if r.applied == len(r.log) {
-		visit(uint64(r.applied), nil, data)
-	}
-	return data, nil
+	}), nil
 }
 
 func (w *wreck) Examine(requests []*Request) ([]*Response, error) {
@@ -210,8 +227,15 @@ func (w *wreck) Examine(requests []*Request) ([]*Response, error) {
 	return []*Response{response}, err
 }
 
-// salvage returns how often each key was paid, and the record of the request ID, if it has one.
-func (w *wreck) salvage() (result *Result, paid [2]int64, record *mvcc.Record) {
+// A retry is what the restored cluster would tell one, once the operator has cleared the doubtful spans.
+type retry struct {
+	finding steps.Finding
+	// doubts is set for each key whose grant says that it may lack the write.
+	doubts [2]bool
+}
+
+// salvage returns how often each key was paid.
+func (w *wreck) salvage() (result *Result, paid [2]int64, again retry) {
 	result = &Result{}
 	for r, left := range w.left {
 		result.Sources = append(result.Sources, &Source{
@@ -220,30 +244,38 @@ func (w *wreck) salvage() (result *Result, paid [2]int64, record *mvcc.Record) {
 	}
 	requests := assign(result.Sources, []*Survivor{{}})
 	must(w.t, result.settle(requests, w))
+	var grants [2]steps.Grant
+	var first seampb.Outcome
 	for r, part := range requests[0].Parts {
 		b := w.engine.NewBatch()
-		data, err := w.replay(b, part.Source, func(uint64, *wire.Writes, *eval.State) {})
-		must(w.t, err)
-		if must(w.t, part.endHolds(b, data)); data.Holds.Holds().Len() > 0 {
-			w.t.Fatalf("a hold is left of %v", w.left[r])
+		data, _ := w.replay(b, part.Source, func(uint64, *wire.Writes, *eval.State) {})
+		if must(w.t, part.endLocks(b, data)); data.Locks.Locked() {
+			w.t.Fatalf("a lock is left of %v", w.left[r])
 		}
-		if r < len(paid) {
-			v, err := b.Present(w.legs(r)[0].Key, data.Tombstones)
-			must(w.t, err)
-			paid[r] = v.Count
-		}
-		stored, found, err := b.Record([]byte(w.id), eval.TransactionRecordID, 0)
-		if must(w.t, err); found {
-			record = &mvcc.Record{ID: eval.TransactionRecordID, Data: stored}
+		for _, key := range w.keys(r) {
+			var out seampb.Response
+			_, err := eval.Write(b, data, bounds[r], eval.Proposal{}, bystep.New("c", 9).Lock(key), &out)
+			g := bystep.Grant(&out)
+			if must(w.t, err); key != w.id {
+				paid[r], grants[r] = g.Version, g
+				continue
+			}
+			_, answer, _ := steps.OpenRecord(g.Record)
+			again.finding = steps.Request{}.Find(g.Record, out.Step.Memory)
+			must(w.t, first.UnmarshalVT(answer))
 		}
 	}
-	return result, paid, record
+	for r, g := range grants {
+		again.doubts[r] = g.MayHaveLost(first.Timestamp, new(seampb.RequestMemory))
+	}
+	return result, paid, again
 }
 
 // acknowledged reports whether the caller may have been told that the payment was made.
 func (p *payment) acknowledged(l logs) bool {
-	for attempt, home := range p.homes {
-		if p.answer(l, home, attempt, seampb.TxnCommand_COMMIT) != nil && p.answer(l, 1-home, attempt, seampb.TxnCommand_RESOLVE) != nil {
+	for i, home := range p.homes {
+		done := func(r int) bool { return has(l[r], entry{name: "unlock", session: i}) }
+		if has(l[home], entry{name: "commit", session: i}) && done(0) && done(1) && done(p.idRange()) {
 			return true
 		}
 	}
@@ -252,43 +284,39 @@ func (p *payment) acknowledged(l logs) bool {
 
 // judge returns the promise that the salvage breaks, if any.
 func (w *wreck) judge(acknowledged bool) string {
-	result, paid, record := w.salvage()
+	result, paid, again := w.salvage()
 	reported, atID := len(result.Doubts) > 0, w.left[w.idRange()]
 	lossless := !slices.ContainsFunc(w.left[:], func(r remains) bool { return r.lossy })
 	restored := slices.ContainsFunc(w.left[:], func(r remains) bool { return r.lossy && r.support == Support_UNRECORDED })
+	told := again.finding == steps.Recorded && !again.doubts[0] && !again.doubts[1]
 	for r, times := range paid {
 		switch kept := w.left[r].support == Support_SOUND || !w.left[r].lossy && !restored; {
-		case times > 1 && !(restored && atID.lossy && presumes(result, w.legs(r)[0])):
+		case times > 1:
 			return "it pays twice"
 		case times == 0 && kept && acknowledged:
 			return "it loses an acknowledged write"
-		case times > 0 && record == nil && (atID.support == Support_SOUND || !atID.lossy && !restored): // or its doubt must not be cleared
+		case times > 0 && again.finding == steps.Unseen && (atID.support == Support_SOUND || !atID.lossy && !restored): // or its doubt must not be cleared
 			return "a retry would pay twice"
-		case times == 0 && kept && record != nil && eval.OutcomeIn(*record) != nil && !(restored && reported):
+		case times == 0 && kept && told:
 			return "a retry would be told of a write that is missing"
 		}
 	}
 	switch {
 	case paid[0] != paid[1] && (lossless || !w.left[0].lossy && !w.left[1].lossy && !reported && !restored):
 		return "it leaves half of the payment"
-	case lossless && acknowledged && eval.OutcomeIn(*record) == nil:
+	case lossless && acknowledged && !told:
 		return "it forgets an acknowledged outcome"
 	case reported && !slices.ContainsFunc(result.Sources, (*Source).Doubtful):
-		return "it doubts an attempt among sound spans"
+		return "it doubts a session among sound spans"
 	}
 	return ""
 }
 
-// presumes reports whether a salvage lists a leg as applied on the word of a disk that may have been restored.
-func presumes(r *Result, l *seampb.Leg) bool {
-	return slices.ContainsFunc(r.Doubts, func(d *Doubt) bool { return d.Fate != Undecided && slices.ContainsFunc(d.Applied, l.Meets) })
-}
-
-var lossyRanges = flag.Uint64("lossy-ranges", 1, "how many ranges may lose entries at once; 2 takes a minute")
+var lossyRanges = flag.Uint64("lossy-ranges", 1, "how many ranges may lose entries at once")
 
 // In every state of a payment, the ranges are left in every way.
 func TestEveryStateOfAPaymentIsSettledSafely(t *testing.T) {
-	for _, p := range []*payment{{id: "c"}, {id: "c", homes: [2]int{0, 1}}, {id: "a/id"}, {id: "a/id", homes: [2]int{0, 1}}} {
+	for _, p := range []*payment{{id: "c", homes: [2]int{0, 1}}, {id: "a/id"}, {id: "a/id", homes: [2]int{0, 1}}, {id: "a/id", homes: [2]int{2, 2}}} {
 		t.Run(fmt.Sprint(p.id, p.homes), func(t *testing.T) {
 			t.Parallel()
 			engine, err := mvcc.Open(vfs.NewMem(), "db", mvcc.Options{})
@@ -301,9 +329,7 @@ func TestEveryStateOfAPaymentIsSettledSafely(t *testing.T) {
 				for _, a := range remainsOf(l[0], sent[0]) {
 					for _, b := range remainsOf(l[1], sent[1]) {
 						for _, c := range remainsOf(l[2], sent[2]) {
-							// A deposed leader that holds a leg of the second attempt is always tried beside a lost request ID.
-							deposed := p.homes[1] != 0 && a.support == Support_MINORITY && a.applied < len(a.log) && b.support == Support_SOUND
-							if bit(a.lossy)+bit(b.lossy)+bit(c.lossy) > *lossyRanges && !deposed || p.legs(2) == nil && c.support != Support_SOUND {
+							if bit(a.lossy)+bit(b.lossy)+bit(c.lossy) > *lossyRanges || len(sent[2]) == 0 && c.support != Support_SOUND {
 								continue
 							}
 							wrecks++

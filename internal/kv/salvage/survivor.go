@@ -41,11 +41,8 @@ func (r *Replica) Follow(state rangestate.State, applied rangestate.Position, ta
 	r.Committed = max(min(r.Committed, r.Usable), applied.Index)
 }
 
-// Omits reports whether an entry of the replica's tail is not to be applied. Changes that follow
-// a refuted entry are, since the source's span may depend on them.
-func (s *Source) Omits(e raftgroup.Entry) bool {
-	return e.Index > s.Through || s.Refuted != 0 && e.Index >= s.Refuted && e.Change == nil
-}
+// Omits reports whether an entry of the replica's tail is not to be applied.
+func (s *Source) Omits(e raftgroup.Entry) bool { return e.Index > s.Through }
 
 func applicable(entry []byte) bool {
 	writes, err := new(wire.WritesDecoder).Decode(entry)

@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
 // newChecked returns a range that is checked every few seconds, and whose replicas have been seen to agree.
@@ -71,16 +72,12 @@ func (c *stepped) expectOnlyDiverged(wrong *steppedStore) {
 	}
 }
 
-// A replica that has missed a Resolve keeps the hold, and would skip every write that meets it.
-func TestReplicaWithAStrayHoldIsFound(t *testing.T) {
+// A replica that has missed an Unlock keeps the lock, and would skip every write that meets it.
+func TestReplicaWithAStrayLockIsFound(t *testing.T) {
 	c := newChecked(t)
-	key, wrong, born := []byte("k"), c.stores[2], c.stores[0].Wall()
-	step := func(command *seampb.TxnCommand) *seampb.Request {
-		return &seampb.Request{Write: &seampb.Write{Key: key, Nonce: 0x4242424242424242, Born: born, Mutation: &seampb.Mutation{}, Txn: command}}
-	}
-	leg := &seampb.Leg{Key: key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("1")}}}
-	vote := c.served(step(&seampb.TxnCommand{Home: []byte("z"), Legs: []*seampb.Leg{leg}}))
-	c.flipping(step(&seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: &seampb.Outcome{Timestamp: vote.Timestamp + 1}}), wrong, "BBBBBBBB")
+	c.countRecoveries()
+	wrong, s := c.stores[2], bystep.New("z", 0x4242424242424242)
+	c.flipping(step(s.Unlock(bystep.Part("k", c.lock(s, "k")))), wrong, "BBBBBBBB")
 	c.served(put("other", "1"))
 	c.expectOnlyDiverged(wrong)
 }

@@ -2,23 +2,29 @@ package store
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
-// recoveryCount counts the transactions that leaders have set about finishing.
-type recoveryCount struct{ holds, decisions int }
+// recoveryCount counts the sessions that leaders have set about finishing.
+type recoveryCount struct{ locks, homes int }
 
-func (n *recoveryCount) RecoverHold(*seampb.Hold)         { n.holds++ }
-func (n *recoveryCount) RecoverDecision(*seampb.Decision) { n.decisions++ }
+func (n *recoveryCount) Finish(*seampb.Session, []*seampb.SessionStep) { n.homes++ }
+
+func (n *recoveryCount) End(_ *seampb.Session, bare []byte, _ time.Duration) {
+	if bare == nil {
+		n.homes++
+	} else {
+		n.locks++
+	}
+}
 
 func (c *stepped) countRecoveries() *recoveryCount {
 	n := new(recoveryCount)
@@ -28,23 +34,14 @@ func (c *stepped) countRecoveries() *recoveryCount {
 	return n
 }
 
-// bornNow returns a request for a write that has no request ID.
-func (c *stepped) bornNow(key string, m *seampb.Mutation, step *seampb.TxnCommand) *seampb.Request {
-	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Nonce: uint64(c.now), Born: c.stores[0].Wall(), Mutation: m, Txn: step}}
-}
-
+// plainPut has no request ID.
 func (c *stepped) plainPut(key, value string) *seampb.Request {
-	return c.bornNow(key, &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte(value)}, nil)
+	m := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte(value)}
+	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Nonce: uint64(c.now), Born: c.stores[0].Wall(), Mutation: m}}
 }
 
-func (c *stepped) prepareOf(key string) *seampb.Request {
-	leg := &seampb.Leg{Key: []byte(key), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT, Value: []byte("1")}}}
-	return c.bornNow("a", &seampb.Mutation{}, &seampb.TxnCommand{Home: []byte("home"), Legs: []*seampb.Leg{leg}})
-}
-
-func (c *stepped) commitFor(held string) *seampb.Request {
-	step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Held: []*seampb.Leg{{Key: []byte(held)}}, Outcome: &seampb.Outcome{}}
-	return c.bornNow("a", &seampb.Mutation{}, step)
+func (c *stepped) commitFor(key string) *seampb.Request {
+	return step(c.openSession("a").Commit(1, bystep.Part(key, 1, bystep.Put(2, "1"))))
 }
 
 // disputeOver makes a request of which both followers get a damaged copy, and waits for the verdict.
@@ -69,7 +66,7 @@ func TestDisputedRangeAcknowledgesNoPutThatAReplicaSkips(t *testing.T) {
 	t.Parallel()
 	c := newChecked(t)
 	c.countRecoveries()
-	c.disputeOver(c.prepareOf("held"), "held", "gold")
+	c.disputeOver(step(ours.Lock("held")), "held", "gold")
 	for range 10 {
 		acknowledged := c.answerOf(c.stores[0], c.plainPut("gold", "2")).Error == nil
 		c.run(time.Second)
@@ -81,12 +78,12 @@ func TestDisputedRangeAcknowledgesNoPutThatAReplicaSkips(t *testing.T) {
 	}
 }
 
-// Other ranges would act on the leader's decision, and a hold that names the wrong home would be aborted on every replica.
+// Other ranges would act on the leader's batch, and a lock that names the wrong home would be dropped on every replica.
 func TestDisputedLeaderFinishesNoTransactionOnItsOwnWord(t *testing.T) {
 	t.Parallel()
 	c := newChecked(t)
 	c.countRecoveries()
-	c.served(c.prepareOf("held"))
+	c.served(step(ours.Lock("held")))
 	c.disputeOver(c.commitFor("payee"), "payee", "payer")
 	n := c.countRecoveries()
 	if c.run(20 * time.Second); *n != (recoveryCount{}) {
@@ -98,7 +95,7 @@ func TestDisputeStopsWritesAndTransactionsUntilAReplicaIsKept(t *testing.T) {
 	t.Parallel()
 	c := newChecked(t)
 	c.countRecoveries()
-	c.served(c.prepareOf("held"))
+	c.served(step(ours.Lock("held")))
 	c.served(c.commitFor("payee"))
 	c.disputeOver(c.plainPut("key", "right"), "right", "wrong")
 	n := c.countRecoveries()
@@ -107,7 +104,7 @@ func TestDisputeStopsWritesAndTransactionsUntilAReplicaIsKept(t *testing.T) {
 		t.Errorf("a put gives %v, and the leader asked for the recovery of %+v", answer, *n)
 	}
 	c.served(keep(c.stores[0]))
-	if c.run(5 * time.Second); n.holds == 0 || n.decisions == 0 {
+	if c.run(5 * time.Second); n.locks == 0 || n.homes == 0 {
 		t.Errorf("it asked for the recovery of %+v", *n)
 	}
 }
@@ -116,21 +113,13 @@ func keep(s *steppedStore) *seampb.Request {
 	return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_KEEP, Store: s.ID()}}
 }
 
-// Nobody is answered until a transaction's writes are resolved, and its home then forgets the decision. A replica
-// that still had the hold would abort it. The Resolve of a touch examines a value, and so can end its entry.
-func TestLeaderInDoubtAcknowledgesNoResolveThatAReplicaHasNoTimeFor(t *testing.T) {
+// Nobody is answered until a transaction's Unlocks have applied, and its home then forgets the batch. A
+// replica that still had the lock would drop the write. Here the followers find the key locked by another session.
+func TestLeaderInDoubtAcknowledgesNoUnlockThatAReplicaSkips(t *testing.T) {
 	t.Parallel()
 	c := newChecked(t)
 	c.countRecoveries()
 	leader := c.stores[0]
-	var resolves []*seampb.Request
-	hold := func(key string, kind seampb.Step_Kind) {
-		prepare := c.prepareOf(key)
-		prepare.Write.Txn.Legs[0].Writes[0] = &seampb.LegWrite{Kind: kind}
-		resolve := prepare.CloneVT()
-		resolve.Write.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: &seampb.Outcome{Timestamp: c.served(prepare).Timestamp + 1}}
-		resolves = append(resolves, resolve)
-	}
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {
 			for i, entry := range m.Entries {
@@ -139,32 +128,23 @@ func TestLeaderInDoubtAcknowledgesNoResolveThatAReplicaHasNoTimeFor(t *testing.T
 		}
 		b.Messages = slices.DeleteFunc(b.Messages, func(m *wire.Message) bool { return m.Control.GetDigestAnswer() != nil })
 	}
-	for i := range 9 {
-		c.served(c.plainPut(fmt.Sprint("held", i), strings.Repeat("v", 512<<10)))
-		hold(fmt.Sprint("gold", i), seampb.Step_TOUCH)
-	}
-	hold("last", seampb.Step_PUT)
+	c.lock(theirs, "held")
+	grant := c.lock(ours, "gold")
 	c.tap = func(*wire.Batch) {}
 	if !c.runUntil(3*time.Minute, func() bool { return leader.Stats().Disagreements > 0 }) {
 		t.Fatal("no difference was found")
 	}
-	acknowledged := 0
-	leader.Submit(resolves, responder(func(r *seampb.Response) {
-		if r.Error == nil {
-			acknowledged++
-		}
-	}))
-	if c.run(time.Second); acknowledged > 0 {
-		t.Fatalf("it has acknowledged %d Resolves", acknowledged)
+	unlock := step(ours.Unlock(bystep.Part("gold", grant, bystep.Put(grant+1, "1"))))
+	answer := begin(leader, unlock)
+	if c.run(time.Second); answer() != nil && answer().Error == nil {
+		t.Fatal("it has acknowledged the Unlock")
 	}
 	c.served(keep(leader))
-	for _, resolve := range resolves {
-		c.served(resolve)
-	}
+	c.served(unlock)
 	c.run(time.Minute)
 	for i, s := range c.stores {
-		if item, err := s.env.Engine.Get([]byte("last"), math.MaxInt64, mvcc.Tombstones{}); item == nil || err != nil {
-			t.Errorf("every Resolve is acknowledged, and store %d lacks the last one's put: %v", i, err)
+		if item, err := s.env.Engine.Get([]byte("gold"), math.MaxInt64, mvcc.Tombstones{}); item == nil || err != nil {
+			t.Errorf("the Unlock is acknowledged, and store %d lacks its put: %v", i, err)
 		}
 	}
 }

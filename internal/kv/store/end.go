@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -115,7 +114,7 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 	}
 	described := &salvage.Replica{
 		Id: r.ID(), Committed: raft.Committed(), Last: &wire.Position{}, LiveBytes: view.Sizes().Live,
-		Complete: cmp.Or(view.Holds.Unstored(), view.Closed()), // R28
+		Complete: view.Locks.Resolved(view.Closed()),
 	}
 	described.Last.Term, described.Last.Index = raft.LogEnd()
 	tail, err := raft.Unapplied()

@@ -99,6 +99,7 @@ type steppedStore struct {
 	c      *stepped
 	fs     vfs.FS
 	due    [4]time.Duration
+	paused bool
 	failed atomic.Pointer[error]
 	wakes  [4]int
 	// stalled, if it is set, takes the log's tasks.
@@ -209,7 +210,7 @@ func (c *stepped) runUntil(limit time.Duration, done func() bool) bool {
 		}
 		for _, s := range c.stores {
 			for loop, due := range s.due {
-				if due <= c.now {
+				if due <= c.now && !s.paused {
 					s.due[loop] = c.now + time.Hour
 					next := s.Run(loop)
 					s.due[loop] = min(s.due[loop], next)

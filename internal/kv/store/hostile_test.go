@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/memory"
 )
 
 // A touch is a few bytes in the log, and a copy of the value on every replica.
@@ -53,81 +52,6 @@ func TestSmallWritesCannotMultiplyAValueWithoutBound(t *testing.T) {
 			}
 		}
 		expectSameItem(t, c, "key")
-	}
-}
-
-// Each may step over any number of deleted keys, while the worker's other ranges wait.
-func TestConditionsOnAnEmptiedSpanLeaveOtherRangesServing(t *testing.T) {
-	const callers = 50
-	c, s := leaderWithKey(t)
-	empty := &seampb.LegCheck{Id: &seampb.CheckID{Block: 1}, Condition: &seampb.Condition{Target: seampb.Condition_VERSION}}
-	var requests []*seampb.Request
-	for nonce := range uint64(callers) {
-		step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: []*seampb.Leg{{Key: []byte("day/"), End: []byte("day0"), Checks: []*seampb.LegCheck{empty}}}}
-		requests = append(requests, &seampb.Request{Write: &seampb.Write{Key: []byte("day/"), Nonce: 1 + nonce, Born: s.Now(), Mutation: &seampb.Mutation{}, Txn: step}})
-	}
-	rounds := map[time.Duration]bool{}
-	s.Submit(requests, responder(func(r *seampb.Response) {
-		if r.Error == nil {
-			rounds[c.now] = true
-		}
-	}))
-	if c.run(time.Second); len(rounds) != callers {
-		t.Errorf("%d transactions that read a span were applied in %d rounds", callers, len(rounds))
-	}
-}
-
-// Each has an entry of its own, so no entry is cut short. Yet each leaves a decision with all that it read.
-func TestStepsThatListASpanCannotMultiplyItWithoutBound(t *testing.T) {
-	t.Parallel()
-	const valueBytes, callers = 1 << 20, 200
-	c, s := leaderWithKey(t)
-	large := put("key", "large")
-	if large.Write.Mutation.Value = make([]byte, valueBytes); !c.ask(large) {
-		t.Fatal("the large write failed")
-	}
-	var requests []*seampb.Request
-	for nonce := range uint64(callers) {
-		legs := []*seampb.Leg{{Key: []byte("key"), End: []byte("kez"), Report: seampb.Leg_WHOLE}}
-		step := &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: legs, Held: []*seampb.Leg{{Key: []byte("other")}}}
-		requests = append(requests, &seampb.Request{Write: &seampb.Write{Key: []byte("key"), Nonce: 1 + nonce, Born: s.Now(), Mutation: &seampb.Mutation{}, Txn: step}})
-	}
-	var answered, kept int64
-	s.Submit(requests, responder(func(r *seampb.Response) {
-		answered, kept = answered+1, kept+int64(r.Txn.SizeVT())
-	}))
-	if room := memory.Holds(s.env.Settings().NodeMemory); !c.runUntil(2*time.Second, func() bool { return answered == callers }) || kept > room+10*valueBytes {
-		t.Errorf("%d of %d were answered. Their decisions take %d bytes, where there is room for %d", answered, callers, kept, room)
-	}
-}
-
-// A bar is kept until the GC threshold has passed its birth, and no span delete removes it.
-func TestInquireFromTheFutureLeavesNothingForEver(t *testing.T) {
-	c, s := leaderWithKey(t)
-	inquire := func(born int64) (stored int64) {
-		before := s.Replicas()[0].StoredBytes
-		c.ask(&seampb.Request{Write: &seampb.Write{Key: []byte("key"), Nonce: 1, Born: born, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}}})
-		return s.Replicas()[0].StoredBytes - before
-	}
-	if far, near := inquire(math.MaxInt64/2), inquire(s.Now()+int64(time.Second)); far != 0 || near == 0 {
-		t.Errorf("an Inquire from the far future stored %d bytes, and one that is only a little early %d", far, near)
-	}
-}
-
-// The attempt of a repeat has the birth that one range would take, and that may be ahead of another's clock.
-// Its coordinator takes any answer to mean that the first call's write is resolved.
-func TestAwaitIsNotAnsweredWhileTheHoldIsThere(t *testing.T) {
-	c, s := leaderWithKey(t)
-	step := func(nonce uint64, born int64, step *seampb.TxnCommand) *seampb.Request {
-		step.Legs = []*seampb.Leg{{Key: []byte("key"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
-		return &seampb.Request{Write: &seampb.Write{Key: []byte("key"), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: step}}
-	}
-	if !c.ask(step(1, s.Now(), &seampb.TxnCommand{Patience: int64(time.Minute)})) {
-		t.Fatal("the Prepare failed")
-	}
-	await := &seampb.TxnCommand{Kind: seampb.TxnCommand_AWAIT, Outcome: &seampb.Outcome{Timestamp: s.Now() + 1}}
-	if c.ask(step(2, s.Now()+int64(time.Second), await)) {
-		t.Error("the Await was answered")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
@@ -106,12 +107,12 @@ type Stats struct {
 	ReplicasSubsumed, ReplicasCollected               uint64
 	Reads, FollowerReads, Refused, Fetches            uint64
 	// Transactions counts those that committed here as their home, Conflicts the requests that
-	// waited for a hold, and Recoveries the times that a leader set about finishing a transaction.
+	// waited for a lock, and Recoveries the times that a leader set about finishing a transaction.
 	Transactions, Conflicts, Recoveries uint64
 
-	// Holds and Decisions are of the transactions under way, in all the replicas.
-	Holds, Decisions int
-	OldestHold       time.Duration
+	// Locks and Batches are those that all the replicas keep.
+	Locks, Batches int
+	OldestLock     time.Duration
 
 	StagedBytes, LogBytes int64
 	Replicas, Leaders     int
@@ -160,9 +161,11 @@ func (s *Store) Stats() Stats {
 		stats.Replicas++
 		stats.DataBytes += v.Sizes().Data
 		stats.HistoryBytes += v.Sizes().History
-		stats.Holds, stats.Decisions = stats.Holds+v.Holds.Len(), stats.Decisions+v.Decisions
-		for h := range v.Holds.All() {
-			stats.OldestHold = max(stats.OldestHold, s.runtime.Mono()-h.At)
+		for held := range v.Locks.Each(locks.Held) {
+			stats.Locks, stats.OldestLock = stats.Locks+held.Len(), max(stats.OldestLock, s.runtime.Mono()-held.At)
+		}
+		for range v.Locks.Each(locks.Batch) {
+			stats.Batches++
 		}
 		if v.RangeState.HasDiverged(r.ID()) {
 			stats.Wrong++

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"errors"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,31 +9,31 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/clientlogic/recovery"
+	"github.com/seamkv/seam/internal/kv/coordinator"
 )
 
 // These tests are of a coordinator that outlives all the stores, whose disks may be put back meanwhile.
 
-// A survivor is a coordinator's cluster and caller, and the stores' recoverer. It waits for each step as it sends it.
+// A survivor is a coordinator's cluster and caller. Its steps go one at a time, and its clock stands still meanwhile.
 type survivor struct {
 	*stepped
-	co    *txn.Coordinator
-	heard txn.Heard
+	co    *coordinator.Coordinator
+	heard coordinator.Heard
 	due   []func()
 	draws uint64
-	// before and after run once, around the next step of a kind.
-	before, after map[seampb.TxnCommand_Kind]func()
-	// deaf has the first Commit's answer lost, after which it is replayed.
-	deaf   bool
-	result *seampb.TxnResult
-	err    error
+	clock time.Duration
+	// before and after run once, around the next step that has a name.
+	before, after map[string]func()
+	// deaf has the first Commit's answer lost, after which it is sent again.
+	deaf     bool
+	response *seampb.Response
 }
 
 // newSurvivor has "a" and "z" in two ranges, on disks that can be copied while they run.
 func newSurvivor(t *testing.T) *survivor {
-	s := &survivor{stepped: newStepped(t), heard: txn.Heard{}}
-	s.co, s.before, s.after = txn.New(s), map[seampb.TxnCommand_Kind]func(){}, map[seampb.TxnCommand_Kind]func(){}
+	s := &survivor{stepped: newStepped(t), heard: coordinator.Heard{}}
+	s.co, s.before, s.after = coordinator.New(s), map[string]func(){}, map[string]func(){}
 	s.served(split("m"))
 	s.run(2 * time.Second)
 	stores := s.stores
@@ -53,7 +53,7 @@ func newSurvivor(t *testing.T) *survivor {
 
 func (s *survivor) hearOfAll() {
 	for _, store := range s.stores {
-		s.heard = s.heard.With(txn.Heard{store.ID(): store.Incarnation()})
+		s.hearOf(store)
 	}
 }
 
@@ -68,55 +68,60 @@ func (s *survivor) reboot(disks []vfs.FS) {
 	s.close()
 	for _, disk := range disks {
 		store := s.open(100+s.Random(), disk)
-		store.env.Recoverer, s.stores = s, append(s.stores, store)
+		store.env.Recoverer, s.stores = recovery.New(&recoverer{stepped: s.stepped, keep: true}), append(s.stores, store)
 	}
 	s.gossip.announce(s.stores[0].Store, s.stores[1].Store, s.stores[2].Store)
-	s.run(5 * time.Second)
+	s.run(4 * time.Second)
 }
 
 func (s *survivor) powerCut() { s.reboot(s.backUp()) }
 
-func once(hooks map[seampb.TxnCommand_Kind]func(), kind seampb.TxnCommand_Kind) {
-	if hook := hooks[kind]; hook != nil {
-		delete(hooks, kind)
+func (s *survivor) hearOf(store *steppedStore) {
+	s.heard = maps.Clone(s.heard)
+	s.heard[store.ID()] = store.Incarnation()
+}
+
+func once(hooks map[string]func(), name string) {
+	if hook := hooks[name]; hook != nil {
+		delete(hooks, name)
 		hook()
 	}
 }
 
-func (s *survivor) send(request *seampb.Request, heard txn.Heard, then func(*seampb.Response, error)) {
-	w := request.Write
-	once(s.before, w.Txn.Kind)
-	for i := range 30 {
-		to := s.stores[i%len(s.stores)]
-		if request.Incarnation != nil {
-			*request.Incarnation = heard[to.ID()]
-		}
-		answer := s.answerOf(to, request)
-		if answer.Error.GetCode() == seampb.Error_BAD_BIRTH {
-			then(nil, txn.ErrUnknownOutcome)
-			return
-		} else if answer.Error != nil {
-			continue
-		}
-		if answer.Incarnation != 0 {
-			s.heard = s.heard.With(txn.Heard{to.ID(): answer.Incarnation})
-		}
-		if once(s.after, w.Txn.Kind); s.deaf && w.Txn.Kind == seampb.TxnCommand_COMMIT {
-			s.deaf, w.Replay = false, true
-			continue
-		}
-		then(answer, nil)
-		return
+// nameOf returns "OPEN", "lock a", "COMMIT", "unlock z" or the like.
+func nameOf(w *seampb.Write) string {
+	if w.Step.Kind != seampb.SessionStep_EXCHANGE {
+		return w.Step.Kind.String()
+	} else if w.Step.Unlocks() {
+		return "unlock " + string(w.Key)
 	}
-	s.t.Fatalf("%v was not served", request)
+	return "lock " + string(w.Key)
 }
 
-func (s *survivor) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	s.send(&seampb.Request{Write: w}, nil, then)
-}
-
-func (s *survivor) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	s.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, then)
+func (s *survivor) Send(request *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
+	s.due = append(s.due, func() {
+		name := nameOf(request.Write)
+		once(s.before, name)
+		for i := range 30 {
+			to := s.stores[i%len(s.stores)]
+			if heard != nil {
+				request.Incarnation = new(heard[to.ID()])
+			}
+			answer := s.answerOf(to, request)
+			if answer.Error != nil {
+				continue
+			} else if answer.Incarnation != 0 {
+				s.hearOf(to)
+			}
+			if once(s.after, name); s.deaf && name == "COMMIT" {
+				s.deaf = false
+				continue
+			}
+			then(answer)
+			return
+		}
+		s.t.Fatalf("%v was not served", request)
+	})
 }
 
 func (s *survivor) Range(key []byte) *seampb.Descriptor {
@@ -128,75 +133,77 @@ func (s *survivor) Random() uint64 {
 	return s.draws
 }
 
-func (s *survivor) Heard() txn.Heard                         { return s.heard }
-func (s *survivor) After(_ time.Duration, fn func())         { s.due = append(s.due, fn) }
-func (s *survivor) Now() int64                               { return s.stores[0].Wall() }
-func (s *survivor) Mono() time.Duration                      { return s.now }
-func (s *survivor) Expired() error                           { return nil }
-func (s *survivor) Done(result *seampb.TxnResult, err error) { s.result, s.err = result, err }
-func (s *survivor) RecoverHold(h *seampb.Hold)               { s.After(0, func() { s.co.RecoverHold(h) }) }
-func (s *survivor) RecoverDecision(d *seampb.Decision) {
-	s.After(0, func() { s.co.RecoverDecision(d) })
-}
+func (s *survivor) Heard() coordinator.Heard           { return s.heard }
+func (s *survivor) Home([]byte, bool) (uint64, []byte) { return 9, []byte("a") }
+func (s *survivor) Mono() time.Duration                { return s.clock }
+func (s *survivor) Gone() bool                         { return false }
+func (s *survivor) Done(t *coordinator.Transaction)    { s.response = t.Response() }
 
-// transfer moves 1 from "a", which is the home, to "z".
+// transfer moves 1 from "a", which is beside the home, to "z". It then gives the leaders time to recover what is left.
 func (s *survivor) transfer(requestID string) {
-	s.result, s.err = nil, errors.New("no answer")
-	s.co.Run(&seampb.Txn{RequestId: []byte(requestID), Then: []*seampb.Step{
+	t := &coordinator.Transaction{Caller: s, Arrived: s.clock, Deadline: s.clock + time.Minute}
+	if err := t.Plan(&seampb.Txn{RequestId: []byte(requestID), Then: []*seampb.Step{
 		{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: -1}, {Kind: seampb.Step_ADD, Key: []byte("z"), Delta: 1},
-	}}, s)
-	s.settle()
-}
-
-// settle gives the coordinator time to retry, and the leaders to recover what it has left.
-func (s *survivor) settle() {
-	for range 10 {
-		due := s.due
-		s.due = nil
-		for _, fn := range due {
-			fn()
+	}}); err != nil {
+		s.t.Fatal(err)
+	}
+	s.response = nil
+	s.co.Submit(t)
+	for s.co.Advance(); s.response == nil || len(s.due) > 0; s.co.Advance() {
+		if len(s.due) == 0 {
+			s.clock += 5 * time.Millisecond
+			s.run(50 * time.Millisecond)
+			continue
 		}
-		s.run(200 * time.Millisecond)
+		next := s.due[0]
+		s.due = s.due[1:]
+		next()
 	}
+	s.run(10 * time.Second)
 }
 
-func (s *survivor) expect(err error, a, z string) {
+func (s *survivor) expect(unknown bool, values string) {
 	s.t.Helper()
-	get := func(key string) string {
-		return string(s.served(&seampb.Request{Read: &seampb.Read{Key: []byte(key)}}).Item.GetValue())
-	}
-	if gotA, gotZ := get("a"), get("z"); !errors.Is(s.err, err) || gotA != a || gotZ != z {
-		s.t.Errorf("the transfer ended with %v, and left %q and %q", s.err, gotA, gotZ)
+	e := s.response.Error
+	if got := s.values("a", "z"); (e != nil) != unknown || unknown && e.Code != seampb.Error_UNKNOWN_OUTCOME || got != values {
+		s.t.Errorf("the transfer ended with %v, and left %s", e, got)
 	}
 }
 
-func TestVoteThatARestoreLostIsNotCommitted(t *testing.T) {
+// The backup is taken before one step, and put back before a later one. Whatever the coordinator
+// was told in between is of a history that has ended. With a request ID, the transfer is made once all the same.
+func TestRestoreUnderACoordinatorTearsNoTransfer(t *testing.T) {
 	t.Parallel()
-	s := newSurvivor(t)
-	backup := s.backUp()
-	s.before[seampb.TxnCommand_COMMIT] = func() { s.reboot(backup) }
-	s.transfer("")
-	s.expect(nil, "-1", "1")
+	order := []string{"OPEN", "lock a", "lock z", "COMMIT", "unlock a", "unlock z"}
+	for taken := range order {
+		for back := taken + 1; back < len(order); back++ {
+			for _, id := range []string{"", "a/payment"} {
+				t.Run(order[taken]+" to "+order[back]+" "+id, func(t *testing.T) {
+					t.Parallel()
+					s := newSurvivor(t)
+					var backup []vfs.FS
+					s.before[order[taken]] = func() { backup = s.backUp() }
+					s.before[order[back]] = func() { s.reboot(backup) }
+					s.transfer(id)
+					if committed := taken > 3; id != "" || back < 3 || committed {
+						s.expect(id == "" && back >= 3, "-1,1")
+					} else {
+						s.expect(true, ",")
+					}
+				})
+			}
+		}
+	}
 }
 
 func TestCommitThatARestoreLostIsNotReplayed(t *testing.T) {
 	t.Parallel()
 	s := newSurvivor(t)
-	backup := s.backUp()
-	s.deaf, s.after[seampb.TxnCommand_COMMIT] = true, func() { s.reboot(backup) }
-	s.transfer("")
-	s.expect(nil, "-1", "1")
-}
-
-// The backup has the hold, and not the Commit.
-func TestDecisionThatARestoreLostIsNotResolved(t *testing.T) {
-	t.Parallel()
-	s := newSurvivor(t)
 	var backup []vfs.FS
-	s.before[seampb.TxnCommand_COMMIT] = func() { backup = s.backUp() }
-	s.before[seampb.TxnCommand_RESOLVE] = func() { s.reboot(backup) }
+	s.before["lock z"] = func() { backup = s.backUp() }
+	s.deaf, s.after["COMMIT"] = true, func() { s.reboot(backup) }
 	s.transfer("")
-	s.expect(txn.ErrUnknownOutcome, "", "")
+	s.expect(true, ",")
 }
 
 func TestRecordThatARestoreLostConfirmsNoRepeat(t *testing.T) {
@@ -204,115 +211,32 @@ func TestRecordThatARestoreLostConfirmsNoRepeat(t *testing.T) {
 	s := newSurvivor(t)
 	backup := s.backUp()
 	s.transfer("a/payment")
-	s.before[seampb.TxnCommand_AWAIT] = func() { s.reboot(backup) }
+	s.before["lock z"] = func() { s.reboot(backup) }
 	s.transfer("a/payment")
-	s.expect(nil, "-1", "1")
+	s.expect(false, "-1,1")
 }
 
 func TestTransferAppliesOnceWhereverThePowerIsCut(t *testing.T) {
 	t.Parallel()
-	for name, arm := range map[string]func(*survivor){
-		"before the Commit":  func(s *survivor) { s.before[seampb.TxnCommand_COMMIT] = s.powerCut },
-		"before its replay":  func(s *survivor) { s.deaf, s.after[seampb.TxnCommand_COMMIT] = true, s.powerCut },
-		"before the Resolve": func(s *survivor) { s.before[seampb.TxnCommand_RESOLVE] = s.powerCut },
-	} {
+	for _, name := range []string{"OPEN", "lock a", "lock z", "COMMIT", "unlock a", "unlock z"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSurvivor(t)
-			arm(s)
-			s.transfer("")
-			s.expect(nil, "-1", "1")
+			s.deaf, s.after[name] = true, s.powerCut
+			s.transfer("a/payment")
+			s.expect(false, "-1,1")
 		})
 	}
 }
 
-// The leaders finish the transfer, and the home forgets it, before the Commit is replayed. So no bar shows that it never applied.
-func TestForgottenCommitIsNotBegunAgainAfterAPowerCut(t *testing.T) {
+// The backup has the batch and a lock. The next Commit, which says that the part has applied, arrives after the restore.
+func TestCommitThatOutlivesARestoreDropsNoBatch(t *testing.T) {
 	t.Parallel()
 	s := newSurvivor(t)
-	s.tune = append(s.tune, func(s *settings.Settings) { s.HistoryKeep = 2 * time.Second })
-	s.deaf, s.after[seampb.TxnCommand_COMMIT] = true, func() {
-		s.powerCut()
-		s.settle()
-		s.run(time.Minute)
-	}
+	var backup []vfs.FS
+	s.before["unlock z"] = func() { backup = s.backUp() }
 	s.transfer("")
-	s.expect(txn.ErrUnknownOutcome, "-1", "1")
-}
-
-// The backup has the decision and the hold. The Close, which says that the hold is resolved, arrives after the restore.
-func TestCloseThatOutlivesARestoreForgetsNoDecision(t *testing.T) {
-	t.Parallel()
-	other := func(s *survivor, keys ...string) {
-		var steps []*seampb.Step
-		for _, key := range keys {
-			steps = append(steps, &seampb.Step{Kind: seampb.Step_ADD, Key: []byte(key), Delta: 1})
-		}
-		s.co.Run(&seampb.Txn{Then: steps}, s)
-	}
-	for name, deliver := range map[string]func(*survivor){
-		"alone":                        func(*survivor) {},
-		"with a Commit of one range":   func(s *survivor) { other(s, "b") },
-		"with a Commit that predates":  func(s *survivor) { other(s, "b", "y") },
-		"with a Commit that has heard": func(s *survivor) { s.hearOfAll(); other(s, "b", "y") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newSurvivor(t)
-			var backup []vfs.FS
-			s.before[seampb.TxnCommand_RESOLVE] = func() { backup = s.backUp() }
-			other(s, "a", "z")
-			s.reboot(backup)
-			s.due = nil // no leader has had its turn yet
-			deliver(s)
-			s.co.Flush()
-			s.run(time.Second)
-			s.settle()
-			s.settle()
-			s.expect(nil, "1", "1")
-		})
-	}
-}
-
-// Another attempt takes a key of the home once the transfer has committed, and keeps it.
-func TestQuestionAfterAPowerCutIsNotAdmittedAsACommit(t *testing.T) {
-	t.Parallel()
-	s := newSurvivor(t)
-	s.before[seampb.TxnCommand_RESOLVE] = func() {
-		s.powerCut()
-		s.Send(&seampb.Write{Key: []byte("a"), Mutation: &seampb.Mutation{}, Nonce: 1 << 40, Born: s.Now(), Txn: &seampb.TxnCommand{
-			Kind: seampb.TxnCommand_PREPARE, Home: []byte("y"), Since: s.Now(),
-			Legs: []*seampb.Leg{{Key: []byte("a"), Writes: []*seampb.LegWrite{{Kind: seampb.Step_DELETE}}}},
-		}}, func(resp *seampb.Response, err error) {
-			if err != nil || resp.Txn.Status != seampb.TxnReply_DONE {
-				t.Fatal(resp, err)
-			}
-		})
-	}
+	s.before["COMMIT"] = func() { s.reboot(backup) }
 	s.transfer("")
-	s.expect(nil, "-1", "1")
-}
-
-// The leaders resolve the hold first. To the coordinator, one that a restore has undone looks the same.
-func TestResolveThatFindsNoHoldConfirmsNothingThatARestoreLost(t *testing.T) {
-	t.Parallel()
-	for name, restored := range map[string]bool{"restore": true, "power cut": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newSurvivor(t)
-			backup := s.backUp()
-			s.before[seampb.TxnCommand_RESOLVE] = func() {
-				if s.settle(); restored {
-					s.reboot(backup)
-				} else {
-					s.powerCut()
-				}
-			}
-			if s.transfer(""); restored {
-				s.expect(txn.ErrUnknownOutcome, "", "")
-			} else {
-				s.expect(nil, "-1", "1")
-			}
-		})
-	}
+	s.expect(true, "-1,1")
 }

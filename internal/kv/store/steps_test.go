@@ -10,12 +10,6 @@ import (
 	"github.com/seamkv/seam/internal/testing/arbitrary"
 )
 
-// noRecovery leaves a hold until some step resolves it.
-type noRecovery struct{}
-
-func (noRecovery) RecoverHold(*seampb.Hold)         {}
-func (noRecovery) RecoverDecision(*seampb.Decision) {}
-
 // Whole stores get arbitrary steps and writes, among splits, merges and restarts. None may
 // fail, and their own consistency checks must find no difference (R26).
 func TestRandomStepsLeaveReplicasAlike(t *testing.T) {
@@ -60,6 +54,7 @@ func sendArbitrarySteps(t *testing.T, seed uint64) {
 		for _, s := range c.stores {
 			s.Submit([]*seampb.Request{request.CloneVT()}, responder(func(r *seampb.Response) {
 				served, latest = served || r.Error == nil, max(latest, r.Timestamp)
+				g.Answered(request.Write, r)
 			}))
 		}
 		c.runUntil(20*time.Millisecond, func() bool { return served })

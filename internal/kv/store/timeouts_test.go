@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
 // Status goes by the count.
@@ -14,11 +15,9 @@ func TestLeaderCountsTheCallersThatItKeptWaitingAndSentAway(t *testing.T) {
 		"no majority confirms the read": func(c *stepped, _ *steppedStore) {
 			c.tap = func(b *wire.Batch) { b.To = 0 }
 		},
-		"a lost home holds the key": func(c *stepped, s *steppedStore) {
+		"a lost home keeps the key": func(c *stepped, s *steppedStore) {
 			s.env.Recoverer = noRecovery{}
-			hold := prepareAdd(s, 1, "key", "lost")
-			hold.Write.Txn.Legs[0].Writes[0].Kind = seampb.Step_PUT
-			c.ask(hold)
+			c.lock(ours, "key")
 		},
 	} {
 		c, s := leaderWithKey(t)
@@ -36,29 +35,15 @@ func TestLeaderCountsTheCallersThatItKeptWaitingAndSentAway(t *testing.T) {
 
 // Otherwise any client could have status call a sound range unavailable for as long as it liked.
 func TestWaitThatACallerBringsAboutIsNotCounted(t *testing.T) {
-	holding := func(s *steppedStore, nonce uint64, key string) *seampb.Request {
-		hold := prepareAdd(s, nonce, key, "home")
-		hold.Write.Txn.Legs[0].Writes[0].Kind, hold.Write.Txn.Patience = seampb.Step_PUT, int64(time.Hour)
-		return hold
-	}
 	for name, request := range map[string]func(*steppedStore) *seampb.Request{
-		"a read of a held key":  func(*steppedStore) *seampb.Request { return &seampb.Request{Read: &seampb.Read{Key: []byte("key")}} },
-		"a write of a held key": func(*steppedStore) *seampb.Request { return put("key", "another") },
-		"a vote on a held key":  func(s *steppedStore) *seampb.Request { return holding(s, 2, "key") },
 		"a read of the future": func(s *steppedStore) *seampb.Request {
 			return &seampb.Request{Read: &seampb.Read{Key: []byte("other"), NotBefore: s.Now() + int64(time.Hour)}}
 		},
 		"a step of the future": func(s *steppedStore) *seampb.Request {
-			step := holding(s, 2, "other")
-			step.Write.Txn, step.Write.Born = &seampb.TxnCommand{Kind: seampb.TxnCommand_INQUIRE}, s.Now()+int64(time.Hour)
-			return step
+			return step(ours.Unlock(bystep.Part("other", 1, bystep.Put(seampb.CommitFrom(s.Now()+int64(time.Hour)), "v"))))
 		},
 	} {
 		c, s := leaderWithKey(t)
-		s.env.Recoverer = noRecovery{}
-		if !c.ask(holding(s, 1, "key")) {
-			t.Fatal("the hold was refused")
-		}
 		var got *seampb.Response
 		s.Submit([]*seampb.Request{request(s)}, responder(func(r *seampb.Response) { got = r }))
 		if c.run(3 * time.Second); got.GetError().GetCode() != seampb.Error_UNAVAILABLE || c.info(s, 1).Timeouts != 0 {

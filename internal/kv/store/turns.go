@@ -3,17 +3,15 @@ package store
 import (
 	"slices"
 	"time"
-
-	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // What a write costs shows only when it is applied, and then all that is behind it in the log, or in the
 // worker's round, must wait. So a limited certificate's calls reach a worker's replicas a turn at a time. The more they
 // cost, the longer the rounds, and the fewer are let in: their queue is here, where it holds up nobody else.
 const (
-	// A turn is of so many keys and spans. A round gives one at most, and no sooner than turnEvery after the last,
+	// A turn is of so many calls. A round gives one at most, and no sooner than turnEvery after the last,
 	// or quick rounds would fill the log while it waits for a commit. That is still more than a worker can apply.
-	turnKeys  = 512
+	turnCalls = 512
 	turnEvery = time.Millisecond
 	// A range that is behind in applying gets no more until it has caught up, or it never would. But it may
 	// be others who keep it behind, so that holds up a certificate's calls for no longer than backlogWait.
@@ -32,7 +30,7 @@ type turns struct {
 type turnLane struct {
 	name  any
 	calls []assignedCall
-	// taken is the keys of its present turn.
+	// taken is the calls of its present turn.
 	taken int
 	// servedAt is when a call last left it, or it was made.
 	servedAt time.Duration
@@ -67,13 +65,11 @@ func (t *turns) take(now time.Duration, calls []assignedCall) []assignedCall {
 	t.waiting = false
 	for _, lane := range t.lanes {
 		overdue := now >= lane.servedAt+backlogWait
-		for len(lane.calls) > 0 && lane.taken < turnKeys && (overdue || !lane.calls[0].replica.Backlogged()) {
-			lane.taken, lane.servedAt = lane.taken+keysOf(lane.calls[0].Call), now
+		for len(lane.calls) > 0 && lane.taken < turnCalls && (overdue || !lane.calls[0].replica.Backlogged()) {
+			lane.taken, lane.servedAt = lane.taken+1, now
 			calls, lane.calls[0], lane.calls = append(calls, lane.calls[0]), assignedCall{}, lane.calls[1:]
 		}
 		t.waiting = t.waiting || len(lane.calls) > 0
 	}
 	return calls
 }
-
-func keysOf(c admission.Call) int { return max(len(c.Request.Write.GetTxn().GetLegs()), 1) }

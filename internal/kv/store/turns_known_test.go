@@ -10,7 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
-// A turn is counted in keys, however large they and their values are.
+// A turn is counted in calls, however large they are.
 func TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut(t *testing.T) {
 	if knownbug.Shows(t, "flood-of-large-writes") { // every time
 		return
@@ -22,7 +22,7 @@ func TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut(t *testing.T) {
 		guest.s.Submit([]*seampb.Request{large}, guest)
 	}
 	guest.c.run(time.Microsecond)
-	if honest.awaitPut(t); guest.prepared > 4 {
-		t.Errorf("the put waited for %d MiB of the other's", guest.prepared)
+	if honest.awaitPut(t); guest.served > 4 {
+		t.Errorf("the put waited for %d MiB of the other's", guest.served)
 	}
 }

@@ -40,7 +40,6 @@ type Env struct {
 	Cluster   func() *placement.Cluster
 	Logger    *slog.Logger
 	Counters  Counters
-	Ages      Ages
 	System    System
 
 	settings atomic.Pointer[settings.Settings]

@@ -1,9 +1,8 @@
 package storeenv
 
 import (
-	"slices"
-
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
 // Space is how much room a store's disk has. It must never run out altogether,
@@ -45,10 +44,13 @@ func (e *Env) TakesData(pressed bool) bool {
 
 // AddsData is false for the writes that a full disk still takes.
 func AddsData(w *seampb.Write) bool {
-	if c := w.GetTxn(); c != nil {
-		return slices.ContainsFunc(c.Legs, func(l *seampb.Leg) bool {
-			return l.Name != nil || slices.ContainsFunc(l.Writes, func(w *seampb.LegWrite) bool { return w.Kind != seampb.Step_DELETE })
-		})
+	if step := w.GetStep(); step != nil {
+		for l := range steps.Locks(step.Locks) {
+			if l.Flags&^steps.Flags(step.Refused)&steps.Grows != 0 {
+				return true
+			}
+		}
+		return false
 	}
 	m := w.GetMutation()
 	return !w.GetAsks() && m.GetKind() != seampb.Mutation_DELETE_SPAN && (m.GetKind() != seampb.Mutation_DELETE || m.Otherwise != nil)

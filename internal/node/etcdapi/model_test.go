@@ -350,7 +350,7 @@ func onceCaughtUp(r *pb.RangeRequest, read func() (*pb.RangeResponse, error)) (*
 	for deadline := time.Now().Add(10 * time.Second); ; {
 		resp, err := read()
 		lags := status.Code(err) == codes.Unavailable &&
-			(strings.Contains(err.Error(), "has not reached the timestamp") || strings.Contains(err.Error(), "a transaction holds the key"))
+			(strings.Contains(err.Error(), "has not reached the timestamp") || strings.Contains(err.Error(), "a transaction has locked the key"))
 		if !r.Serializable || !lags || time.Now().After(deadline) {
 			return resp, err
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
@@ -48,7 +49,7 @@ func (n cutOff) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.
 
 func (n cutOff) Submit(reqs []*seampb.Request, to client.Responder) {
 	for _, req := range reqs {
-		if string(req.Key()) >= n.lostBefore {
+		if string(req.Key()) >= n.lostBefore || req.Txn != nil { // which is sent to no range
 			go func() { to.Respond(n.ask(to.Context(), req)) }()
 		}
 	}
@@ -249,11 +250,10 @@ func TestTxnThatReadsOnlyThePastWaitsForNoHold(t *testing.T) {
 		old, err := c.Put(ctx, key, "old")
 		check(t, err)
 		now := time.Now().UnixNano()
-		prepare := &seampb.Write{Key: []byte(key), Nonce: uint64(now), Born: now, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: seampb.TxnCommand_PREPARE}}
-		prepare.Txn.Legs = []*seampb.Leg{{Key: prepare.Key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
-		prepare.Txn.Home, prepare.Txn.Since, prepare.Txn.Patience = []byte("z"), 1, int64(time.Minute)
-		if vote := node.ask(ctx, &seampb.Request{Write: prepare}); vote.Txn.GetOutcome() == nil {
-			t.Fatalf("the vote was %v", vote)
+		step := &seampb.SessionStep{Session: &seampb.Session{Home: []byte("z"), Nonce: uint64(now), Opened: now}}
+		step.Locks = steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: []byte(key)}})
+		if locked := node.ask(ctx, &seampb.Request{Write: &seampb.Write{Key: []byte(key), Step: step}}); locked.Step == nil {
+			t.Fatalf("the Lock got %v", locked)
 		}
 		elsewhere, err := c.Put(ctx, "z", "")
 		check(t, err)
@@ -266,8 +266,8 @@ func TestTxnThatReadsOnlyThePastWaitsForNoHold(t *testing.T) {
 		if got := resp.Responses[0].GetResponseRange().Kvs; len(got) != 1 || string(got[0].Value) != "old" || resp.Header.Revision < elsewhere.Header.Revision {
 			t.Errorf("after a write at %d, got %v", elsewhere.Header.Revision, resp)
 		}
-		list := &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: prepare.Key, Boundary: []byte(key + "\x00")}
-		return len(node.ask(ctx, &seampb.Request{RangeOp: list}).Holds) > 0
+		list := &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: []byte(key), Boundary: []byte(key + "\x00")}
+		return len(node.ask(ctx, &seampb.Request{RangeOp: list}).Locks) > 0
 	}
 	for name, c := range map[string]*clientv3.Client{"covering": dial(t, cluster.Endpoints()[0]), "provisional": serveAsCutOff(t, cluster, "")} {
 		for _, others := range [][]string{nil, {"z"}} {

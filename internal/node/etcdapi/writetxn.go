@@ -39,6 +39,8 @@ func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest, held 
 	switch {
 	case err != nil:
 		return nil, statusOf(ctx, err)
+	case result.Decline.GetReason() == seampb.Decline_READS_TOO_LARGE: // puts that keep their values
+		return nil, rpctypes.ErrGRPCRequestTooLarge
 	case result.Decline != nil:
 		return nil, tr.faults[binary.BigEndian.Uint32(result.Decline.Key)]
 	}

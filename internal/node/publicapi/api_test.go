@@ -311,3 +311,22 @@ func TestCertificatesLimitTheAPI(t *testing.T) {
 	c.use(stranger)
 	c.play(`get?key=s/b`, denied)
 }
+
+func TestStatementsOverHTTP(t *testing.T) {
+	const pay = `commit {"request_id":"s/1","operations":[{"add":{"key":"a","amount":-70,"min":0,"must_exist":true}},{"add":{"key":"b","amount":70}},` +
+		`{"add":{"key":"a","amount":-1,"min":0,"return_total":true}},{"add":{"key":"fees","amount":1}},` +
+		`{"put":{"key":"s/1","fields":[{"sequence_of":"a"},{"text":" left "},{"balance_of":"a"}]}},{"put":{"key":"s/1/at","fields":[{"commit_time":true}]}}]}`
+	start(t, testcluster.Config{Nodes: 1}).play(
+		`transfer {"from":"a","to":"b","amount":0,"must_exist":true}`, `422 "reason":"KEY_ABSENT"`,
+		`add {"key":"a","amount":100}`, `200 "total":"100"`,
+		`transfer {"from":"a","to":"typo","amount":1,"must_exist":true}`, `422 "reason":"KEY_ABSENT"`,
+		pay, `200 {"total":"29",`,
+		pay, `200 "replayed":true`,
+		`get?key=s/1`, `200 "value":"2 left 29"`,
+		`get?key=s/1/at`, `200 "value":T`,
+		`commit {"operations":[{"add":{"key":"a","amount":-20,"min":0}},{"add":{"key":"a","amount":-20,"min":0}}]}`, `422 "index":1,"total":"9"`,
+		`commit {"operations":[{"put":{"key":"s/2","fields":[{"balance_of":"a"}]}}]}`, `400 no add in the same branch`,
+		`commit {"operations":[{"put":{"key":"s/2","fields":[{}]}}]}`, `400 a field needs one of`,
+		`commit {"operations":[{"put":{"key":"s/2","value":"x","fields":[{"text":"y"}]}}]}`, `400 either a value or`,
+	)
+}

@@ -22,7 +22,7 @@ func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apip
 	if p.err != nil {
 		return nil, p.err
 	}
-	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min)), id)
+	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min), onlyIf(r.MustExist, client.MustExist())), id)
 	if leg, ok := errors.AsType[*client.LegError](err); ok {
 		return nil, failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err)
 	} else if err != nil {
@@ -87,7 +87,7 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 }
 
 // A transaction has a leg for each condition, and then for each operation of either branch.
-// All its keys count as written, since each is held.
+// All its keys count as written, since each is locked.
 type transaction struct {
 	*parser
 	txn *client.Txn
@@ -131,7 +131,7 @@ func (t *transaction) add(operation *apipb.Operation) {
 		t.txn.Scan(span.Start, span.End)
 		t.room = seampb.MaxSeen
 	case *apipb.Operation_Put_:
-		t.txn.Put(t.key("key", op.Put.Key, op.Put.KeyBytes), t.value(op.Put.Value, op.Put.ValueBytes))
+		t.put(op.Put)
 	case *apipb.Operation_Delete_:
 		t.txn.Delete(t.key("key", op.Delete.Key, op.Delete.KeyBytes))
 	case *apipb.Operation_DeleteSpan:
@@ -139,10 +139,37 @@ func (t *transaction) add(operation *apipb.Operation) {
 		t.txn.DeleteSpan(span.Start, span.End)
 	case *apipb.Operation_Add_:
 		add := op.Add
-		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min), onlyIf(add.ReturnTotal, client.WithTotal()))
+		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min),
+			onlyIf(add.ReturnTotal, client.WithTotal()), onlyIf(add.MustExist, client.MustExist()))
 	default:
 		t.refuse("an operation needs one of get, put, delete, add, scan and delete_span")
 	}
+}
+
+func (t *transaction) put(put *apipb.Operation_Put) {
+	key := t.key("key", put.Key, put.KeyBytes)
+	if len(put.Fields) == 0 {
+		t.txn.Put(key, t.value(put.Value, put.ValueBytes))
+		return
+	} else if put.Value != nil || put.ValueBytes != nil {
+		t.refuse(`a put has either a value or "fields"`)
+	}
+	fields := make([]client.Field, len(put.Fields))
+	for i, f := range put.Fields {
+		switch kind := f.Kind.(type) {
+		case *apipb.Operation_Field_Text:
+			fields[i] = client.Text(kind.Text)
+		case *apipb.Operation_Field_BalanceOf:
+			fields[i] = client.BalanceOf([]byte(kind.BalanceOf))
+		case *apipb.Operation_Field_SequenceOf:
+			fields[i] = client.SequenceOf([]byte(kind.SequenceOf))
+		default:
+			if fields[i] = client.CommitTime(); !f.GetCommitTime() {
+				t.refuse("a field needs one of text, commit_time, balance_of and sequence_of")
+			}
+		}
+	}
+	t.txn.PutEntry(key, fields)
 }
 
 func outcomeOf(r *apipb.Transaction, got client.TxnResult, err error) *apipb.BatchCommitResponse_Outcome {

@@ -20,8 +20,8 @@ var (
 	errNotAdmin = status.Error(codes.PermissionDenied, "this needs an admin certificate")
 	errLimited  = status.Error(codes.PermissionDenied, "this needs a certificate that is not limited to some keys")
 	errRangeOp  = errors.New("changing a range needs an admin certificate")
-	// A hold names its home, which may be any key.
-	errHolds     = errors.New("the certificate is limited to some keys, and so may not list holds")
+	// A lock names its session's home, which may be any key.
+	errHolds     = errors.New("the certificate is limited to some keys, and so may not list locks")
 	errRecords   = errors.New("reading the records of request IDs needs an admin certificate")
 	errStep      = errors.New("only a node may send the steps of a transaction")
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read, a transaction and a range's operation")
@@ -38,7 +38,7 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return errRecords
 	case changesRange(op) && g.Role != certs.Admin:
 		return errRangeOp
-	case req.Txn != nil && (op != nil || req.Read != nil || req.Write != nil):
+	case req.Txn != nil && (op != nil || req.Read != nil || req.Write != nil || req.Reminder != nil):
 		return errAmbiguous
 	case g.Unlimited():
 		return nil
@@ -46,7 +46,7 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return permitTxn(g, req.Txn.Txn)
 	case op != nil && (req.Read != nil || req.Write != nil), req.Read != nil && req.Write != nil:
 		return errAmbiguous
-	case op.GetKind() == seampb.RangeOp_HOLDS && !g.SeesAll():
+	case op.GetKind() == seampb.RangeOp_LOCKS && !g.SeesAll():
 		return errHolds
 	case req.Write != nil:
 		return permitWrite(g, req.Write)
@@ -57,7 +57,7 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 }
 
 func changesRange(op *seampb.RangeOp) bool {
-	return op.GetKind() != seampb.RangeOp_DESCRIBE && op.GetKind() != seampb.RangeOp_HOLDS
+	return op.GetKind() != seampb.RangeOp_DESCRIBE && op.GetKind() != seampb.RangeOp_LOCKS
 }
 
 // isAction reports whether a request is logged as an admin's. A restore takes each
@@ -79,9 +79,9 @@ func permitWrite(g *certs.Grant, w *seampb.Write) error {
 	return err
 }
 
-// permitTxn counts all of a transaction's keys as written, since each is held. Its request ID is one of them.
+// permitTxn counts all of a transaction's keys as written, since each is locked. Its request ID is one of them.
 func permitTxn(g *certs.Grant, t *seampb.Txn) error {
-	err := g.Allows(keys.Only(nil), true) // where one with no keys commits
+	err := g.Allows(keys.Only([]byte{0}), true) // one with no keys locks the first
 	for part := range t.Parts {
 		if err = g.Allows(part.Span(), true); err != nil {
 			break

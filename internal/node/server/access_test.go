@@ -43,7 +43,7 @@ func TestEveryKeyOfARequestIsHeldToItsGrant(t *testing.T) {
 			}
 		}
 	}
-	holds := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: own, Boundary: []byte("a/2")}}
+	holds := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: own, Boundary: []byte("a/2")}}
 	if permit(g, holds) == nil || permit(&certs.Grant{Role: certs.Reader}, holds) != nil {
 		t.Error("holds are listed just for those who see every key")
 	}

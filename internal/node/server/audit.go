@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +68,7 @@ func (st *stream) permit(req *seampb.Request) error {
 		return nil
 	case req.IsSystemOp():
 		return errNotNode
-	case !req.Write.DeletesSpan():
+	case !req.DeletesSpan():
 		req.Actor = nil
 	case req.Actor == nil || !st.mayBeNode():
 		req.Actor = ActorIn(st.ctx)
@@ -85,29 +84,32 @@ func (s *Server) submitAudited(st Store, reqs []room.Request, to Responder) {
 			break
 		}
 		st.Submit(reqs[:i], to)
-		st.Submit(reqs[i:i+1], &audited{t, s.auditSpans(reqs[i].Request)})
+		st.Submit(reqs[i:i+1], &audited{t, s.auditSpan(reqs[i].Request)})
 		reqs = reqs[i+1:]
 	}
 	st.Submit(reqs, to)
 }
 
-// auditSpans prepares an entry for each span that a request may delete.
-func (s *Server) auditSpans(req *seampb.Request) (entries []func()) {
+// auditSpan prepares the entry of a span delete.
+func (s *Server) auditSpan(req *seampb.Request) (record func()) {
 	w := req.Write
-	if w.Txn == nil {
-		id, span := w.Nonce, keys.Span{Start: w.Key, End: w.Mutation.GetEnd()}
-		if whole := (keys.Span{Start: req.PartOf.GetStart(), End: req.PartOf.GetEnd()}); req.PartOf != nil && whole.Covers(span) {
-			id, span = req.PartOf.Id, whole
-		}
-		return append(entries, s.cfg.Audit(systemapi.SpanDeletes, id, req.Actor, "span delete", describeSpan(span.Start, span.End)))
+	id, span := w.Nonce, keys.Span{Start: w.Key, End: w.Mutation.GetEnd()}
+	if whole := (keys.Span{Start: req.PartOf.GetStart(), End: req.PartOf.GetEnd()}); req.PartOf != nil && whole.Covers(span) {
+		id, span = req.PartOf.Id, whole
 	}
-	for _, l := range w.Txn.Legs {
-		if l.DeletesSpan() {
-			id := uint64(cmp.Or(w.Txn.Since, w.Born))
-			entries = append(entries, s.cfg.Audit(systemapi.SpanDeletes, id, req.Actor, "transaction with a span delete", describeSpan(l.Key, l.End)))
+	return s.cfg.Audit(systemapi.SpanDeletes, id, req.Actor, "span delete", describeSpan(span.Start, span.End))
+}
+
+// auditTxn records each span that a transaction may have deleted.
+func (s *Server) auditTxn(req *seampb.Request, resp *seampb.Response) {
+	if resp.Error != nil && resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
+		return
+	}
+	for part := range req.Txn.Txn.Parts {
+		if part.Writes && part.End != nil {
+			s.cfg.Audit(systemapi.SpanDeletes, req.Txn.Txn.Call, req.Actor, "transaction with a span delete", describeSpan(part.Key, part.End))()
 		}
 	}
-	return entries
 }
 
 func describeSpan(start, end []byte) string { return "[" + shorten(start) + ", " + shorten(end) + ")" }
@@ -124,14 +126,12 @@ func shorten(key []byte) string {
 
 type audited struct {
 	*ticket
-	entries []func()
+	record func()
 }
 
 func (a *audited) Respond(resp *seampb.Response) {
 	if resp.Error == nil || resp.Error.Code == seampb.Error_UNKNOWN_OUTCOME {
-		for _, record := range a.entries {
-			record()
-		}
+		a.record()
 	}
 	a.ticket.Respond(resp)
 }

@@ -11,10 +11,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
 
@@ -48,16 +46,14 @@ type caller struct {
 	decoders chan struct{}
 	// processors has a place for each of its connections and streams that is at work on what it has sent. It is nil if the caller is unlimited.
 	processors chan struct{}
-	// holds is what it may still add to transactions' holds that have used up their share.
-	holds *rate.Limiter
 
 	// These belong to callers.mu.
 	connections int
 	leftAt      time.Time
 }
 
-func newCaller(plan memory.Plan, unlimited bool) *caller {
-	c := &caller{unlimited: unlimited, holds: rate.NewLimiter(rate.Limit(float64(plan.HoldRation)/rationTime.Seconds()), int(plan.HoldRation))}
+func newCaller(unlimited bool) *caller {
+	c := &caller{unlimited: unlimited}
 	c.decoders = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	if !unlimited {
 		c.processors = make(chan struct{}, runtime.GOMAXPROCS(0))
@@ -72,8 +68,8 @@ func newCaller(plan memory.Plan, unlimited bool) *caller {
 // the tags of the calls that it passes on, and so they count as that caller's here too.
 const limitedShare = 1
 
-// rationTime is how long a caller's ration of holds must last it: as long as a hold is left to its coordinator.
-const rationTime = 5 * time.Second
+// callerLasts is how long a caller is known after its last request.
+const callerLasts = 5 * time.Second
 
 // callers knows those who are connected, or still owe something.
 type callers struct {
@@ -84,12 +80,12 @@ type callers struct {
 }
 
 // enter counts a connection, until leave.
-func (cs *callers) enter(serial string, plan memory.Plan, unlimited bool) *caller {
+func (cs *callers) enter(serial string, unlimited bool) *caller {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c := cs.bySerial[serial]
 	if c == nil {
-		if c = newCaller(plan, unlimited); serial != "" {
+		if c = newCaller(unlimited); serial != "" {
 			c.share = uint16(xxhash.Sum64String(serial)) &^ limitedShare
 		}
 		if !unlimited {
@@ -118,7 +114,7 @@ func (cs *callers) forget(now time.Time) {
 				return false
 			}
 		}
-		return c.connections == 0 && c.requests.Load() == 0 && now.Sub(c.leftAt) > rationTime
+		return c.connections == 0 && c.requests.Load() == 0 && now.Sub(c.leftAt) > callerLasts
 	})
 	cs.count.Store(int64(len(cs.bySerial)))
 }

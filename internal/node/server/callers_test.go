@@ -122,7 +122,7 @@ func (f *fixture) hand(who *caller, grant certs.Grant, batch *seampb.RequestBatc
 
 func TestMoreStreamsBuyALimitedCallerNoMoreProcessors(t *testing.T) {
 	f := newFixture(t, 0)
-	guest, other := newCaller(f.cfg.Memory, false), newCaller(f.cfg.Memory, false)
+	guest, other := newCaller(false), newCaller(false)
 	for range cap(guest.processors) { // its other streams are at work
 		guest.processors <- struct{}{}
 	}
@@ -157,9 +157,9 @@ func TestCallsThatANodePassesOnCountAsTheirLimitedCallers(t *testing.T) {
 		f := newFixture(t, 0)
 		store := ticketStore{f.fake, make(chan *ticket, 5)}
 		f.Attach(store, nil)
-		batch, sender := batchOf(5, true), f.callers.enter("sender", f.cfg.Memory, true)
+		batch, sender := batchOf(5, true), f.callers.enter("sender", true)
 		for i, serial := range []string{"a", "b", "sender", "a", "b"} {
-			batch.Requests[i].Tag |= uint64(f.callers.enter(serial, f.cfg.Memory, false).share) << seampb.ShareShift
+			batch.Requests[i].Tag |= uint64(f.callers.enter(serial, false).share) << seampb.ShareShift
 		}
 		f.hand(sender, certs.Grant{Role: role}, batch)
 		callers := map[any]bool{}

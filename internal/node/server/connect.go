@@ -78,7 +78,7 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
 	}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
-	who := s.callers.enter(serialOf(state), s.cfg.Memory, grant.Unlimited())
+	who := s.callers.enter(serialOf(state), grant.Unlimited())
 	ctx = rpc.WithDecoders(rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder), who.decoders)
 	ctx = rpc.WithTurns(ctx, who.processors)
 	s.metrics.Connections.Add(1)

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
+	"context"
+
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/kv/salvage"
 )
@@ -10,7 +12,7 @@ import (
 // While it is coordinated, a transaction takes about txnBytes, and txnWeight times what its request does.
 const txnBytes, txnWeight = 2 << 10, 2
 
-// coordinate starts a client's transaction. It is charged to the connection, and not to the budget
+// coordinate starts a client's transaction, or takes a leader's reminder. It is charged to the connection, and not to the budget
 // for requests: transactions that filled that would leave no room for their own steps.
 func (st *stream) coordinate(req *seampb.Request) {
 	reqs, out, cost := room.Outside(req), &outlet{st: st, share: 1, writes: true}, int64(txnBytes+txnWeight*req.Footprint())
@@ -26,22 +28,39 @@ func (st *stream) coordinate(req *seampb.Request) {
 	case st.s.ended.Load():
 		st.s.refuse(reqs, out, seampb.Error_REFUSED, salvage.ErrEnded.Error())
 	case why != "":
-		st.s.refuse(reqs, out, seampb.Error_UNAVAILABLE, why)
+		out.Respond(&seampb.Response{Tag: req.Tag, Error: &seampb.Error{Message: why, Unfit: true}})
+	case req.Reminder != nil:
+		st.s.cfg.Coordinate(st.ctx, 0, req, func(resp *seampb.Response) {
+			resp.Tag = req.Tag
+			out.Respond(resp)
+		})
 	case !st.account.TakeBeside(st.coordinating.Load(), cost):
 		st.s.refuseExcess(reqs, out)
 	default:
 		st.coordinating.Add(cost)
-		ctx := st.ctx
-		if req.Admin {
-			ctx = client.AsAdmin(ctx)
-		}
-		st.s.cfg.Coordinate(ctx, req.Txn, func(resp *seampb.Response) {
+		st.s.coordinate(st.ctx, cmp.Or(st.passedOnFor(reqs[0]), st.caller.share), req, func(resp *seampb.Response) {
 			st.coordinating.Add(-cost)
 			st.account.Release(cost)
 			resp.Tag = req.Tag
 			out.Respond(resp)
 		})
 	}
+}
+
+// Coordinate takes a transaction or a reminder from inside the process, and responds once.
+func (s *Server) Coordinate(ctx context.Context, req *seampb.Request, respond func(*seampb.Response)) {
+	s.coordinate(ctx, s.ShareIn(ctx), req, respond)
+}
+
+func (s *Server) coordinate(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
+	if req.Actor == nil || s.cfg.Audit == nil {
+		s.cfg.Coordinate(ctx, share, req, respond)
+		return
+	}
+	s.cfg.Coordinate(ctx, share, req, func(resp *seampb.Response) {
+		s.auditTxn(req, resp)
+		respond(resp)
+	})
 }
 
 // whyNotCoordinate returns "" unless the node serves no client.

@@ -114,7 +114,7 @@ func (in *intake) sort() {
 	st := in.st
 	for i, req := range in.requests {
 		err := st.permit(req.Request)
-		if req.Write.GetTxn() != nil && !st.mayBeNode() {
+		if (req.Write.GetStep() != nil || req.Reminder != nil) && !st.mayBeNode() {
 			err = errStep
 		}
 		if isAction(req.Request) {
@@ -123,7 +123,7 @@ func (in *intake) sort() {
 		switch {
 		case err != nil:
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
-		case req.Txn != nil:
+		case req.Txn != nil, req.Reminder != nil:
 			st.coordinate(req.Request)
 		case req.Write != nil:
 			in.writes = append(in.writes, req)

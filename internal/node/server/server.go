@@ -74,8 +74,8 @@ type Config struct {
 	System func() *seampb.SystemStatus
 	// Disk returns the size and the free space of the data folder's disk.
 	Disk func() (total, free int64)
-	// Coordinate runs a client's transaction, and responds once.
-	Coordinate func(ctx context.Context, _ *seampb.TxnRequest, respond func(*seampb.Response))
+	// Coordinate takes a transaction of the caller with that share, or a reminder, and responds once.
+	Coordinate func(ctx context.Context, share uint16, _ *seampb.Request, respond func(*seampb.Response))
 	// Closed, if set, reports whether a restore has closed any of the node's replicas.
 	Closed func() bool
 	// Gather, if set, finds a high-water mark for the whole cluster, and reports whether it covers every range.
@@ -135,7 +135,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, epoch: time.Now(), budget: budget{limit: cfg.Memory.Requests}, readers: make(chan lentReads)}
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
-	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(cfg.Memory, true)
+	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(true)
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
 	s.large.places = placesFor(cfg.Memory.Reads)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)

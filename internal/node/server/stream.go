@@ -133,7 +133,7 @@ func (st *stream) passedOnFor(req room.Request) uint16 {
 func (st *stream) admit(reqs []room.Request, writes bool) *ticket {
 	who := st.caller
 	if share := st.passedOnFor(reqs[0]); share != 0 {
-		who = st.s.callers.enter("share "+strconv.Itoa(int(share)), st.s.cfg.Memory, false)
+		who = st.s.callers.enter("share "+strconv.Itoa(int(share)), false)
 		defer st.s.callers.leave(who, time.Now())
 	}
 	n, cost := int64(len(reqs)), st.s.budget.price(reqs)

@@ -376,8 +376,7 @@ func TestStreamEndsWhenTheStoreHangs(t *testing.T) {
 func TestARequestInFlightIsChargedForItsParts(t *testing.T) {
 	for name, w := range map[string]*seampb.Write{
 		"conditions": {Mutation: &seampb.Mutation{Otherwise: &seampb.Mutation{Conditions: slices.Repeat([]*seampb.Condition{{}}, 1000)}}},
-		"writes":     {Txn: &seampb.TxnCommand{Legs: []*seampb.Leg{{Writes: slices.Repeat([]*seampb.LegWrite{{}}, 1000)}}}},
-		"closes":     {Txn: &seampb.TxnCommand{Closed: slices.Repeat([]*seampb.Attempt{{}}, 1000)}},
+		"batches":    {Step: &seampb.SessionStep{Parts: make([]byte, 100_000)}},
 	} {
 		if cost := new(budget).price(room.Outside(&seampb.Request{Write: w})).all; cost < 100_000 {
 			t.Errorf("1,000 %s cost %d bytes", name, cost)

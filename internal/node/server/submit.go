@@ -133,9 +133,6 @@ func (t *ticket) Certificate() any { return t.caller }
 // Unlimited lets the scans of a caller that may write every key keep writers waiting more freely.
 func (t *ticket) Unlimited() bool { return t.caller.unlimited }
 
-// Ration lets a caller take a few holds though they have used up their share of memory.
-func (t *ticket) Ration(bytes int) bool { return t.caller.holds.AllowN(time.Now(), bytes) }
-
 // Caller lets it take turns among one certificate's streams. The node's own client counts as one.
 func (t *ticket) Caller() any {
 	if t.out.st != nil {

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/ops/local"
@@ -115,21 +116,22 @@ func (c *secured) split(ranges int) (firstKeys [][]byte) {
 	return firstKeys
 }
 
-// A step of a hold is two bytes to send and over a hundred to keep, and no one range has many.
-func TestCoordinatorCannotFillMemoryWithHolds(t *testing.T) {
+// Each step locks a thousand keys for a session that never commits, and no one range has many.
+func TestCoordinatorCannotFillMemoryWithLocks(t *testing.T) {
 	c := startSecured(t, local.Config{Nodes: 1})
 	asNode, err := certs.ClientTLS(c.certs, certs.Node)
 	must(t, err)
 	firstKeys, kv := c.split(200), seampb.NewKVClient(c.dial(asNode))
-	writes := slices.Repeat([]*seampb.LegWrite{{Kind: seampb.Step_PUT}}, 1000)
-	c.expectWithinMemory("one coordinator's Prepares in 200 ranges", 8, func(ctx context.Context, _ int) {
+	c.expectWithinMemory("one coordinator's Locks in 200 ranges", 8, func(ctx context.Context, _ int) {
 		stream, err := kv.Stream(ctx)
 		for err == nil {
 			batch := new(seampb.RequestBatch)
 			for range 8 {
 				key := fmt.Append(slices.Clip(firstKeys[rand.IntN(len(firstKeys))]), rand.Uint64())
-				prepare := &seampb.TxnCommand{Legs: []*seampb.Leg{{Key: key, Writes: writes}}, Home: key, Patience: int64(5 * time.Second)}
-				w := &seampb.Write{Key: key, Nonce: rand.Uint64() | 1, Born: c.root.Now(), Mutation: &seampb.Mutation{}, Txn: prepare}
+				w := &seampb.Write{Key: key, Step: &seampb.SessionStep{Session: &seampb.Session{Home: key, Nonce: rand.Uint64() | 1, Opened: 1}}}
+				for i := range 1000 {
+					w.Step.Locks = steps.AppendLock(w.Step.Locks, steps.Lock{Extent: steps.Extent{Key: fmt.Appendf(nil, "%s/%03d", key, i)}})
+				}
 				batch.Requests = append(batch.Requests, &seampb.Request{Write: w})
 			}
 			err = stream.Send(batch)

@@ -1,5 +1,5 @@
 // Package arbitrary makes what a hostile caller might send: single writes, and the steps of
-// transactions in any order.
+// sessions in any order.
 package arbitrary
 
 import (
@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
 // Keys are all that the writes give values to.
@@ -15,14 +17,20 @@ var Keys = []string{"a", "b", "c"}
 // Writes makes writes whose keys, nonces and timestamps are few, so that they meet.
 type Writes struct {
 	*rand.Rand
-	// OnlyAdds makes every leg one that can share its key.
-	OnlyAdds  bool
 	now, born int64
+	// granted and opened are those that answers have told of.
+	granted []granted
+	opened  []*seampb.Session
+}
+
+type granted struct {
+	session *seampb.Session
+	steps.Part
 }
 
 // New returns the writes of a seed.
 func New(seed uint64) *Writes {
-	return &Writes{Rand: rand.New(rand.NewPCG(seed, 0)), OnlyAdds: seed%5 == 0}
+	return &Writes{Rand: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // Key returns one of Keys.
@@ -42,72 +50,85 @@ func (g *Writes) Next(now int64) *seampb.Write {
 	if g.born == 0 || g.IntN(12) == 0 {
 		g.born = g.stamp()
 	}
-	w := &seampb.Write{Key: g.Key(), Nonce: 1 + g.Uint64N(2), Born: g.born + g.Int64N(6)/5, Replay: g.IntN(3) == 0, Mutation: new(seampb.Mutation)}
-	c := new(seampb.TxnCommand)
-	switch n := g.IntN(20); {
-	case n < 6:
-		c.Legs, c.Home, c.Insists = g.legs(), g.Key(), g.IntN(2) == 0
-	case n < 10:
-		if c.Kind, c.Legs, c.Outcome = seampb.TxnCommand_COMMIT, g.legs(), g.outcome(); g.IntN(2) == 0 {
-			c.Held = []*seampb.Leg{{Key: g.Key()}}
-		}
-	case n < 15:
-		c.Kind, c.Outcome = seampb.TxnCommand_RESOLVE, g.outcome()
-	case n < 16:
-		if c.Kind = seampb.TxnCommand_INQUIRE; g.IntN(3) == 0 {
-			c.Kind, c.Legs, c.Outcome = seampb.TxnCommand_AWAIT, g.legs(), g.outcome()
-		}
-	case n < 17:
-		c.Kind, c.Closed, c.Unrepeated = seampb.TxnCommand_CLOSE, []*seampb.Attempt{{Nonce: w.Nonce, Born: w.Born}}, g.IntN(2) == 0
-	default:
-		w.Mutation = []*seampb.Mutation{
-			{Kind: seampb.Mutation_PUT, Value: g.value()}, {Kind: seampb.Mutation_ADD, Delta: 1}, {Kind: seampb.Mutation_TOUCH},
-			{Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_DELETE_SPAN, End: []byte("d")},
-		}[g.IntN(5)]
-		if w.WantPrevious = g.IntN(2) == 0; g.IntN(3) == 0 {
-			w.RequestId, w.Date = g.Key(), w.Born*g.Int64N(2)
-		}
-		return w
+	if g.IntN(4) > 0 {
+		return g.step()
 	}
-	w.Txn = c
+	w := &seampb.Write{Key: g.Key(), Nonce: 1 + g.Uint64N(2), Born: g.born + g.Int64N(6)/5, Replay: g.IntN(3) == 0}
+	w.Mutation = []*seampb.Mutation{
+		{Kind: seampb.Mutation_PUT, Value: g.value()}, {Kind: seampb.Mutation_ADD, Delta: 1}, {Kind: seampb.Mutation_TOUCH},
+		{Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_DELETE_SPAN, End: []byte("d")},
+	}[g.IntN(5)]
+	if w.WantPrevious = g.IntN(2) == 0; g.IntN(3) == 0 {
+		w.RequestId, w.Date = g.Key(), w.Born*g.Int64N(2)
+	}
 	return w
 }
 
-func (g *Writes) outcome() *seampb.Outcome {
-	switch g.IntN(8) {
-	case 0:
-		return nil
-	case 1:
-		return &seampb.Outcome{Timestamp: g.stamp(), Failed: []*seampb.CheckID{{Block: 1}}}
+// Answered takes the response to a write, so that later steps can name what it has granted or opened.
+func (g *Writes) Answered(w *seampb.Write, r *seampb.Response) {
+	if r.GetStep() == nil {
+		return
 	}
-	return &seampb.Outcome{Timestamp: g.stamp()}
+	if w.Step.Kind == seampb.SessionStep_OPEN {
+		named := w.Step.Session.CloneVT()
+		named.Opened, g.opened = r.Timestamp, append(g.opened, named)
+	}
+	rest := w.Step.Locks
+	for grant := range steps.Grants(r.Step.Grants) {
+		var l steps.Lock
+		if l, rest = steps.FirstLock(rest); grant.Status == steps.Granted {
+			g.granted = append(g.granted, granted{w.Step.Session, steps.Part{Extent: steps.Extent{Key: l.Key, End: grant.End}, Grant: grant.Timestamp}})
+		}
+	}
 }
 
-func (g *Writes) legs() (legs []*seampb.Leg) {
-	for i := range uint32(1 + g.IntN(2)) {
-		l := &seampb.Leg{Key: g.Key(), Index: i}
-		if legs = append(legs, l); g.OnlyAdds {
-			l.Writes = []*seampb.LegWrite{{Kind: seampb.Step_ADD, Delta: 1 + g.Int64N(100)}}
-			continue
-		}
-		if g.IntN(3) == 0 {
-			l.End = append(g.Key(), 'z')
-		} else if g.IntN(8) == 0 {
-			l.Name = &seampb.Name{Fingerprint: g.Uint64N(2), Date: g.Int64N(2) * g.born}
-		}
-		for range []int{0, 1, 1, 1, 1, 2}[g.IntN(6)] {
-			w := &seampb.LegWrite{Kind: seampb.Step_DELETE}
-			if l.Writes = append(l.Writes, w); !l.IsSpan() {
-				w.Kind, w.Value, w.Delta = seampb.Step_PUT+seampb.Step_Kind(g.IntN(4)), g.value(), g.Int64N(20)-5
-			}
-			if g.IntN(8) == 0 {
-				w.Floor, w.Guard = new(int64), []int32{g.Int32N(3) - 1}
-			}
-		}
-		if g.IntN(6) == 0 {
-			written := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_GREATER, Number: g.Int64N(3)}
-			l.Report, l.Checks = seampb.Leg_Report(g.IntN(4)), []*seampb.LegCheck{{Id: &seampb.CheckID{Block: 1}, Condition: written}}
+// lately returns one of the last few.
+func lately[T any](g *Writes, list []T) T { return list[len(list)-1-g.IntN(min(len(list), 4))] }
+
+func (g *Writes) step() *seampb.Write {
+	s := bystep.New(string(g.Key()), 1+g.Uint64N(2))
+	if len(g.opened) > 0 && g.IntN(4) > 0 {
+		s.Session = lately(g, g.opened)
+	}
+	var parts []steps.Part
+	for len(g.granted) > 0 && len(parts) < 3 && g.IntN(4) > 0 {
+		held := lately(g, g.granted)
+		s.Session, parts = held.session, append(parts, g.change(held.Part))
+	}
+	if g.IntN(4) == 0 {
+		w := s.AtHome(seampb.SessionStep_Kind(1+g.IntN(4)), parts...)
+		w.Step.Batch, w.Step.Unfinished = 1+g.Uint64N(4), []uint64{g.Uint64N(3)}
+		return w
+	}
+	var extents []string
+	for _, key := range Keys {
+		if n := g.IntN(12); n < 3 {
+			extents = append(extents, key)
+		} else if n == 3 {
+			extents = append(extents, key+".."+string(g.Key())+"z")
 		}
 	}
-	return legs
+	if len(parts)+len(extents) == 0 {
+		extents = Keys
+	}
+	w := s.Exchange(parts, steps.Flags(g.IntN(128)), extents...)
+	if g.IntN(3) == 0 {
+		w.Key = g.Key()
+	}
+	return w
+}
+
+// change fills in a part, or leaves it bare.
+func (g *Writes) change(p steps.Part) steps.Part {
+	for at := p.Grant; g.IntN(3) > 0; {
+		at += []int64{0, 1, 1, 1, 1, 1, 1, 9}[g.IntN(8)]
+		c := bystep.Delete(at)
+		if p.IsSpan() {
+			c.Extent = p.Extent
+		} else if g.IntN(4) > 0 {
+			c = []steps.Change{bystep.Put(at, string(g.value())), bystep.Record(at)}[g.IntN(5)/4]
+		}
+		p.Through, p.Changes = at, steps.AppendChange(p.Changes, c)
+	}
+	return p
 }

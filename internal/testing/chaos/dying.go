@@ -8,12 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/node/transactions"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
 
 // mostWrites is more than a coordinator makes to its sockets for a transaction that meets no other.
-const mostWrites = 7
+const mostWrites = 9
 
 // A fuse lets a client write to its sockets so many times in all, and then ends its life.
 // Counting them stops a transaction at each of its steps, with no knowledge of what they are.
@@ -43,14 +45,33 @@ func (c fusedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+// alone is a client.Local that only coordinates.
+type alone struct {
+	client.Local
+	service *transactions.Service
+	now     func() int64
+}
+
+func (alone) Addr() string { return "dying" }
+func (a alone) Now() int64 { return a.now() }
+
+func (a alone) Routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesResponse, error) {
+	return &seampb.RoutesResponse{Cluster: a.Addr(), Addresses: []*seampb.Address{{Store: 1, Addr: a.Addr()}}}, nil
+}
+
+func (a alone) Submit(reqs []*seampb.Request, to client.Responder) {
+	reqs[0].Txn.Txn.Whole = true // its caller can fetch nothing afterwards
+	a.service.Serve(to.Context(), 0, reqs[0], to.Respond)
+}
+
 // coordinateAndDie runs a transaction in a coordinator that dies after so many writes to its sockets. That is a
-// node's client with no store, since whole nodes cannot be killed at a chosen step, or five times a second.
+// node's coordinator with no store, since whole nodes cannot be killed at a chosen step, or five times a second.
 func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	life, die := context.WithTimeout(r.ctx, requestTimeout)
 	defer die()
 	f := &fuse{blow: die}
 	f.left.Store(math.MaxInt64)
-	c, err := client.New(client.Config{Endpoints: r.goClients[0].endpoints, TLS: r.asNode, Dial: f.dial, Coordinates: true})
+	c, err := client.New(client.Config{Endpoints: r.goClients[0].endpoints, TLS: r.asNode, Dial: f.dial})
 	if err != nil {
 		panic(err) // other clients were made from the same
 	}
@@ -58,8 +79,20 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	for _, l := range slices.Concat(op.If, op.Then) { // so that it is connected, and knows the leaders
 		c.Describe(life, []byte(l.Key))
 	}
+	const noStore = 1 // so nobody can remind it
+	service := transactions.New(transactions.Config{
+		Client:    c,
+		Home:      func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
+		Addresses: func() []*seampb.Address { return nil },
+	})
+	go service.Run(life)
+	caller, err := client.New(client.Config{Local: alone{service: service, now: c.Now}})
+	if err != nil {
+		panic(err)
+	}
+	defer caller.Close()
 	f.left.Store(int64(writes))
-	done := r.do(life, &goAPI{Client: c}, requestTimeout, op)
+	done := r.do(life, &goAPI{Client: caller}, requestTimeout, op)
 	sleep(life, 20*time.Millisecond) // it has more to send after it has answered
 	return done
 }

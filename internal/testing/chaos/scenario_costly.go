@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -31,20 +32,17 @@ var burdens = []burden{
 		write := writeOf("large/conditional", &seampb.Mutation{Conditions: slices.Repeat([]*seampb.Condition{{}}, 1024)})
 		return &seampb.RequestBatch{Requests: append(slices.Repeat([]*seampb.Request{write}, 20), &seampb.Request{Read: fence})}
 	}},
-	{"holds of many steps", 2, func() *seampb.RequestBatch { return prepareOf(60_000) }},
-	{"many holds of some steps", 2, func() *seampb.RequestBatch { return prepareOf(1000) }},
-	{"closes of many attempts", 2, func() *seampb.RequestBatch {
-		r := writeOf("large/closed", &seampb.Mutation{})
-		r.Write.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_CLOSE, Closed: slices.Repeat([]*seampb.Attempt{{}}, 60_000)}
-		return &seampb.RequestBatch{Requests: []*seampb.Request{r}}
+	{"locks of many keys", 2, func() *seampb.RequestBatch { return locksOf(60_000, 0) }},
+	{"many locks of some keys", 2, func() *seampb.RequestBatch { return locksOf(1000, 0) }},
+	{"commits with many unfinished batches", 2, func() *seampb.RequestBatch {
+		batch := locksOf(0, 0)
+		step := batch.Requests[0].Write.Step
+		step.Kind, step.Batch, step.Unfinished = seampb.SessionStep_COMMIT, 2, slices.Repeat([]uint64{1}, 60_000)
+		return batch
 	}},
-	{"listings of many holds", 4, func() *seampb.RequestBatch {
-		batch := prepareOf(1)
-		w := batch.Requests[0].Write
-		w.Key = fmt.Appendf(nil, "large/listed/%04000d", rand.Uint64())
-		w.Txn.Home, w.Txn.Legs[0].Key = w.Key, w.Key
-		list := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS}}
-		return &seampb.RequestBatch{Requests: append(batch.Requests, list, list, list)}
+	{"listings of many locks", 4, func() *seampb.RequestBatch {
+		list := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS}}
+		return &seampb.RequestBatch{Requests: append(locksOf(1, 4000).Requests, list, list, list)}
 	}},
 	{"slow scans among large writes", 2, func() *seampb.RequestBatch {
 		put := writeOf(fmt.Sprint("large/scanned/", rand.IntN(32)), &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: make([]byte, 1<<20)})
@@ -62,12 +60,14 @@ func writeOf(key string, m *seampb.Mutation) *seampb.Request {
 	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: m, Nonce: rand.Uint64() | 1, Born: time.Now().UnixNano()}}
 }
 
-// prepareOf holds a key of its own for as long as it may, and is never committed.
-func prepareOf(steps int) *seampb.RequestBatch {
-	r := writeOf(fmt.Sprint("large/held/", rand.Uint64()), &seampb.Mutation{})
-	leg := &seampb.Leg{Key: r.Write.Key, Writes: slices.Repeat([]*seampb.LegWrite{{Kind: seampb.Step_PUT}}, steps)}
-	r.Write.Txn = &seampb.TxnCommand{Legs: []*seampb.Leg{leg}, Home: leg.Key, Patience: int64(time.Minute)}
-	return &seampb.RequestBatch{Requests: []*seampb.Request{r}}
+// locksOf locks keys of its own, with so many digits, for a session that never commits.
+func locksOf(keys, digits int) *seampb.RequestBatch {
+	session := &seampb.Session{Home: fmt.Append(nil, "large/held/", rand.Uint64()), Nonce: rand.Uint64() | 1, Opened: 1}
+	step := &seampb.SessionStep{Session: session}
+	for i := range keys {
+		step.Locks = steps.AppendLock(step.Locks, steps.Lock{Extent: steps.Extent{Key: fmt.Appendf(nil, "%s/%0*d", session.Home, max(digits, 5), i)}})
+	}
+	return &seampb.RequestBatch{Requests: []*seampb.Request{{Write: &seampb.Write{Key: session.Home, Step: step}}}}
 }
 
 // costlyScript has one client try to fill a node's memory with requests that break no rule of the connection.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
 // A forger is an intruder that sends requests by hand, with some of their fields changed at random.
@@ -98,8 +99,9 @@ func (f *forger) ownKey(rng *rand.Rand) []byte { return fmt.Append(nil, f.near, 
 func (f *forger) sound(rng *rand.Rand) *seampb.Request {
 	key, end, now := f.ownKey(rng), []byte(f.near+"~"), time.Now()
 	w := &seampb.Write{Key: key, Mutation: &seampb.Mutation{}, Nonce: 1 + rng.Uint64N(16), Born: now.Truncate(time.Second).UnixNano(), WantPrevious: true}
-	legs := []*seampb.Leg{{Key: key, Report: seampb.Leg_WHOLE, Writes: []*seampb.LegWrite{{Kind: seampb.Step_Kind(1 + rng.IntN(4))}}}}
-	outcome := &seampb.Outcome{Timestamp: now.UnixNano()}
+	session := &seampb.Session{Home: key, Nonce: w.Nonce, Opened: w.Born}
+	put := steps.AppendChange(nil, steps.Change{Timestamp: seampb.CommitFrom(now.UnixNano()), Value: []byte("1"), Writes: 1})
+	parts := steps.AppendPart(nil, steps.Part{Extent: steps.Extent{Key: key}, Grant: w.Born - 1, Through: now.UnixNano() + seampb.SkippedTimestamps, Changes: put})
 	switch rng.IntN(12) {
 	case 8, 9, 10, 11:
 		t := &seampb.Txn{
@@ -114,15 +116,11 @@ func (f *forger) sound(rng *rand.Rand) *seampb.Request {
 	case 1, 2:
 		w.Nonce, w.Mutation = rng.Uint64()|1, &seampb.Mutation{Kind: seampb.Mutation_Kind(rng.IntN(6)), Value: []byte("1"), End: end}
 	case 3:
-		w.Txn = &seampb.TxnCommand{Legs: legs, Home: f.ownKey(rng)}
-	case 4:
-		w.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_COMMIT, Legs: legs, Held: []*seampb.Leg{{Key: f.ownKey(rng)}}, Outcome: outcome}
-	case 5:
-		w.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_RESOLVE, Outcome: []*seampb.Outcome{nil, outcome}[rng.IntN(2)]}
-	case 6:
-		w.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_CLOSE, Closed: []*seampb.Attempt{{Nonce: w.Nonce, Born: w.Born}}}
+		w.Step = &seampb.SessionStep{Session: session, Locks: steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: key}, Flags: steps.WantsValue})}
+	case 4, 5, 6:
+		w.Step = &seampb.SessionStep{Kind: seampb.SessionStep_Kind(rng.IntN(5)), Session: session, Parts: parts, Batch: 1}
 	default:
-		w.Txn = &seampb.TxnCommand{Kind: seampb.TxnCommand_AWAIT, Legs: []*seampb.Leg{{Key: key}}, Outcome: outcome}
+		return &seampb.Request{Reminder: &seampb.Reminder{Session: session, Parts: parts}}
 	}
 	return &seampb.Request{Write: w}
 }

@@ -135,7 +135,7 @@ func fromLeader(m *wire.Message) bool {
 }
 
 // answered audits some of the answers to callers. Any of them relies on all that the replica has applied,
-// and so on its closed timestamp. A transaction's vote or decision also relies on the step's own entry.
+// and so on its closed timestamp. A grant or a Commit also relies on the step's own entry.
 func (a *audit) answered(n *Node, request *seampb.Request, response *seampb.Response) error {
 	if response.Error != nil || !a.picks(n) {
 		return nil
@@ -150,13 +150,15 @@ func (a *audit) answered(n *Node, request *seampb.Request, response *seampb.Resp
 	if err := a.checkCommitted(n, rangeID, replicas[i].Applied); err != nil {
 		return fmt.Errorf("its closed timestamp is that of %w", err)
 	}
-	if response.Txn == nil || response.Txn.Status != seampb.TxnReply_DONE || w.Txn.Kind != seampb.TxnCommand_PREPARE && w.Txn.Kind != seampb.TxnCommand_COMMIT {
+	if response.Step == nil || response.Step.Status != seampb.StepReply_DONE {
 		return nil
 	}
 	log := a.images[n].logs[rangeID]
 	entries, err := entriesFrom(log, log.FirstIndex())
-	nonce := binary.LittleEndian.AppendUint64(nil, w.Nonce)
-	at := slices.IndexFunc(entries, func(e []byte) bool { return bytes.Contains(e, nonce) })
+	nonce := binary.LittleEndian.AppendUint64(nil, w.Step.Session.Nonce)
+	at := slices.IndexFunc(entries, func(e []byte) bool {
+		return bytes.Contains(e, nonce) && bytes.Contains(e, w.Step.Parts) && bytes.Contains(e, w.Step.Locks)
+	})
 	if at < 0 {
 		return errors.Join(err, errors.New("the step is not in the log on its disk"))
 	}

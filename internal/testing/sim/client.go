@@ -7,7 +7,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/retry"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
@@ -16,7 +15,6 @@ import (
 // clients is the state that all simulated callers share.
 type clients struct {
 	routes *directory.Table
-	heard  txn.Heard
 	nonces uint32
 	// active counts the calls that are not done.
 	active int
@@ -40,7 +38,7 @@ type Call struct {
 	// wanted, if it is set, says whether the caller is still there to retry.
 	wanted func() bool
 	// heard has the incarnations that the request names, if it names any.
-	heard txn.Heard
+	heard map[uint64]uint64
 	c     *Cluster
 	then  func(*seampb.Response)
 	// only is the one node to ask, if the call is not routed.
@@ -50,6 +48,7 @@ type Call struct {
 	retry           retry.State
 	// repeats is set if an earlier call has had the answer.
 	repeats bool
+	hungUp  bool
 
 	read  *oracle.Read
 	write *oracle.Write
@@ -101,7 +100,7 @@ func unanswered() *seampb.Response {
 func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) *Call {
 	call := &Call{Request: request, c: c, then: then, began: c.now}
 	c.clients.active++
-	if w := request.Write; w != nil && w.Txn == nil {
+	if w := request.Write; w != nil && w.Step == nil {
 		c.clients.nonces++
 		w.Nonce, w.Born = nonce(c.clients.nonces), c.Clock()
 		if c.config.WrongClock && c.chance(0.02) {
@@ -179,16 +178,7 @@ func (call *Call) attempt() {
 			call.consider(response)
 		}
 	}
-	travel := func(then func()) {
-		if !c.chance(c.Pace.Loss) {
-			wait := c.draw(c.Pace.Link)
-			if c.chance(c.Pace.Reorder) {
-				wait += c.between(time.Millisecond, 2*time.Second)
-			}
-			c.After(wait, then)
-		}
-	}
-	take := end
+	take, travel := end, c.travel
 	if request.Read.GetWitnessed() {
 		take = call.inquire(to, c.clients.routes.Lookup(request.Key()).GetRange().GetId(), call.witnesses(), travel, end)
 	}
@@ -196,6 +186,17 @@ func (call *Call) attempt() {
 		call.submit(to, request, func(response *seampb.Response) { travel(func() { take(response) }) })
 	})
 	c.After(c.between(100*time.Millisecond, 2*time.Second), func() { end(unanswered()) })
+}
+
+// travel takes a message to or from a caller, unless it is lost.
+func (c *Cluster) travel(then func()) {
+	if !c.chance(c.Pace.Loss) {
+		wait := c.draw(c.Pace.Link)
+		if c.chance(c.Pace.Reorder) {
+			wait += c.between(time.Millisecond, 2*time.Second)
+		}
+		c.After(wait, then)
+	}
 }
 
 // consider decides what follows the end of an attempt.
@@ -311,8 +312,8 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 		return errors.New("the request was valid")
 	case e != nil:
 		return errors.Join(call.judgeRepeat(e), call.c.watch.checkDescriptor(e.Route.GetRange()))
-	case response.Txn != nil:
-		return call.c.observeStep(call.Request.Write, response.Txn, node)
+	case response.Step != nil:
+		return call.c.observeStep(call.Request.Write.Step, response.Step, node)
 	case call.read != nil:
 		call.c.counts.Reads++
 		return call.read.Answered(response, node)

@@ -170,7 +170,7 @@ func newCluster(config Config) *Cluster {
 		byID:    make(map[uint64]*identity),
 		history: oracle.New(config.Keys),
 		clients: newClients(),
-		txns:    transactions{attempts: map[uint64]*oracle.Attempt{}, named: map[string]*oracle.Txn{}},
+		txns:    transactions{named: map[string]*oracle.Txn{}},
 		watch:   newWatch(),
 		sizes:   newSizes(),
 	}

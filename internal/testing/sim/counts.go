@@ -34,6 +34,7 @@ const (
 	stuck      = "stuck followers"
 	transacted = "transactions answered"
 	salvages   = "salvages"
+	batched    = "batches of several transactions"
 	recovered  = "recoveries of transactions"
 )
 
@@ -55,7 +56,7 @@ func (c *Counts) addStore(s store.Stats) {
 		"splits": int(s.Splits), "merges": int(s.Merges), aborts: int(s.MergeAborts), stuck: int(s.StuckFollowers),
 		"snapshots applied": int(s.SnapshotsApplied), "snapshots refused": int(s.SnapshotsRefused),
 		subsumed: int(s.ReplicasSubsumed), "replicas collected": int(s.ReplicasCollected),
-		recovered: int(s.Recoveries), "conflicts with holds": int(s.Conflicts),
+		recovered: int(s.Recoveries), "conflicts with locks": int(s.Conflicts),
 		"elections": int(s.Elections), "follower reads": int(s.FollowerReads), "fetches": int(s.Fetches),
 	})
 }

@@ -181,8 +181,8 @@ func (n *Node) tidy() error {
 	if unrecorded := n.Store().Stats().Unrecorded; unrecorded > 0 {
 		return fmt.Errorf("%d replicas have not recorded its restart", unrecorded)
 	}
-	if s := n.Store().Stats(); s.Holds+s.Decisions > 0 {
-		return fmt.Errorf("%d holds and %d decisions are left", s.Holds, s.Decisions)
+	if s := n.Store().Stats(); s.Locks+s.Batches > 0 {
+		return fmt.Errorf("%d locks and %d batches are left", s.Locks, s.Batches)
 	}
 	files, _ := n.Staged()
 	if staged := n.Store().Stats().StagedBytes; staged > 0 || files > 0 {

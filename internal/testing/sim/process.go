@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/clientlogic/recovery"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
@@ -51,8 +52,9 @@ type process struct {
 	// asked are the calls that were made of it alone, and so end with it.
 	asked []*Call
 
-	directory *directory.Table
-	view      view
+	coordinator *Coordinator
+	directory   *directory.Table
+	view        view
 	// member is nil without Config.Mistakes.
 	member *member
 }
@@ -78,13 +80,13 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		p.disk.Faithful()
 	}
 	var err error
-	recoverer := c.NewCoordinator(n.Name)
-	recoverer.node = p
+	p.coordinator = c.NewCoordinator(n.Name)
+	p.coordinator.node = p
 	config := store.Config{
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
-		Recoverer: recoverer, Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
+		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
 	if c.config.UnevenWorkers {
@@ -202,6 +204,7 @@ func (p *process) stop() {
 			call.finish(unanswered())
 		}
 	}
+	p.coordinator.Kill()
 	for len(p.tasks) > 0 {
 		for _, id := range slices.Sorted(maps.Keys(p.tasks)) {
 			p.runTask(id)

@@ -57,7 +57,7 @@ func (c *Cluster) copyAfter(kinds []Crash, lost ...*Node) *Cluster {
 	config.Seed, config.Pace = c.rnd.Uint64(), Calm
 	// Time is not copied, as a process has its own. The wall clocks are.
 	r := newCluster(config)
-	r.history, r.config.WrongClock = c.history.Fork(), false
+	r.history, r.config.WrongClock = c.doubtBatches(c.history.Fork()), false
 	r.trace.Since, r.trace.prefix = r.trace.Since-c.now, "rehearsal "
 	kind := pick(c, kinds...)
 	twins := make(map[*Node]*Node)

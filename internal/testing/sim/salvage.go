@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -65,7 +66,7 @@ func (c *Cluster) salvage() *salvaged {
 		c.counts.note("salvaged spans: " + strings.ToLower(source.Support.String()))
 	}
 	for range s.Doubts {
-		c.counts.note("attempts left in doubt")
+		c.counts.note("sessions left in doubt")
 	}
 	return s
 }
@@ -97,6 +98,11 @@ func (s *salvaged) Examine(requests []*salvage.Request) ([]*salvage.Response, er
 
 func (s *salvaged) Export(requests []*salvage.Request) ([]*salvage.Response, error) {
 	return s.ask(requests, func(d salvage.Disk, ctx context.Context, req *salvage.Request) (*salvage.Response, error) {
+		for _, p := range req.Parts {
+			for _, unlocks := range p.Unlocks {
+				s.c.observeUnlocks(unlocks)
+			}
+		}
 		return d.Export(ctx, req, s.bucket)
 	})
 }
@@ -130,13 +136,15 @@ func (s *salvaged) source(key []byte) *salvage.Source {
 // vouchesFor reports whether a key has at least some support, and the report names no write of it that may be wrong.
 func (s *salvaged) vouchesFor(key []byte, least salvage.Support) bool {
 	return s.source(key).Support >= least && !slices.ContainsFunc(s.Doubts, func(d *salvage.Doubt) bool {
-		return d.Fate != salvage.Partial && s.source(d.Home).Support < least && slices.ContainsFunc(slices.Concat(d.Applied, d.Dropped), (&seampb.Leg{Key: key}).Meets)
+		return d.Fate != salvage.Partial && s.source(d.Session.Home).Support < least && slices.ContainsFunc(slices.Concat(d.Applied, d.Dropped), func(p steps.Part) bool { return p.Meets(steps.Extent{Key: key}) })
 	})
 }
 
 // judge has the oracle take what the files hold for the last reads of the cluster, as far as the salvage vouches for it.
 func (s *salvaged) judge(least salvage.Support) {
 	c, items := s.c, s.items()
+	c.doubtBatches(c.history)
+	c.txns.undecided = nil
 	for _, key := range c.config.Keys {
 		if c.err != nil || !s.vouchesFor([]byte(key), least) {
 			continue

@@ -10,7 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/salvage"
 )
 
@@ -45,6 +45,8 @@ type disaster struct {
 	payments []*payment
 	open     int
 	salvages []*salvaged
+	// cleared is set once no span is in doubt.
+	cleared bool
 	// work is one request of the load.
 	work func()
 }
@@ -65,8 +67,6 @@ type payment struct {
 	// result is the last that any call has had, and err is its latest call's.
 	result *seampb.TxnResult
 	err    error
-	// nonce is that of the attempt whose record a repeat has found.
-	nonce uint64
 }
 
 // lose has two nodes fail under the load, and goes on with the cluster that is restored from a salvage.
@@ -113,6 +113,7 @@ func (d *disaster) strike(oneReboots, slowClocks bool) {
 	if d.lose(oneReboots, slowClocks); d.err != nil {
 		return
 	}
+	d.cleared = false
 	d.judge(false, oneReboots)
 	for range 20 {
 		d.pay()
@@ -123,6 +124,7 @@ func (d *disaster) strike(oneReboots, slowClocks bool) {
 	d.judge(true, oneReboots)
 	if oneReboots { // the operator knows that nothing is missing
 		d.clearDoubt()
+		d.cleared = true
 		d.repeatAll()
 		d.judge(true, true)
 		for _, p := range d.payments {
@@ -145,20 +147,19 @@ func (d *disaster) repeatAll() {
 func (d *disaster) reported(p *payment, fates ...salvage.Fate) bool {
 	return slices.ContainsFunc(d.salvages, func(s *salvaged) bool {
 		return slices.ContainsFunc(s.Doubts, func(doubt *salvage.Doubt) bool {
-			own := func(l *seampb.Leg) bool { return slices.Contains(p.own, string(l.Key)) }
-			return slices.Contains(fates, doubt.Fate) && (string(doubt.RequestID) == string(p.RequestId) || slices.ContainsFunc(doubt.Dropped, own))
+			named := func(id []byte) bool { return string(id) == string(p.RequestId) }
+			return slices.Contains(fates, doubt.Fate) && (slices.ContainsFunc(doubt.RequestIDs, named) || slices.ContainsFunc(doubt.Dropped, p.writes))
 		})
 	})
 }
 
-// lacksListedCommit reports whether a salvage knew that the very attempt which has committed may lack a leg.
-// One that had finished leaves nothing to tell that by.
-func (d *disaster) lacksListedCommit(p *payment) bool {
-	return slices.ContainsFunc(d.salvages, func(s *salvaged) bool {
-		return slices.ContainsFunc(s.Doubts, func(doubt *salvage.Doubt) bool {
-			return doubt.Nonce == p.nonce && len(doubt.Dropped)+len(doubt.Unseen) > 0
-		})
-	})
+func (p *payment) writes(part steps.Part) bool {
+	return slices.ContainsFunc(p.Then, func(s *seampb.Step) bool { return part.Meets(steps.Extent{Key: s.Key, End: s.End}) })
+}
+
+// inDoubtfulSpan reports whether any key that a payment writes is in one.
+func (d *disaster) inDoubtfulSpan(p *payment) bool {
+	return slices.ContainsFunc(p.Then, func(s *seampb.Step) bool { return d.mayLack(string(s.Key), 0, salvage.Support_SOUND) })
 }
 
 // mayLack reports whether a salvage has said that a key may lack a write at some time, which is 0 if it is not known.
@@ -187,12 +188,12 @@ func (d *disaster) judge(repeated, lossless bool) {
 		switch {
 		case most > 1:
 			d.Failf("the legs of %v have applied %v times, and its date is %d", p.own, applied, p.Date)
-		case at != 0 && (unexplained || lossless && least == 0), repeated && p.err == nil && least == 0 && d.lacksListedCommit(p):
+		case at != 0 && (unexplained || lossless && least == 0), repeated && p.err == nil && least == 0:
 			d.Failf("%v is said to be done, and its legs have applied %v times", p.own, applied)
 		case least < most && (lossless || unexplained && !listed):
 			d.Failf("the legs of %v have applied %v times, and nothing says so", p.own, applied)
-		case repeated && p.err != nil && !(listed && (at == 0 || atRisk)) && !d.mayLack(string(p.RequestId), at, salvage.Support_SOUND):
-			d.Failf("a repeat of %v, which the salvage left alone: %w", p.own, p.err)
+		case repeated && p.err != nil && !(listed && (at == 0 || atRisk)) && !d.mayLack(string(p.RequestId), at, salvage.Support_SOUND) && (d.cleared || !d.inDoubtfulSpan(p)):
+			d.Failf("a repeat of %v, which the salvage left alone: %w\n%v at %d\n%s", p.own, p.err, p.Txn, at, d.salvages[len(d.salvages)-1])
 		}
 	}
 }
@@ -267,45 +268,12 @@ func (d *disaster) pay() *payment {
 
 func (d *disaster) call(p *payment) {
 	d.open++
-	co := pick(d.Cluster, d.callers...)
-	co.logic.Run(p.Txn, &payer{d, co, p, d.now + time.Minute})
-}
-
-// A payer is a txn.Caller.
-type payer struct {
-	d        *disaster
-	co       *Coordinator
-	p        *payment
-	deadline time.Duration
-}
-
-func (c *payer) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	c.co.send(&seampb.Request{Write: w}, nil, c.deadline-c.d.now, c.overhear(then))
-}
-
-func (c *payer) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	c.co.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, c.deadline-c.d.now, c.overhear(then))
-}
-
-func (c *payer) overhear(then func(*seampb.Response, error)) func(*seampb.Response, error) {
-	return func(response *seampb.Response, err error) {
-		if reply := response.GetTxn(); reply.GetStatus() == seampb.TxnReply_REPLAY {
-			c.p.nonce = reply.Outcome.Nonce
+	var call *Call
+	call = pick(d.Cluster, d.callers...).TransactUnjudged(p.Txn, time.Minute, func(response *seampb.Response) {
+		if d.open, p.err = d.open-1, nil; response.Error != nil {
+			p.err = fmt.Errorf("%v", response.Error)
+		} else {
+			p.result = call.Result
 		}
-		then(response, err)
-	}
-}
-
-func (c *payer) Expired() error {
-	if c.d.now >= c.deadline {
-		return errOver
-	}
-	return nil
-}
-
-func (c *payer) Done(result *seampb.TxnResult, err error) {
-	c.d.open--
-	if c.p.err = err; err == nil {
-		c.p.result = result
-	}
+	})
 }

@@ -4,54 +4,78 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/coordinator"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
 )
 
+// stepLimit is how long a step is retried.
+const stepLimit = 5 * time.Second
+
 // transactions is what the simulator knows of the transactions that have been sent.
 type transactions struct {
-	// attempts are those whose Commit has been sent, by nonce.
-	attempts map[uint64]*oracle.Attempt
+	// coordinators are in the order of their IDs, which sessions give as their stores.
+	coordinators []*Coordinator
+	// undecided has the batches whose Commit has been sent and not seen to apply.
+	undecided []*sentBatch
 	// named are the transactions with request IDs, by their text.
 	named map[string]*oracle.Txn
 	rules []*StepRule
 }
 
-// A Coordinator is a process that runs transactions with the Go client's own logic.
+// A sentBatch is decided once its home says so, or any of its parts is passed on.
+type sentBatch struct {
+	*seampb.SessionStep
+	attempts []*oracle.Attempt
+	outcomes []*seampb.Outcome
+}
+
+// A Coordinator is a process that runs transactions with a node's own logic, or recovers for a store.
 type Coordinator struct {
 	c     *Cluster
-	logic *txn.Coordinator
+	logic *coordinator.Coordinator
+	id    uint64
 	name  string
-	// busy has its Resolves wait for entries to ride in, as they would at a rate that is too high to simulate.
-	busy bool
-	// node is the process that it runs in, if it recovers for a store.
+	// Home is that of its sessions. If it is nil, that is the first key which its first transaction writes.
+	Home []byte
+	// node is the process that it runs in, if any. Its home is then a range that the node leads.
 	node *process
 	// events is how many more steps it sends or hears of before its fate, unless that is nil.
 	events      int
 	fate        func()
 	dead        bool
 	pausedUntil time.Duration
-	waiting     []*txnCall
+	// due is when its logic will next advance.
+	due     time.Duration
+	waiting []*txnCall
+	heard   coordinator.Heard
 }
 
-// NewCoordinator starts a caller's process.
+// NewCoordinator starts a process that has no store.
 func (c *Cluster) NewCoordinator(name string) *Coordinator {
-	co := &Coordinator{c: c, name: name}
-	co.logic = txn.New(co)
+	co := &Coordinator{c: c, name: name, id: uint64(len(c.txns.coordinators) + 1), due: coordinator.Never}
+	co.logic, c.txns.coordinators = coordinator.New(world{co}), append(c.txns.coordinators, co)
 	return co
 }
+
+// Coordinator returns that of the node's process, which must be running.
+func (n *Node) Coordinator() *Coordinator { return n.process.coordinator }
+
+// Stats are those of its logic.
+func (co *Coordinator) Stats() coordinator.Stats { return co.logic.Stats }
 
 // Kill ends the process. What it has sent may still arrive.
 func (co *Coordinator) Kill() {
 	co.dead = true
 	for _, t := range co.waiting {
 		if t.Response == nil {
-			t.finish(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "the caller died"}})
+			t.finish(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "the coordinator died"}})
 		}
 	}
 }
@@ -63,27 +87,60 @@ func (co *Coordinator) run(fn func()) {
 	if co.events--; co.events == 0 && co.fate != nil {
 		co.fate()
 	}
+	co.awake(fn)
+}
+
+// awake calls fn once the process is not paused, unless it has died.
+func (co *Coordinator) awake(fn func()) {
 	if wait := co.pausedUntil - co.c.now; wait > 0 {
-		co.After(wait, fn)
+		co.c.After(wait, func() { co.awake(fn) })
+	} else if co.node != nil && co.alive() {
+		co.node.offer(otherWork, fn)
 	} else if co.alive() {
 		fn()
 	}
 }
 
-// Send and the next few make it a txn.Cluster.
-func (co *Coordinator) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	co.send(&seampb.Request{Write: w}, nil, 5*time.Second, then)
+// advanceBy has the logic advance at a time, unless it is due sooner.
+func (co *Coordinator) advanceBy(at time.Duration) {
+	if at = max(at, co.c.now); at >= co.due {
+		return
+	}
+	co.due = at
+	co.c.After(at-co.c.now, func() {
+		co.awake(func() {
+			if co.due == at {
+				co.due = coordinator.Never
+				co.advanceBy(co.logic.Advance())
+			}
+		})
+	})
 }
 
-func (co *Coordinator) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	co.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, 5*time.Second, then)
+// world is a Coordinator as a coordinator.Cluster.
+type world struct{ *Coordinator }
+
+func (w world) Send(request *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
+	var batch []*txnCall
+	if step := request.Write.GetStep(); step.GetKind() == seampb.SessionStep_COMMIT && len(step.Parts) > 0 {
+		batch = w.committing(step)
+	}
+	w.send(request, heard, func(response *seampb.Response) {
+		for _, t := range batch {
+			if response.Step != nil && response.Step.Status == seampb.StepReply_DONE {
+				t.Decision = t.ran
+			}
+		}
+		then(response)
+		w.advanceBy(w.c.now)
+	})
 }
 
 // Range asks some node if the callers' routes have a gap.
-func (co *Coordinator) Range(key []byte) *seampb.Descriptor {
-	routes := co.c.clients.routes
+func (w world) Range(key []byte) *seampb.Descriptor {
+	routes := w.c.clients.routes
 	if routes.Lookup(key) == nil {
-		if p := pick(co.c, co.c.Nodes...).process; p != nil {
+		if p := pick(w.c, w.c.Nodes...).process; p != nil {
 			routes.Learn(p.directory.Lookup(key))
 		}
 	}
@@ -91,134 +148,196 @@ func (co *Coordinator) Range(key []byte) *seampb.Descriptor {
 }
 
 // Heard is as if every store that runs had just been heard of.
-func (co *Coordinator) Heard() txn.Heard {
-	heard := &co.c.clients.heard
-	for _, n := range co.c.Nodes {
-		if s := n.Store(); s != nil && (*heard)[s.ID()] != s.Incarnation() {
-			*heard = heard.With(txn.Heard{s.ID(): s.Incarnation()})
+func (w world) Heard() coordinator.Heard {
+	heard := coordinator.Heard{}
+	maps.Copy(heard, w.heard)
+	for _, n := range w.c.Nodes {
+		if s := n.Store(); s != nil {
+			heard[s.ID()] = s.Incarnation()
 		}
 	}
-	return *heard
+	w.heard = heard
+	return heard
 }
 
-func (co *Coordinator) After(d time.Duration, fn func()) { co.c.After(d, func() { co.run(fn) }) }
-func (co *Coordinator) Now() int64                       { return co.c.Clock() }
-func (co *Coordinator) Mono() time.Duration              { return co.c.now }
-func (co *Coordinator) Random() uint64                   { return co.c.rnd.Uint64() }
-
-// RecoverHold and RecoverDecision make it a store's Recoverer.
-func (co *Coordinator) RecoverHold(h *seampb.Hold) {
-	co.After(0, func() { co.logic.RecoverHold(h) })
+func (w world) Home(last []byte, moveOn bool) (store uint64, key []byte) {
+	if w.node == nil {
+		return w.id, w.Coordinator.Home
+	} else if key, ok := w.node.store.LedKey(last, moveOn); ok {
+		return w.id, key
+	}
+	return 0, nil
 }
 
-func (co *Coordinator) RecoverDecision(d *seampb.Decision) {
-	co.After(0, func() { co.logic.RecoverDecision(d) })
+func (w world) Mono() time.Duration { return w.c.now }
+func (w world) Random() uint64      { return w.c.rnd.Uint64() }
+
+// recovering is a Coordinator as its store's recovery.Cluster.
+type recovering struct{ *Coordinator }
+
+func (r recovering) Send(w *seampb.Write, then func(*seampb.Response, error)) {
+	r.c.After(0, func() {
+		r.send(&seampb.Request{Write: w, Admin: true}, nil, func(response *seampb.Response) {
+			if e := response.Error; e != nil {
+				then(nil, errors.New(e.Message))
+			} else {
+				then(response, nil)
+			}
+		})
+	})
 }
 
-func (co *Coordinator) send(request *seampb.Request, heard txn.Heard, limit time.Duration, then func(*seampb.Response, error)) {
-	c, w := co.c, request.Write
-	text := fmt.Sprintf("%s %s %s", co.name, strings.ToLower(w.Txn.Kind.String()), cmp.Or(string(w.Key), "-"))
-	if w.Txn.Kind == seampb.TxnCommand_RESOLVE {
-		w.Txn.Lazy = co.busy && w.Txn.Outcome != nil
-		c.observeResolve(w)
+func (r recovering) Remind(reminder *seampb.Reminder, timeout time.Duration, then func(keep bool)) {
+	c, over := r.c, false
+	end := func(keep bool) {
+		r.awake(func() {
+			if !over {
+				over = true
+				then(keep)
+			}
+		})
+	}
+	c.After(timeout, func() { end(false) })
+	id := reminder.Session.Coordinator
+	if id > uint64(len(c.txns.coordinators)) { // it was another cluster's
+		return
+	}
+	to := c.txns.coordinators[id-1]
+	c.keepStep(KeepStep, r.name+" remind "+to.name, func() {
+		c.travel(func() {
+			if !to.alive() { // the connection is refused
+				c.travel(func() { end(false) })
+			}
+			to.awake(func() {
+				keep := to.logic.Remind(reminder)
+				to.advanceBy(c.now)
+				c.travel(func() { end(keep) })
+			})
+		})
+	})
+}
+
+// verbOf names a step as a StepRule knows it.
+func verbOf(request *seampb.Request) string {
+	step := request.Write.GetStep()
+	switch {
+	case step == nil:
+		return "read"
+	case step.Kind == seampb.SessionStep_COMMIT && len(step.Parts) == 0:
+		return "probe"
+	case step.Kind != seampb.SessionStep_EXCHANGE:
+		return strings.ToLower(step.Kind.String())
+	case len(step.Parts) > 0:
+		return "unlock"
+	}
+	return "lock"
+}
+
+func (co *Coordinator) send(request *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
+	c := co.c
+	text := fmt.Sprintf("%s %s %s", co.name, verbOf(request), cmp.Or(string(request.Key()), "-"))
+	if step := request.Write.GetStep(); step.Unlocks() {
+		c.observeUnlocks(step)
+	}
+	if heard != nil {
+		request.Incarnation = new(uint64)
 	}
 	start := func() {
-		call := c.newCall(request, nil)
-		call.heard = heard
-		call.then = func(response *seampb.Response) {
+		call := c.newCall(request, func(response *seampb.Response) {
 			c.clients.routes.Learn(response.Replica.GetRoute())
-			response, err := call.answerOfStep(response)
-			c.keepStep(KeepAnswer, text, func() { co.run(func() { then(response, err) }) })
-		}
-		// A Commit that holds nothing else is tried until the end, or its fate would never be known.
-		if w.Txn.Kind != seampb.TxnCommand_COMMIT || len(w.Txn.Held) > 0 {
-			call.wanted = co.alive
-		}
+			c.keepStep(KeepAnswer, text, func() { co.run(func() { then(response) }) })
+		})
+		call.heard, call.wanted, call.deadline = heard, co.alive, c.now+stepLimit
 		if rule := c.stepRule(KeepFirstCopy, text); rule != nil {
-			first := w.CloneVT()
-			rule.held = append(rule.held, func() { c.Do(&seampb.Request{Write: first}, limit, nil) })
-			call.retry.Unanswered(call.Request)
-			call.attempts, call.deadline = 1, c.now+limit
+			first := request.CloneVT()
+			rule.held = append(rule.held, func() {
+				late := c.newCall(first, nil)
+				late.heard, late.deadline = heard, c.now+stepLimit
+				late.attempt()
+			})
+			call.attempts = 1
 			c.keepStep(KeepStep, co.name+" retry", call.attempt)
 			return
 		}
-		call.deadline = c.now + limit
 		call.attempt()
 	}
 	co.run(func() { c.keepStep(KeepStep, text, start) })
 }
 
-var errStepFailed = errors.New("unavailable")
-
-func (call *Call) answerOfStep(response *seampb.Response) (*seampb.Response, error) {
-	switch e := response.Error; {
-	case e == nil:
-		return response, nil
-	case call.retry.InDoubt():
-		return nil, fmt.Errorf("%w: %s", txn.ErrUnknownOutcome, e.Message)
-	}
-	return nil, fmt.Errorf("%w: %s", errStepFailed, response.Error.Message)
-}
-
-// A txnCall is a txn.Caller.
+// A txnCall is a coordinator.Caller.
 type txnCall struct {
 	*Call
-	co       *Coordinator
+	co          *Coordinator
+	transaction coordinator.Transaction
+	// oracle is nil if the call is not judged.
 	oracle   *oracle.Txn
 	attempts []*oracle.Attempt
+	// ran is the outcome with which it was last in a Commit.
+	ran *seampb.Outcome
 }
 
 // Transact runs a transaction that is not nested, and judges all that comes of it. The call's
 // response has only its timestamp or its error.
 func (co *Coordinator) Transact(t *seampb.Txn, limit time.Duration, then func(*seampb.Response)) *Call {
-	call := co.newTxnCall(t, limit, then)
-	co.logic.Run(t, call)
+	c := co.c
+	text, _ := (&seampb.Txn{Checks: t.Checks, Then: t.Then, Otherwise: t.Otherwise, RequestId: t.RequestId}).MarshalVT()
+	judged := c.txns.named[string(text)]
+	if judged == nil {
+		judged = c.history.BeginTxn(t)
+	}
+	if len(t.RequestId) > 0 {
+		c.txns.named[string(text)] = judged
+	}
+	return co.submit(t, judged, limit, then)
+}
+
+// TransactUnjudged is Transact for keys that the oracle does not know.
+func (co *Coordinator) TransactUnjudged(t *seampb.Txn, limit time.Duration, then func(*seampb.Response)) *Call {
+	return co.submit(t, nil, limit, then)
+}
+
+func (co *Coordinator) submit(t *seampb.Txn, judged *oracle.Txn, limit time.Duration, then func(*seampb.Response)) *Call {
+	c := co.c
+	call := &txnCall{Call: c.newCall(&seampb.Request{}, then), co: co, oracle: judged}
+	call.deadline = c.now + limit
+	co.waiting = append(slices.DeleteFunc(co.waiting, func(o *txnCall) bool { return o.Response != nil }), call)
+	for part := range t.Parts {
+		if co.Home == nil && part.Writes {
+			co.Home = part.Key
+		}
+	}
+	own := &call.transaction
+	if err := own.Plan(t); err != nil {
+		call.finish(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: err.Error()}})
+		return call.Call
+	}
+	own.Caller, own.Arrived, own.Deadline = call, c.now, call.deadline
+	co.awake(func() {
+		co.logic.Submit(own)
+		co.advanceBy(c.now)
+	})
 	return call.Call
 }
 
-func (co *Coordinator) newTxnCall(t *seampb.Txn, limit time.Duration, then func(*seampb.Response)) *txnCall {
-	c := co.c
-	call := &txnCall{Call: c.newCall(&seampb.Request{}, then), co: co}
-	call.deadline = c.now + limit
-	text, _ := t.MarshalVT()
-	if call.oracle = c.txns.named[string(text)]; call.oracle == nil {
-		call.oracle = c.history.BeginTxn(t)
-	}
-	if len(t.RequestId) > 0 {
-		c.txns.named[string(text)] = call.oracle
-	}
-	co.waiting = append(slices.DeleteFunc(co.waiting, func(o *txnCall) bool { return o.Response != nil }), call)
-	return call
-}
-
-func (t *txnCall) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	t.send(&seampb.Request{Write: w}, nil, then)
-}
-
-func (t *txnCall) Pass(w *seampb.Write, heard txn.Heard, then func(*seampb.Response, error)) {
-	t.send(&seampb.Request{Write: w, Incarnation: new(uint64)}, heard, then)
-}
-
-func (t *txnCall) send(request *seampb.Request, heard txn.Heard, then func(*seampb.Response, error)) {
-	w := request.Write
-	if w.Txn.Kind == seampb.TxnCommand_COMMIT && t.co.alive() && t.c.txns.attempts[w.Nonce] == nil {
-		t.giveUpAttempts()
-		t.attempts = append(t.attempts, t.oracle.Committing())
-		t.c.txns.attempts[w.Nonce] = t.attempts[len(t.attempts)-1]
-	}
-	t.co.send(request, heard, t.deadline-t.c.now, func(response *seampb.Response, err error) {
-		if reply := response.GetTxn(); reply.GetStatus() == seampb.TxnReply_REPLAY {
-			if err := t.oracle.Recorded(reply.Outcome); err != nil {
-				t.c.Failf("%w", err)
-			}
-		} else if w.Txn.Kind == seampb.TxnCommand_COMMIT {
-			t.Decision = reply.GetOutcome()
+// committing notes the transactions of a Commit that is about to be sent.
+func (co *Coordinator) committing(step *seampb.SessionStep) (calls []*txnCall) {
+	b := &sentBatch{SessionStep: step}
+	for _, own := range co.logic.Committing() {
+		t := own.Caller.(*txnCall)
+		if t.ran, calls = own.Outcome().CloneVT(), append(calls, t); t.oracle != nil {
+			t.giveUpAttempts()
+			t.attempts = append(t.attempts, t.oracle.Committing())
+			b.attempts, b.outcomes = append(b.attempts, t.attempts[len(t.attempts)-1]), append(b.outcomes, t.ran)
 		}
-		then(response, err)
-	})
+	}
+	if len(calls) > 1 {
+		co.c.counts.note(batched)
+	}
+	co.c.txns.undecided = append(co.c.txns.undecided, b)
+	return calls
 }
 
-// giveUpAttempts is called when the coordinator acts as if none so far can commit.
+// giveUpAttempts is called when the coordinator acts as if none so far can commit. One that only reads may run again though it has.
 func (t *txnCall) giveUpAttempts() {
 	for _, a := range t.attempts {
 		if err := a.Aborted(); err != nil {
@@ -227,120 +346,81 @@ func (t *txnCall) giveUpAttempts() {
 	}
 }
 
-func (t *txnCall) Expired() error {
-	if t.c.now >= t.deadline {
-		return errOver
-	}
-	return nil
-}
+// HangUp has the caller of a transaction stop waiting, with no warning.
+func (call *Call) HangUp() { call.hungUp = true }
 
-func (t *txnCall) Done(result *seampb.TxnResult, err error) {
-	c, response := t.c, &seampb.Response{Timestamp: result.GetTimestamp()}
+func (t *txnCall) Gone() bool { return t.hungUp }
+
+func (t *txnCall) Done(own *coordinator.Transaction) {
+	c, response := t.c, own.Response()
 	if !t.co.alive() {
 		return
 	} else if t.Response != nil {
 		c.Failf("%v was answered twice", t.oracle)
 	}
-	var wrong error
-	switch {
-	case err == nil:
+	switch result := response.Result; {
+	case t.oracle == nil:
+	case result != nil:
 		c.counts.note(map[bool]string{false: transacted, true: "transactions replayed"}[result.Replayed])
-		wrong = t.oracle.Answered(result, slices.ContainsFunc(t.attempts, (*oracle.Attempt).Committed))
-	case errors.Is(err, txn.ErrUnknownOutcome):
-		response.Error = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: err.Error()}
-	default:
-		response.Error = &seampb.Error{Message: err.Error()}
+		if err := t.oracle.Answered(result, t.attempts); err != nil {
+			c.Failf("%w", err)
+		}
+	case response.Error.Code != seampb.Error_UNKNOWN_OUTCOME:
 		t.giveUpAttempts()
 	}
-	if wrong != nil {
-		c.Failf("%w", wrong)
-	}
-	t.Result = result
-	t.finish(response)
+	t.Result, response.Result = response.Result, nil
+	t.Response = response // its caller may submit another, which must wait until the logic has returned
+	c.After(0, func() { t.finish(response) })
 }
 
-// observeStep learns an attempt's fate from a store's answer. A rehearsal knows of no attempts.
-func (c *Cluster) observeStep(w *seampb.Write, reply *seampb.TxnReply, node string) error {
-	a, kind := c.txns.attempts[w.Nonce], w.Txn.Kind
-	switch {
-	case a == nil || kind != seampb.TxnCommand_COMMIT && kind != seampb.TxnCommand_INQUIRE:
-		return nil
-	case reply.Status == seampb.TxnReply_DONE:
-		return a.Decided(reply.Outcome, node)
-	case a.Committed() && (kind == seampb.TxnCommand_INQUIRE || reply.Status == seampb.TxnReply_REBOOTED): // it was closed
-		return nil
-	case reply.Status == seampb.TxnReply_BAD_BIRTH: // that speaks only of this copy, which may be an abandoned one
+// observeStep learns a batch's fate from its home's answer. One that has committed is kept there until its parts have been passed on.
+func (c *Cluster) observeStep(step *seampb.SessionStep, reply *seampb.StepReply, node string) error {
+	if step.Kind != seampb.SessionStep_COMMIT || reply.Status == seampb.StepReply_REBOOTED {
 		return nil
 	}
-	return a.Aborted()
+	return c.decide(step.Session, node, func(b *sentBatch) (known, committed bool) {
+		return b.Batch == step.Batch, reply.Status == seampb.StepReply_DONE
+	})
 }
 
-// observeResolve learns it from whoever sends a Resolve. No decision is closed without one.
-func (c *Cluster) observeResolve(w *seampb.Write) {
-	var err error
-	switch a := c.txns.attempts[w.Nonce]; {
-	case a == nil:
-	case w.Txn.Outcome != nil:
-		err = a.Decided(w.Txn.Outcome, "a Resolve")
-	case !a.Committed(): // a copy of a Prepare may leave a hold after the decision is closed
-		err = a.Aborted()
-	}
+// observeUnlocks learns it from whoever releases one of its locks.
+func (c *Cluster) observeUnlocks(step *seampb.SessionStep) {
+	err := c.decide(step.Session, "an Unlock", func(b *sentBatch) (known, committed bool) {
+		for sent := range steps.Parts(step.Parts) {
+			for kept := range steps.Parts(b.Parts) {
+				if sent.Grant == kept.Grant && sent.Meets(kept.Extent) {
+					return true, sent.Through != 0
+				}
+			}
+		}
+		return false, false
+	})
 	if err != nil {
 		c.Failf("%w", err)
 	}
 }
 
-// Keeping is what a StepRule keeps back.
-type Keeping int
-
-const (
-	// KeepStep delays the step, and KeepAnswer what its sender hears.
-	KeepStep Keeping = iota
-	KeepAnswer
-	// KeepFirstCopy has the sender go on as if the step's first copy had been lost. What it sends then is "X retry".
-	KeepFirstCopy
-)
-
-// A StepRule holds steps of transactions, by a text such as "X resolve b": who sends which, to what key.
-// A store's are sent in its node's name.
-type StepRule struct {
-	c       *Cluster
-	keeping Keeping
-	match   func(string) bool
-	held    []func()
+// decide tells the oracle of the batches that have committed. Of those that have not it hears nothing, so none of their writes may ever show.
+func (c *Cluster) decide(s *seampb.Session, from string, fate func(*sentBatch) (known, committed bool)) (err error) {
+	c.txns.undecided = slices.DeleteFunc(c.txns.undecided, func(b *sentBatch) bool {
+		if b.Session.Nonce != s.Nonce {
+			return false
+		}
+		known, committed := fate(b)
+		for i := 0; known && committed && i < len(b.attempts); i++ {
+			err = cmp.Or(err, b.attempts[i].Decided(b.outcomes[i], from))
+		}
+		return known
+	})
+	return err
 }
 
-// HoldSteps lasts until it is released.
-func (c *Cluster) HoldSteps(keeping Keeping, match func(text string) bool) *StepRule {
-	c.txns.rules = append(c.txns.rules, &StepRule{c: c, keeping: keeping, match: match})
-	return c.txns.rules[len(c.txns.rules)-1]
-}
-
-// Held returns how many it has.
-func (r *StepRule) Held() int { return len(r.held) }
-
-// Release lets them all go on.
-func (r *StepRule) Release() {
-	r.c.txns.rules = slices.DeleteFunc(r.c.txns.rules, func(o *StepRule) bool { return o == r })
-	for _, resume := range r.held {
-		r.c.After(0, resume)
-	}
-	r.held = nil
-}
-
-func (c *Cluster) stepRule(keeping Keeping, text string) *StepRule {
-	for _, r := range c.txns.rules {
-		if r.keeping == keeping && r.match(text) {
-			return r
+// doubtBatches is for the history of a copy of the cluster, or of its salvage, where any undecided batch may turn out to have committed.
+func (c *Cluster) doubtBatches(h *oracle.History) *oracle.History {
+	for _, b := range c.txns.undecided {
+		for i, a := range b.attempts {
+			a.Doubt(h, b.outcomes[i])
 		}
 	}
-	return nil
-}
-
-func (c *Cluster) keepStep(keeping Keeping, text string, resume func()) {
-	if r := c.stepRule(keeping, text); r != nil {
-		r.held = append(r.held, resume)
-	} else {
-		resume()
-	}
+	return h
 }

@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 func TestTransactions(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, slices.Collect(Seeds(FirstTxnSeed, 12)), false)
-	for name, n := range map[string]int{transacted: total.Stores[transacted], recovered: total.Stores[recovered], "deaths": total.Faults["caller dies"]} {
+	for name, n := range map[string]int{transacted: total.Stores[transacted], batched: total.Stores[batched], recovered: total.Stores[recovered], "deaths": total.Faults["caller dies"]} {
 		if n == 0 {
 			t.Errorf("there were no %s", name)
 		}
@@ -48,75 +47,22 @@ func startRivals(c *Cluster) {
 	}
 }
 
-// The queue for two hot keys is longer than a call may last, so only a transaction that keeps its age can reach its head.
-func TestRepeatThroughAnotherClientKeepsItsAge(t *testing.T) {
+// Forty sessions keep asking for two hot keys, which is the worst that a cluster's clients could do by disagreeing on the coordinator.
+// The queue is longer than a call may last, so its repeats must keep their session's place.
+func TestTransactionGetsPastRivalSessions(t *testing.T) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
 	startRivals(c)
 	c.RunFor(5 * time.Second)
-	for calls := 1; calls <= 8; calls++ {
-		call := c.NewCoordinator(fmt.Sprint("caller", calls)).Transact(putBoth("a1"), time.Second/2, nil)
-		if !c.RunUntil(time.Minute, func() bool { return call.Response != nil }) {
-			t.Fatal("a call did not end: ", c.Err())
-		}
-		if call.Response.Error == nil {
-			if calls == 1 {
-				t.Error("no repeat was needed")
-			}
-			return
-		}
-	}
-	t.Error("eight calls went unanswered")
-}
-
-// After an outage, the callers that leave the head of a queue are very old, so those behind them give up a minute.
-// A repeat that took that over would be behind every newcomer for so long, though the cluster is sound again.
-func TestRepeatOfATransactionThatStoodAsideIsNotBehindNewcomers(t *testing.T) {
-	t.Parallel()
-	c := startStill("a", "m")
-	defer c.Close()
-	c.Pace.Link = Delay{Usual: 3 * time.Millisecond}
-	born := c.Clock()
-	send := func(kind seampb.TxnCommand_Kind, nonce uint64) {
-		w := &seampb.Write{Key: []byte("m"), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: kind}}
-		if kind == seampb.TxnCommand_PREPARE {
-			w.Txn.Legs = []*seampb.Leg{{Key: w.Key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
-			w.Txn.Home, w.Txn.Since, w.Txn.Patience = []byte("a"), born-int64(time.Minute)+int64(nonce), int64(2*time.Second)
-			w.Txn.StoodAside = true // so it keeps its place
-		}
-		c.Do(&seampb.Request{Write: w}, time.Minute, nil)
-		c.RunFor(50 * time.Millisecond)
-	}
-	const deserters = 6
-	for nonce := range uint64(deserters) {
-		send(seampb.TxnCommand_PREPARE, 1+nonce)
-	}
 	caller := c.NewCoordinator("caller")
-	call := func(limit time.Duration) *Call {
-		named := putBoth("a1")
-		call := caller.newTxnCall(named, limit, nil)
-		caller.logic.Run(named, punctual{call})
-		return call.Call
-	}
-	first := call(time.Second)
-	c.RunFor(50 * time.Millisecond)
-	for nonce := range uint64(deserters - 1) { // the last keeps the key until the call is over
-		send(seampb.TxnCommand_RESOLVE, 1+nonce)
-	}
-	if first.Wait().Error == nil {
-		t.Fatal("no repeat was needed")
-	}
-	c.RunFor(3 * time.Second)
-	startRivals(c)
-	c.RunFor(time.Second)
-	for range 30 {
-		if call(time.Second).Wait().Error == nil {
+	for range 8 {
+		if caller.Transact(putBoth("a1"), time.Second/2, nil).Wait().Error == nil {
 			return
 		}
 	}
-	t.Error("thirty repeats went unanswered: ", c.Err())
+	t.Error("eight calls went unanswered: ", c.Err())
 }
 
 // In repeatWithin, a commit crosses four links, which each take up to half more than usual, and waits for a quick disk.
@@ -130,14 +76,13 @@ func repeatWithin(t *testing.T, named *seampb.Txn, limit time.Duration) (unanswe
 	c.Pace.Link = Delay{Usual: repeatLink}
 	caller := c.NewCoordinator("caller")
 	answered := func(what *seampb.Txn, limit time.Duration) bool {
-		call := caller.newTxnCall(what, limit, nil)
-		caller.logic.Run(what, punctual{call})
+		call := caller.Transact(what, limit, nil)
 		if c.RunFor(limit + time.Second); call.Response == nil || c.Err() != nil {
 			t.Fatal("a call did not end: ", c.Err())
 		}
 		return call.Response.Error == nil
 	}
-	if !answered(putBoth(""), 5*time.Second) || !answered(named, limit) { // the one finds the leaders for the other
+	if !answered(putBoth(""), 5*time.Second) || !answered(named, 4*longestCommit) { // the one finds the leaders for the other
 		t.Fatal("a first call went unanswered")
 	}
 	for unanswered < 20 && !answered(named, limit) {
@@ -146,17 +91,20 @@ func repeatWithin(t *testing.T, named *seampb.Txn, limit time.Duration) (unanswe
 	return unanswered
 }
 
-// The request ID is in the home's range, so the repeat prepares and commits before it finds the outcome, and then asks twice.
-func TestRepeatIsAnsweredInTheTimeOfFourCommits(t *testing.T) {
+// A first call takes three commits in a row. A repeat takes one, so a deadline that sufficed for the first does for it.
+func TestRepeatIsAnsweredInTheTimeOfOneCommit(t *testing.T) {
 	t.Parallel()
-	if n := repeatWithin(t, putBoth("a1"), 4*longestCommit); n > 0 {
-		t.Errorf("%d repeats went unanswered", n)
+	inOneRange := putBoth("a1")
+	inOneRange.Then = inOneRange.Then[:1]
+	for _, named := range []*seampb.Txn{inOneRange, putBoth("a1")} {
+		if n := repeatWithin(t, named, longestCommit); n > 0 {
+			t.Errorf("%d repeats went unanswered", n)
+		}
 	}
 }
 
-// Callers share an age if they read a coarse clock, or are told when to be born. Unless the range gives a key to the
-// one that it would not have recovered for the others' sake, they bar each other's attempts.
-func TestTransactionsOfOneAgeDoNotBarEachOther(t *testing.T) {
+// Sessions that begin at one moment must not refuse each other for ever.
+func TestSessionsThatBeginTogetherAllCommit(t *testing.T) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
@@ -178,58 +126,39 @@ func TestTransactionsOfOneAgeDoNotBarEachOther(t *testing.T) {
 func TestSomeTransactionsEndInTimeThoughTheQueueOutlastsTheirCallers(t *testing.T) {
 	t.Parallel()
 	overfillQueue(t, func(caller *Coordinator, limit time.Duration, then func(*seampb.Response)) {
-		both := putBoth("")
-		caller.logic.Run(both, punctual{caller.newTxnCall(both, limit, then)})
+		caller.Transact(putBoth(""), limit, then)
 	})
 }
 
 func TestSomeTransactionsEndInTimeThoughTheirCallersLeaveWithoutWarning(t *testing.T) {
 	t.Parallel()
 	overfillQueue(t, func(caller *Coordinator, limit time.Duration, then func(*seampb.Response)) {
-		caller.c.After(limit, caller.Kill)
-		caller.Transact(putBoth(""), time.Minute, then)
+		caller.c.After(limit, caller.Transact(putBoth(""), time.Minute, then).HangUp)
 	})
 }
 
-// A punctual caller ends its steps at its deadline, as the Go client does then or when it is cancelled.
-// The simulator's others let an attempt that has begun go on.
-type punctual struct{ *txnCall }
-
-func (p punctual) Send(w *seampb.Write, then func(*seampb.Response, error)) {
-	over, late := false, p.Expired()
-	end := func(response *seampb.Response, err error) {
-		if !over {
-			over = true
-			then(response, err)
-		}
-	}
-	if late == nil {
-		if late = errOver; w.Txn.Kind != seampb.TxnCommand_PREPARE {
-			late = txn.ErrUnknownOutcome
-		}
-		p.txnCall.Send(w, end)
-	}
-	p.co.After(max(0, p.deadline-p.c.now), func() { end(nil, late) })
+func threeCoordinators(c *Cluster) []*Coordinator {
+	return []*Coordinator{c.NewCoordinator("X"), c.NewCoordinator("Y"), c.NewCoordinator("Z")}
 }
 
-// overfillQueue asks for two keys twice as often as they can be had, so the oldest caller that waits is always about to leave.
+// overfillQueue asks for two keys twice as often as they could be had one call at a time, and of three nodes that each coordinate.
 // A few of the early ones have all the time that they need, and must get through while that lasts.
 func overfillQueue(t *testing.T, call func(caller *Coordinator, limit time.Duration, then func(*seampb.Response))) {
 	c := startStill("a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
 	const callers, limit = 300, 3 * time.Second
-	inTime := 0
+	inTime, rivals := 0, threeCoordinators(c)
 	var patient []*Call
 	for i := range callers {
 		began := c.Now()
-		call(c.NewCoordinator(fmt.Sprint("caller", i)), limit, func(r *seampb.Response) {
+		call(rivals[i%len(rivals)], limit, func(r *seampb.Response) {
 			if r.Error == nil && c.Now() <= began+limit && i >= callers/2 {
 				inTime++
 			}
 		})
 		if i%30 == 0 && i < callers/2 {
-			patient = append(patient, c.NewCoordinator(fmt.Sprint("patient", i)).Transact(putBoth(""), time.Minute, nil))
+			patient = append(patient, rivals[i/30%len(rivals)].Transact(putBoth(""), time.Minute, nil))
 		}
 		c.RunFor(100 * time.Millisecond)
 	}
@@ -264,14 +193,15 @@ func TestQueueThatItsCallersOutlastFailsFewWhateverTheSeed(t *testing.T) {
 	}
 }
 
-// queueInTurn has ten callers write the same two keys, again and again.
+// queueInTurn has ten callers write the same two keys, again and again, through three nodes that each coordinate.
 func queueInTurn(t *testing.T, seed uint64) (inTime, late int) {
 	c := startStillFrom(seed, "a", "m")
 	defer c.Close()
 	c.Pace.Link = Delay{Usual: 20 * time.Millisecond}
 	const callers, limit = 10, 3 * time.Second
+	rivals := threeCoordinators(c)
 	for i := range callers {
-		caller := c.NewCoordinator(fmt.Sprint("caller", i))
+		caller := rivals[i%len(rivals)]
 		var call func()
 		call = func() {
 			began := c.Now()
@@ -293,28 +223,21 @@ func queueInTurn(t *testing.T, seed uint64) (inTime, late int) {
 	return inTime, late
 }
 
-// A caller that cancels aborts its attempt. If its Prepare took the key afterwards, the others would wait out its patience.
-func TestWaitingPrepareOfAnAbortedAttemptTakesNoHold(t *testing.T) {
+// A caller leaves while its Lock is busy. If its session took the key afterwards and kept it, the others would wait for a leader to end that.
+func TestTransactionThatExpiresLeavesNoLock(t *testing.T) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
-	born := c.Clock()
-	send := func(kind seampb.TxnCommand_Kind, nonce uint64) *Call {
-		w := &seampb.Write{Key: []byte("m"), Nonce: nonce, Born: born, Mutation: &seampb.Mutation{}, Txn: &seampb.TxnCommand{Kind: kind}}
-		if kind == seampb.TxnCommand_PREPARE {
-			w.Txn.Legs = []*seampb.Leg{{Key: w.Key, Writes: []*seampb.LegWrite{{Kind: seampb.Step_PUT}}}}
-			w.Txn.Home, w.Txn.Since, w.Txn.Patience = []byte("a"), born+int64(nonce), int64(time.Second)
-		}
-		call := c.Do(&seampb.Request{Write: w}, time.Minute, nil)
-		c.RunFor(20 * time.Millisecond)
-		return call
+	commits := c.HoldSteps(KeepStep, func(text string) bool { return text == "holder commit a" })
+	holder := c.NewCoordinator("holder").Transact(putBoth(""), time.Minute, nil)
+	c.RunFor(20 * time.Millisecond)
+	left := c.NewCoordinator("leaver").Transact(putBoth(""), 50*time.Millisecond, nil)
+	c.RunFor(100 * time.Millisecond)
+	commits.Release()
+	if holder.Wait().Error != nil || left.Wait().Error.GetCode() != seampb.Error_UNAVAILABLE || left.Response.Error == nil {
+		t.Fatalf("the holder got %v, and the leaver %v", holder.Response, left.Response)
 	}
-	const holder, aborted, next = 1, 2, 3
-	send(seampb.TxnCommand_PREPARE, holder).Wait()
-	left, stayed := send(seampb.TxnCommand_PREPARE, aborted), send(seampb.TxnCommand_PREPARE, next)
-	send(seampb.TxnCommand_RESOLVE, aborted).Wait()
-	send(seampb.TxnCommand_RESOLVE, holder).Wait()
-	if left.Wait().Txn.GetOutcome() != nil || stayed.Wait().Txn.GetOutcome() == nil {
-		t.Errorf("the aborted attempt got %v, and the next %v", left.Response, stayed.Response)
+	if next := c.NewCoordinator("next").Transact(putBoth(""), 50*time.Millisecond, nil); next.Wait().Error != nil {
+		t.Errorf("the next got %v", next.Response)
 	}
 }

@@ -15,15 +15,15 @@ const FirstTxnSeed = 8_000_000_000
 func transacts(seed uint64) bool { return seed/1e9 == FirstTxnSeed/1e9 }
 
 // maxTransacting bounds the transactions under way, as maxWriting does the writes.
-const maxTransacting = 6
+const maxTransacting = 12
 
 // transfers is the part of a workload that makes transactions, on the same keys as the rest.
 type transfers struct {
 	*workload
-	// steady is a caller that outlives many transactions, and so learns which keys are hot.
+	// steady is a coordinator with no store, which outlives any of them.
 	steady *Coordinator
 	open   int
-	// mortality is the share of the transactions whose callers die or pause.
+	// mortality is the share of the transactions whose coordinators die or pause.
 	mortality float64
 	// sent are those with request IDs, to be sent again.
 	sent []*seampb.Txn
@@ -31,11 +31,18 @@ type transfers struct {
 
 func (w *workload) startTransfers() {
 	t := &transfers{workload: w, steady: w.c.NewCoordinator("steady"), mortality: pick(w.c, 0.02, 0.1, 0.3)}
-	t.steady.busy = w.c.config.Seed/4%2 == 1
-	w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.transact)
+	w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.burst)
 }
 
-func (w *transfers) transact() {
+// burst sends one coordinator a few transactions at once, or just one.
+func (w *transfers) burst() {
+	co := w.coordinator()
+	for range pick(w.c, 1, 1, 2, 5) {
+		w.transact(co)
+	}
+}
+
+func (w *transfers) transact(co *Coordinator) {
 	c := w.c
 	if w.open >= maxTransacting {
 		return
@@ -54,19 +61,23 @@ func (w *transfers) transact() {
 		return
 	}
 	w.open++
-	w.caller().Transact(txn, w.drawTimeout()+time.Second, func(response *seampb.Response) {
+	co.Transact(txn, w.drawTimeout()+time.Second, func(response *seampb.Response) {
 		w.open--
 		w.remember(response)
 	})
 }
 
-// caller returns a process that may die, or pause, at any step.
-func (w *transfers) caller() *Coordinator {
+// coordinator mostly returns the first node's, as clients would. Otherwise it is a rival, which may die, or pause, at any step.
+func (w *transfers) coordinator() *Coordinator {
 	c := w.c
-	if !c.chance(w.mortality) {
-		return w.steady
+	if running := c.running(); !c.chance(w.mortality) {
+		if len(running) == 0 || c.chance(0.2) {
+			return w.steady
+		}
+		return pick(c, running[0], running[0], running[0], pick(c, running...)).Coordinator()
 	}
 	co := c.NewCoordinator("mortal")
+	co.Home = w.keyAt(w.position())
 	co.events, co.fate = 1+c.rnd.IntN(14), func() {
 		if c.chance(0.6) {
 			c.counts.fault("caller dies")
@@ -80,16 +91,13 @@ func (w *transfers) caller() *Coordinator {
 	return co
 }
 
-// transfer moves an amount among a few accounts, mostly by adds that can be reserved.
+// transfer moves an amount among a few accounts, mostly by adds that can share a version. One may be in several legs.
 func (w *transfers) transfer() *seampb.Txn {
 	c, txn := w.c, new(seampb.Txn)
 	for sum, legs := int64(0), 2+c.rnd.IntN(2); len(txn.Then) < legs; {
-		s := &seampb.Step{Kind: seampb.Step_ADD, Key: w.keyAt(w.position()), Delta: -sum, WantValue: c.chance(0.1)}
+		s := &seampb.Step{Kind: seampb.Step_ADD, Key: w.keyAt(w.position()), Delta: -sum, WantValue: c.chance(0.1), MustExist: c.chance(0.1)}
 		if len(txn.Then) < legs-1 {
 			s.Delta = c.rnd.Int64N(80) - 50
-		}
-		if w.clashes(txn.Then, s) {
-			continue
 		}
 		if c.chance(0.6) {
 			s.Floor = new(w.floorFor(s.Key))
@@ -158,7 +166,7 @@ func (w *transfers) clashes(steps []*seampb.Step, s *seampb.Step) bool {
 		return keys.Span{Start: s.Key, End: s.End}
 	}
 	return slices.ContainsFunc(steps, func(o *seampb.Step) bool {
-		deletes := s.Kind == seampb.Step_DELETE && o.Kind == seampb.Step_DELETE
-		return s.Kind != seampb.Step_READ && o.Kind != seampb.Step_READ && !deletes && spanOf(s).Overlaps(spanOf(o))
+		alike := s.Kind == o.Kind && (s.Kind == seampb.Step_DELETE || s.Kind == seampb.Step_ADD)
+		return s.Kind != seampb.Step_READ && o.Kind != seampb.Step_READ && !alike && spanOf(s).Overlaps(spanOf(o))
 	})
 }

@@ -73,8 +73,8 @@ type Owner interface {
 // Shared is what all the queues of a store have in common.
 type Shared struct {
 	Recoverer Recoverer
-	// holdBytes is what the holds and decisions of all the replicas take.
-	holdBytes atomic.Int64
+	// lockBytes is what the locks and batches of all the replicas take.
+	lockBytes atomic.Int64
 }
 
 // Config is what a Queue works with.

@@ -17,7 +17,7 @@ func (q *Queue) handleCurrentRead(c Call) {
 	}
 	now := c.arrival(q.env.Peers.Now())
 	if _, ok := q.closedFor(q.gate.View(), c.Request.Read, c.index, now); ok {
-		q.passHolds(c, now)
+		q.passLocks(c, now)
 		return
 	}
 	if oldest := q.earliestFor(c.Request.Read, now); q.machine.Data.Closed < oldest {
@@ -35,7 +35,7 @@ func (q *Queue) handleFollowerRead(c Call) {
 		return
 	}
 	if _, ready := q.closedFor(q.gate.View(), read, 0, now); ready {
-		q.passHolds(c, now)
+		q.passLocks(c, now)
 		return
 	}
 	need := read.Timestamp
@@ -80,7 +80,6 @@ func (q *Queue) AdvanceTo(to int64) {
 	if q.gate.State() != lifecycle.Live {
 		return
 	}
-	q.hurry() // a follower may be waiting for a Resolve
 	if limit := max(q.env.Peers.Limit(), q.machine.Data.Closed+1); to > limit {
 		q.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
 		return

@@ -32,13 +32,11 @@ type Call struct {
 	arrived int64
 	// sealDue is set once a seal may be put off no longer.
 	sealDue bool
-	// rationed is set once a step has been taken from its caller's ration of holds.
-	rationed bool
-	// counted is set once it is part of its caller's work on holds.
-	counted bool
+	// rides is set while a write is admitted for the entry that unlocks its key.
+	rides bool
 	// blameless is set once it has had a wait that callers can bring about in a sound range.
 	blameless bool
-	// waiting is set once it has had to wait for a transaction.
+	// waiting is set once it has had to wait for a lock.
 	waiting *waiting
 }
 

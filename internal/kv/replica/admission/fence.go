@@ -21,7 +21,7 @@ const (
 
 	// That rest is only asked for. Writers are owed as long as they waited, which is enforced once it comes to maxOwed.
 	maxOwed = maxHold / 2
-	// Beyond longWait, transactions across ranges lose their holds. After such a wait there is no other for longFactor
+	// Beyond longWait, transactions insist on their locks. After such a wait there is no other for longFactor
 	// times the excess. Fences are still taken meanwhile, or one scan that a fault had stalled would stop all that
 	// follow; but the first to reach longWait bars them for the rest of that time.
 	longWait, longFactor = 250 * time.Millisecond, 4
@@ -86,6 +86,8 @@ type fences struct {
 	list []fence
 	// blockedAt is when they began to keep a write waiting, or 0.
 	blockedAt time.Duration
+	// onlyLocks is set while they have kept out nothing else since then.
+	onlyLocks bool
 	// slowHold is how long they may need on the range's disks, if those are too slow for maxHold, and otherwise 0.
 	slowHold time.Duration
 	// sealParked is set if a seal may be waiting to go into the log before the next write.
@@ -181,7 +183,9 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 		return until
 	}
 	waited := now - f.blockedAt
-	f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
+	if !f.onlyLocks { // any fence costs transactions a batch, so at that price each scan would wait for maxRest
+		f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
+	}
 	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
 	barredUntil, briefUntil := f.barredUntil, f.briefUntil
 	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, f.longest()); f.evenAt-now >= maxOwed {

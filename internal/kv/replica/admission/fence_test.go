@@ -159,3 +159,7 @@ func TestScanIsUnlimitedOnlyForACallerThatMayWriteEveryKey(t *testing.T) {
 		}
 	}
 }
+
+type nobody struct{}
+
+func (nobody) Respond(*seampb.Response) {}

@@ -27,8 +27,8 @@ func (q *Queue) handleRangeOp(c Call) {
 			return
 		}
 		q.park(c, "it is in the middle of a change")
-	case seampb.RangeOp_HOLDS:
-		q.listHolds(c, op)
+	case seampb.RangeOp_LOCKS:
+		q.listLocks(c, op)
 	case seampb.RangeOp_MERGE:
 		q.requestMerge(c, op)
 	case seampb.RangeOp_KEEP:

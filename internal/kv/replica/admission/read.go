@@ -129,13 +129,13 @@ func (r *Reader) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.
 // timestampFor returns the moment at which the view can answer a read, if any.
 func (r *Reader) timestampFor(v *lifecycle.View, c *Call, committed uint64, now int64) (int64, bool) {
 	at, ok := r.closedFor(v, c.Request.Read, committed, now)
-	if ok && v.Holds != nil {
-		return avoidHolds(v, c, at, now)
+	if ok && v.Locks != nil {
+		return avoidLocks(v, c, at, now)
 	}
 	return at, ok
 }
 
-// closedFor is timestampFor if no key is held. The data is then exact at every timestamp from
+// closedFor is timestampFor if no key is locked. The data is then exact at every timestamp from
 // the GC threshold up to the closed timestamp (R1).
 func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint64, now int64) (int64, bool) {
 	if !v.State.HasData() || !v.Trusted || !v.Span.Contains(read.Key) {

@@ -39,25 +39,22 @@ type Queue struct {
 	pace     commitPace
 	// appliedAt is when the log last got on.
 	appliedAt time.Duration
-	// lazyUntil is when the writes must be proposed, if they are all steps that may wait for an entry to ride in.
-	lazyUntil time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.
 	// The log has shown the retries to have changed nothing.
 	answers []*Proposal
 	retries []Call
 	// parked calls wait for something to change, or for their timeout.
 	parked []Call
-	work   holdWork
 
 	// At advanceAskedAt, a follower asked its leader to raise the closed timestamp to advanceAsked.
 	advanceAsked   int64
 	advanceAskedAt time.Duration
-	// listingAllowedAt is when the range's holds may next be listed.
+	// listingAllowedAt is when the range's locks may next be listed.
 	listingAllowedAt time.Duration
 
 	shared *Shared
-	// countedHolds is its part of Shared.holdBytes.
-	countedHolds int64
+	// countedLocks is its part of Shared.lockBytes.
+	countedLocks int64
 }
 
 // Awaited reports whether any caller waits for entries to be applied.
@@ -150,6 +147,7 @@ func (q *Queue) refuse(c Call, code seampb.Error_Code, why string) {
 // park holds a call until something changes, or refuses it once it has waited enough.
 func (q *Queue) park(c Call, why string) {
 	limit := parkTimeout
+	c.rides = false
 	if read := c.Request.Read; read != nil && read.Mode != seampb.Read_CURRENT && !q.raft.Serving() {
 		limit = followerTimeout
 	} else if q.raft.CutOff() {
@@ -180,11 +178,11 @@ func (q *Queue) parkBlameless(c Call, why string) {
 }
 
 // fails reports whether a sound range would have served a call by now, whatever its callers did. A caller may
-// hold keys for as long as it likes, so a wait for those counts only while a recovery goes unanswered. Nor need a range
+// lock keys for as long as it likes, so a wait for those counts only while a recovery goes unanswered. Nor need a range
 // soon serve an operation on itself, a wide scan's step, which gives way to writers, or a read that may be of the future.
 func (q *Queue) fails(c Call) bool {
 	if c.waiting != nil && q.raft.Serving() {
-		return q.leading.contention.recoveryIsLate
+		return q.leading.sweeper.late
 	}
 	read := c.Request.Read
 	return !c.blameless && (c.Request.Write != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil)
@@ -194,9 +192,6 @@ func (q *Queue) fails(c Call) bool {
 func (q *Queue) Unpark() {
 	calls := q.parked
 	q.parked = nil
-	if l := q.leading; l != nil && len(calls) > 0 {
-		l.contention.claims = nil // each will say so again
-	}
 	for _, c := range calls {
 		q.Handle(c)
 	}
@@ -272,8 +267,9 @@ const whyDisputed = "its replicas hold different data, and nothing shows which i
 // leadership is what a replica has only while it leads, for one term.
 type leadership struct {
 	*controller.Controller
-	fences     fences
-	contention contention
+	fences  fences
+	sweeper sweeper
+	rivals  []rival
 	// The newest entry of writes is at newestIndex, and would raise the closed
 	// timestamp to newestProposed.
 	newestIndex    uint64

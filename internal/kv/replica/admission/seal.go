@@ -6,7 +6,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
@@ -67,29 +66,17 @@ func (q *Queue) handleFence(c Call) {
 	first := f.put(fix.Fence, c.unlimited(), c.since, hold, q.host.Now())
 	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
 	changing := q.raft.HasLoggedChanges() || q.machine.State.Merge != nil || q.leading.Transferring()
-	writes := func(p *Proposal) bool { return len(p.writes.Writes) > 0 }
+	writes := func(p *Proposal) bool { return slices.ContainsFunc(p.writes.Writes, disturbs) }
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case q.machine.Data.Holds.Holds() != nil && !q.clock.Due(patientUntil):
-		for h := range q.machine.Data.Holds.Holds().All() {
-			if q.givesWay(h, c.Request.Read) { // its Commit may be behind another of the scan's fences
-				q.recoverHold(h)
-			}
-		}
-		q.park(c, "transactions hold its keys")
+	case q.machine.Data.Locks.Locked() && !q.clock.Due(patientUntil): // their batches finish, or are given up
+		q.park(c, "transactions have locked its keys")
 	case changing && !q.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:
 		c.Respond(q.bounded(c, &seampb.Response{}))
 	}
-}
-
-// givesWay reports whether a fence may have a hold recovered. A transaction that has already had to begin again
-// does so only for an older scan of its own keys (R33). A scan's age is its caller's word, and so has a bound.
-func (q *Queue) givesWay(h holds.Hold, scan *seampb.Read) bool {
-	began := max(scan.Fix.Began, q.env.Peers.Now()-int64(maxPatience))
-	return h.Since == h.Born || h.Since >= began && h.Leg.Meets(legOf(scan))
 }
 
 // handleSeal lets the writes go at once, since they enter the log behind the seal. If
@@ -98,6 +85,7 @@ func (q *Queue) givesWay(h holds.Hold, scan *seampb.Read) bool {
 func (q *Queue) handleSeal(c Call) {
 	read, f := c.Request.Read, &q.leading.fences
 	f.lift(read.Fix.Fence)
+	q.settleFences()
 	if len(q.writes) == 0 && !c.sealDue && !q.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
 		f.sealParked = true
 		q.park(c, "its seal was put off")
@@ -125,9 +113,9 @@ func (q *Queue) sealApplied(p *Proposal) {
 		q.retries = append(q.retries, c)
 		return
 	}
-	// A transaction that holds a key may have committed at any moment (R28).
+	// A transaction that has locked a key may have committed at any moment (R28).
 	read := c.Request.Read
-	p.responses[0].Changed = q.machine.Written(read) > read.Fix.Since || q.machine.Data.Holds.Holds().Doubt(legOf(read)) != 0
+	p.responses[0].Changed = q.machine.Written(read) > read.Fix.Since || q.machine.Data.Locks.Earliest(extentOf(read)) != nil
 	q.bounded(c, &p.responses[0])
 	q.answers = append(q.answers, p)
 }
@@ -158,11 +146,21 @@ func (q *Queue) FlushSeals() {
 func (q *Queue) fencedOff() bool {
 	f := &q.leading.fences
 	q.FlushSeals()
+	f.onlyLocks = (f.onlyLocks || !f.blocking()) && !slices.ContainsFunc(q.writes, func(c Call) bool { return c.Request.Write.Step == nil })
 	until := f.holdUntil(q.host.Now(), q.commits)
 	if until != 0 {
 		q.clock.WakeAt(until)
 	}
 	return until != 0
+}
+
+// settleFences ends the wait of the Locks that fences have refused, if those have lifted. No call is left to do that.
+func (q *Queue) settleFences() {
+	if f := &q.leading.fences; f.blocking() && !q.anyFenceable() {
+		if until := f.holdUntil(q.host.Now(), q.commits); until != 0 {
+			q.clock.WakeAt(until)
+		}
+	}
 }
 
 // bounded adds to a response the range's timestamp, and how far the range reaches.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -23,21 +24,19 @@ const (
 	syncsPerEntry   = 3
 	// entryBytes is the size at which an entry takes no more writes.
 	entryBytes = 256 << 10
-	// maxScans is how many steps that read a span may be in the log and not yet applied.
-	maxScans = 8
 )
 
 func (q *Queue) handleWrite(c Call) {
-	q.recallAge(&c)
-	w := c.Request.Write
-	q.ration(&c)
+	w, rides := c.Request.Write, c.rides
+	c.rides = false
 	switch now, sure := q.env.Peers.Time(); {
 	case !sure && !q.env.Peers.Vote():
 		q.awaitTime(c)
+	case w.Step != nil:
+		q.handleStep(c)
 	case w.Replay && w.Born > max(now+peers.Margin, q.machine.Data.Closed) && !q.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
-	case !q.admitWork(&c), w.Txn != nil && !q.admitStep(c):
 	case len(q.writes) >= maxWaiting, q.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case w.DeletesSpan() && tooManyTombstones(q.machine.Data.Tombstones, q.env.Settings().NodeMemory):
@@ -46,21 +45,32 @@ func (q *Queue) handleWrite(c Call) {
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
 	case q.leading.Transferring():
 		q.park(c, "leadership is being transferred")
-	case q.machine.Data.Holds.Holds() != nil && q.awaitHolds(c):
+	case q.machine.Data.RareUntil > now && q.spills(w):
+		q.refuse(c, seampb.Error_SPILL, eval.WhySpilled)
+	case q.machine.Data.Locks != nil && !rides && q.awaitLocks(c):
 	default:
-		q.writes, q.lazyUntil = append(q.writes, c), 0
+		q.writes = append(q.writes, c)
 		q.owner.Schedule()
 	}
 }
 
+// spills reports whether a write is known, from what is in memory, to be one that its key sends away.
+func (q *Queue) spills(w *seampb.Write) (spills bool) {
+	data, latest := &q.machine.Data, q.env.Peers.Latest()
+	return data.MaySpill(w, latest) && q.env.Engine.Probe(w.Key, func(b *mvcc.Batch) (err error) {
+		spills, err = eval.Spills(b, data, latest, w)
+		return err
+	}) == nil && spills
+}
+
 // ProposeWaiting is a leader's last chance to add entries to the round.
 func (q *Queue) ProposeWaiting() {
-	if len(q.writes) == 0 || q.lazyUntil != 0 && !q.clock.Due(q.lazyUntil) {
+	if len(q.writes) == 0 {
 		return
 	} else if q.anyFenceable() && q.fencedOff() {
-		q.proposeFinishing()
+		q.proposeSteps()
 	} else {
-		q.proposeWaitingWrites()
+		q.proposeWaitingWrites(false)
 	}
 }
 
@@ -68,11 +78,11 @@ func (q *Queue) ProposeWaiting() {
 func (q *Queue) FlushWrites() {
 	q.FlushSeals()
 	q.leading.fences = fences{}
-	q.proposeWaitingWrites()
+	q.proposeWaitingWrites(false)
 }
 
 // proposeWaitingWrites puts the round's writes in as few entries as will hold them.
-func (q *Queue) proposeWaitingWrites() {
+func (q *Queue) proposeWaitingWrites(fenced bool) {
 	calls, now := q.writes, q.env.Peers.Now()
 	q.writes = nil
 	defer func(taken []Call) { q.writes = reuse(taken, q.writes) }(calls)
@@ -81,26 +91,29 @@ func (q *Queue) proposeWaitingWrites() {
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 			return true
 		}
-		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, q.machine.Data.Closed) && c.Request.Write.Txn == nil
+		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, q.machine.Data.Closed) && c.Request.Write.Step == nil
 		if early {
 			q.refuse(c, seampb.Error_BAD_BIRTH, "the write's birth or date is ahead of the clock")
 		}
 		return early
 	})
-	if q.machine.Data.Holds != nil {
-		holdLast(calls)
-	}
-	for calls = q.rationScans(calls); len(calls) > 0; {
+	var against *refusals
+	for len(calls) > 0 {
 		p := newProposal(now)
 		writes, named := &p.writes, false
-		for size := 0; size < entryBytes && len(writes.Writes) < len(calls); {
-			w := q.toLog(calls[len(writes.Writes)].Request)
-			writes.Writes = append(writes.Writes, w)
-			// Other ranges get their turn between entries, and not within one.
-			if size += w.SizeVT(); eval.Scans(w) {
-				size = entryBytes
+		for i, size := 0, 0; i < len(calls); i++ {
+			w := calls[i].Request.Write
+			if size >= entryBytes && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders
+				break
 			}
-			named = named || len(w.RequestId) > 0 || w.Txn != nil
+			if len(w.Step.GetLocks()) > 0 {
+				if against == nil {
+					against = new(q.refusals(fenced))
+				}
+				w = against.onto(w)
+			}
+			writes.Writes, size = append(writes.Writes, w), size+w.SizeVT()
+			named = named || len(w.RequestId) > 0 || w.Step != nil
 		}
 		if named {
 			writes.Latest, writes.NamesFull = q.env.Peers.Latest(), controller.NamesFull(q.env.Settings(), &q.machine.Data)
@@ -117,30 +130,6 @@ func (q *Queue) proposeWaitingWrites() {
 		}
 		q.await(index, p, batch...)
 	}
-}
-
-// rationScans parks the steps that read a span, beyond a few, and returns the other calls. Each has an entry of its own,
-// which nothing cuts short, and may leave megabytes of what it read. The rest must be admitted again once that is known.
-func (q *Queue) rationScans(calls []Call) []Call {
-	scans := func(c Call) bool { return eval.Scans(c.Request.Write) }
-	if !slices.ContainsFunc(calls, scans) {
-		return calls
-	}
-	room := maxScans
-	for _, p := range q.proposed {
-		if slices.ContainsFunc(p.writes.Writes, eval.Scans) {
-			room--
-		}
-	}
-	return slices.DeleteFunc(calls, func(c Call) bool {
-		if !scans(c) {
-			return false
-		}
-		if room--; room < 0 {
-			q.parkBlameless(c, "too many transactions read spans")
-		}
-		return room < 0
-	})
 }
 
 func (q *Queue) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
@@ -215,8 +204,8 @@ func (q *Queue) takeFates(p *Proposal, result apply.Result) {
 	for i, fate := range result.Fates {
 		switch c := &calls[i]; fate {
 		case apply.Done:
-			if c.Request.Write.Txn != nil {
-				q.applied(c.Request, &p.responses[len(answered)])
+			if c.Request.Write.Step != nil {
+				q.stepApplied(c.Request.Write, &p.responses[len(answered)])
 			}
 			answered = append(answered, *c)
 		case apply.Overtaken:
@@ -224,7 +213,8 @@ func (q *Queue) takeFates(p *Proposal, result apply.Result) {
 		case apply.PutOff:
 			q.putOff(*c)
 		default:
-			q.blocked(*c, fate == apply.NeedsKeyAlone)
+			q.noteConflict(c)
+			q.retries = append(q.retries, *c)
 		}
 	}
 	clear(calls[len(answered):])
@@ -238,7 +228,6 @@ func (q *Queue) putOff(c Call) {
 	case q.host.Now() >= c.since+parkTimeout:
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes handle large values")
 	case c.TakesTurns(): // it needs another, or its like would be first in every entry
-		c.counted = false
 		q.host.Resubmit(c)
 	default:
 		q.retries = append(q.retries, c)
@@ -274,14 +263,15 @@ func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
 // RaiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
 // It must be given a range's entries in order, and each before any other store has it.
 func (q *Queue) RaiseHighWater(entry *wire.Writes) {
-	latest := max(q.machine.Data.Closed, entry.Proposed)
+	latest, ticks := max(q.machine.Data.Closed, entry.Proposed), len(entry.Writes)
 	for _, w := range entry.Writes {
-		if w.Txn == nil {
+		if w.Step == nil {
 			latest = max(latest, w.Born)
+		} else if w.Step.Unlocks() {
+			latest, ticks = max(latest, steps.Latest(w.Step.Parts)), ticks+1
 		}
-		latest = max(latest, w.Txn.LatestNamed())
 	}
-	if q.env.Peers.MayClose(latest); len(entry.Writes) > 0 {
-		q.env.Peers.MayWrite(len(entry.Writes))
+	if q.env.Peers.MayClose(latest); ticks > 0 {
+		q.env.Peers.MayWrite(ticks)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/legacy"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -24,7 +25,7 @@ type Entry struct {
 	// Writes is what Decode makes of Encoded.
 	Encoded []byte
 	Writes  *wire.Writes
-	// Now is the replica's monotonic clock, which only dates its holds.
+	// Now is the replica's monotonic clock, which only dates its locks.
 	Now time.Duration
 	// Responses is nil unless the writes are awaited. It is then filled in from its start, with one for
 	// each write that is Done. Items is memory for theirs.
@@ -50,10 +51,8 @@ const (
 	Overtaken
 	// PutOff writes came after their entry had reached MaxHandled.
 	PutOff
-	// Blocked writes met a hold (R27).
+	// Blocked writes met a lock (R27).
 	Blocked
-	// NeedsKeyAlone is Blocked for an awaited add that could not be reserved beside the others (R29).
-	NeedsKeyAlone
 )
 
 // Decode returns the writes in an entry, or nil. They last until it is next called
@@ -99,10 +98,17 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 	proposed := eval.Proposal{At: e.Writes.Proposed, Latest: e.Writes.Latest, Spills: e.Writes.Spills, NamesFull: e.Writes.NamesFull, Applied: e.Now}
 	result, handled, done := Result{Fates: s.fates[:0]}, m.Data.Handled, 0
 	for _, w := range e.Writes.Writes {
+		if w.Step.Unlocks() && m.span.Contains(w.Key) && m.State.Takes(w) {
+			if err := legacy.Unlock(b, &m.Data, proposed, w.Step); err != nil {
+				return Result{}, err
+			}
+		}
+	}
+	for _, w := range e.Writes.Writes {
 		fate := Overtaken
 		switch {
 		case !m.span.Contains(w.Key), !m.State.Takes(w):
-		case m.Data.Handled-handled > MaxHandled:
+		case m.Data.Handled-handled > MaxHandled && w.Step == nil:
 			fate = PutOff
 		default:
 			var response *seampb.Response
@@ -114,8 +120,6 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 				return Result{}, err
 			case !blocked:
 				fate, done = Done, done+1
-			case response != nil && !eval.Blocked(m.Data.Holds.Holds(), w, false):
-				fate = NeedsKeyAlone
 			default:
 				fate = Blocked
 			}

@@ -21,7 +21,7 @@ func (m *Machine) Convert(engine *mvcc.Engine, b *mvcc.Batch, commit func() erro
 	}
 	defer view.Close()
 	err = m.takeLegacy(legacy.Convert(b, commit, view, &m.Data, m.State, c))
-	m.Data.Holds.Arrived(now)
+	m.Data.Locks = m.Data.Locks.Arrived(now)
 	return err
 }
 
@@ -39,9 +39,7 @@ func (m *Machine) ConvertClone(b *mvcc.Batch, c *wire.Convert) error {
 }
 
 func (m *Machine) applyLegacy(b *mvcc.Batch, e *Entry) error {
-	err := m.takeLegacy(legacy.Apply(b, &m.Data, m.State, e.Encoded))
-	m.Data.Holds.Arrived(e.Now)
-	return err
+	return m.takeLegacy(legacy.Apply(b, &m.Data, m.State, e.Encoded))
 }
 
 func (m *Machine) takeLegacy(next rangestate.State, err error) error {

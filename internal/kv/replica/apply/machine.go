@@ -29,7 +29,7 @@ type Machine struct {
 	// These are how much of the state the engine has.
 	savedState  rangestate.State
 	spanDeletes spanDeleteRecords
-	holdRecords holdRecords
+	lockRecords lockRecords
 }
 
 // New returns the machine of a replica that is not initialized.
@@ -56,20 +56,17 @@ func (m *Machine) setState(s rangestate.State) { m.State, m.span = s, s.Range.Sp
 func (m *Machine) Clone() *Machine {
 	c := &Machine{rangeID: m.rangeID}
 	c.Install(m.State, m.Data)
-	if m.State.Legacy == nil { // or the table is only ever replaced, and has fields that Clip would drop
-		c.Data.Holds = m.Data.Holds.Clip(m.span)
-	}
 	return c
 }
 
 // Split takes the state that a split leaves, and returns the state and the data of the right half. No key moves.
 func (m *Machine) Split(left rangestate.State, leftBytes int64) (rangestate.State, eval.State, error) {
 	m.Data.SizeStale = m.SizeStale()
-	held, right := m.Data.Holds, left.RightHalf()
+	right := left.RightHalf()
 	data := m.Data.Divide(left.Range.Span(), right.Range.Span(), leftBytes)
-	right, err := legacy.Divide(right, &data, held)
+	right, err := legacy.Divide(right, &data)
 	if err == nil {
-		err = m.takeLegacy(legacy.Divide(left, &m.Data, held))
+		err = m.takeLegacy(legacy.Divide(left, &m.Data))
 	}
 	return right, data, err
 }
@@ -93,5 +90,5 @@ type Scratch struct {
 	decoder wire.WritesDecoder
 	fates   []Fate
 	record  []byte
-	holds   [512]byte
+	name    [32]byte
 }

@@ -18,7 +18,7 @@ const (
 	rangeStateRecord       = 'l'
 	progressRecord         = mvcc.Progress
 	spanDeleteRecord       = 't'
-	holdRecord             = mvcc.Fleeting
+	lockRecord             = mvcc.Fleeting
 	replicaTombstoneRecord = 'g'
 	sourcesRecord          = 'c'
 )
@@ -58,7 +58,7 @@ func (l *MetaList) SetProgress(t *mvcc.Track, record []byte, _ uint64) { l.SetMe
 func (m *Machine) SaveAll(w MetaWriter, s *Scratch, at rangestate.Position) {
 	m.saveRangeState(w)
 	m.spanDeletes.replace(w, m.rangeID, m.Data.Tombstones)
-	m.saveHolds(w, s, m.Data.Holds)
+	m.lockRecords.save(w, s, m.rangeID, m.Data.Locks)
 	m.saveProgress(w, s, at)
 }
 
@@ -70,9 +70,7 @@ func (m *Machine) Save(w MetaWriter, s *Scratch, at rangestate.Position) {
 	if m.Data.Tombstones.Len() != m.spanDeletes.saved.Len() {
 		m.spanDeletes.add(w, m.rangeID, m.Data.Tombstones)
 	}
-	if m.Data.Holds.Unsaved() || m.Data.Holds != m.holdRecords.saved {
-		m.saveHolds(w, s, m.Data.Holds)
-	}
+	m.lockRecords.save(w, s, m.rangeID, m.Data.Locks)
 	m.saveProgress(w, s, at)
 }
 
@@ -114,7 +112,7 @@ func (a Attachment) Data(p *wire.Progress) eval.State {
 		Closed: p.Closed, GCThreshold: p.GcThreshold, RequestThreshold: p.RequestThreshold, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
-		CallThreshold: p.CallThreshold, Doubt: p.Doubt, RareUntil: p.RareUntil, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Holds: a.holds,
+		CallThreshold: p.CallThreshold, Doubt: p.Doubt, RareUntil: p.RareUntil, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Locks: a.locks,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 	}
 }
@@ -150,10 +148,10 @@ func (m *Machine) Load(engine *mvcc.Engine, state rangestate.State, now time.Dur
 	var progress wire.Progress
 	err := errors.Join(
 		m.spanDeletes.load(engine, m.rangeID),
-		m.holdRecords.load(engine, m.rangeID, now),
+		m.lockRecords.load(engine, m.rangeID, now),
 		readRecord(engine, progressRecord, m.rangeID, progress.UnmarshalVT),
 	)
-	m.Install(state, Attachment{m.spanDeletes.saved, m.holdRecords.saved}.Data(&progress))
+	m.Install(state, Attachment{m.spanDeletes.saved, m.lockRecords.saved}.Data(&progress))
 	m.savedState = state
 	return rangestate.Position{Index: progress.Index, Term: progress.Term}, err
 }

@@ -1,7 +1,7 @@
 package apply
 
 import (
-	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -10,13 +10,13 @@ import (
 // Attachment is what a snapshot carries of a range besides the entries under its keys.
 type Attachment struct {
 	tombstones mvcc.Tombstones
-	holds      *holds.Table
+	locks      *locks.Table
 }
 
-// encode returns the holds, each after its length, then a zero, and then the tombstones. An
+// encode returns the locks, each after its length, then a zero, and then the tombstones. An
 // empty attachment has no bytes.
 func (a Attachment) encode() []byte {
-	data := a.holds.Encode(nil)
+	data := a.locks.Encode(nil)
 	if a.tombstones.Len() > 0 {
 		data = append(append(data, 0), a.tombstones.Encode()...)
 	}
@@ -25,7 +25,7 @@ func (a Attachment) encode() []byte {
 
 // DecodeAttachment takes a snapshot's, and does not keep data.
 func DecodeAttachment(data []byte) (a Attachment, err error) {
-	if a.holds, data, err = holds.Decode(data); err == nil && len(data) > 0 {
+	if a.locks, data, err = locks.Decode(data, 0); err == nil && len(data) > 0 {
 		a.tombstones, err = mvcc.DecodeTombstones(data[1:])
 	}
 	return a, err
@@ -36,18 +36,15 @@ func (a Attachment) Comparison(h *wire.SnapshotHeader) *mvcc.Comparison {
 	return mvcc.NewComparison(a.tombstones, h.Progress.GcThreshold)
 }
 
-// Complete returns the time up to which the replica has every write (R28).
+// Complete returns the resolved timestamp, up to which the replica has every write (R28).
 func (m *Machine) Complete() int64 {
 	if m.State.Loading() {
 		return 0
 	}
-	if unstored := m.Data.Holds.Holds().Unstored(); unstored != 0 {
-		return min(m.Data.Closed, unstored-1)
-	}
-	return m.Data.Closed
+	return m.Data.Locks.Resolved(m.Data.Closed)
 }
 
 // Describe puts the state, which is as of a position, in a snapshot's header.
 func (m *Machine) Describe(h *wire.SnapshotHeader, at rangestate.Position) {
-	h.RangeState, h.Progress, h.Attachment = m.State.RangeState, new(m.progress(at)), Attachment{m.Data.Tombstones, m.Data.Holds}.encode()
+	h.RangeState, h.Progress, h.Attachment = m.State.RangeState, new(m.progress(at)), Attachment{m.Data.Tombstones, m.Data.Locks}.encode()
 }

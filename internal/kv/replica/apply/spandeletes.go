@@ -29,7 +29,7 @@ func (t *spanDeleteRecords) update(w MetaWriter, rangeID uint64, now mvcc.Tombst
 	t.saveAfter(w, rangeID, now, t.saved.Newest())
 }
 
-// add takes a set that has all the saved tombstones, and more. A Resolve may have put one
+// add takes a set that has all the saved tombstones, and more. An Unlock may have put one
 // beneath the newest, so it goes back in time until it has passed all that are new.
 func (t *spanDeleteRecords) add(w MetaWriter, rangeID uint64, now mvcc.Tombstones) {
 	after, added := t.saved.Newest(), now.Len()-t.saved.Len()

@@ -7,7 +7,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/holds"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -51,9 +51,7 @@ type View struct {
 	Leader, Term uint64
 	// Members is the configuration by which the replica counts words.
 	Members *quorum.Config
-	// Holds is nil if no transaction holds any key. Decisions counts those that are not closed.
-	Holds     *holds.Set
-	Decisions int
+	Locks   *locks.Table
 	// Span is the keys that the replica owns, if it is initialized.
 	Span        keys.Span
 	GCThreshold int64

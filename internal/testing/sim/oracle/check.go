@@ -56,6 +56,7 @@ type replay struct {
 type change struct {
 	at   int64
 	cell cell
+	txn  *Txn
 }
 
 func (r *replay) liveAt(at int64) bool { return r.cellAt(at).version > 0 }
@@ -66,6 +67,14 @@ func (r *replay) cellAt(at int64) cell {
 		return cell{}
 	}
 	return r.changes[i-1].cell
+}
+
+// cellBefore returns what a transaction found. Only adds that return nothing may have changed that at its own timestamp.
+func (r *replay) cellBefore(t *Txn) cell {
+	if i := slices.IndexFunc(r.changes, func(c change) bool { return c.txn == t }); i > 0 && t.onlyAdds(t.h.keys[r.key]) {
+		return r.changes[i-1].cell
+	}
+	return r.cellAt(t.outcome.Timestamp - 1)
 }
 
 // timeline sorts the points, and adds one for each version that an answer shows
@@ -110,7 +119,7 @@ func (r *replay) run(points []point) error {
 		}
 		r.worlds = leanest(r.worlds[:0], next)
 		if p.write != nil {
-			r.changes = append(r.changes, change{p.at, r.worlds[0].cell})
+			r.changes = append(r.changes, change{p.at, r.worlds[0].cell, p.write.txn})
 		}
 	}
 	return nil
@@ -169,9 +178,7 @@ func (r *replay) stepBlindly(w world, p point, yield func(world)) {
 		}
 	}
 	for _, before := range r.reachable(w, p.at) {
-		if apply(before); p.write.commutes && before.version == 0 {
-			r.applyEach(before, p.at, p.at, apply) // two adds may share the first version
-		}
+		apply(before)
 	}
 }
 

@@ -21,8 +21,6 @@ type History struct {
 	writes [][]*Write
 	// floors holds, for each key, the newest change that a caller has been shown.
 	floors []int64
-	// addFloors is the same for reserved adds, which need not follow each other in the order of timestamps.
-	addFloors []int64
 	// stored is floors without the changes that only a transaction's home has vouched for.
 	stored []int64
 	// txns have committed, and transacts is set once any has begun.
@@ -54,16 +52,16 @@ type count struct {
 // New returns an empty history of the given keys, which are sorted.
 func New(keys []string) *History {
 	n := len(keys)
-	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), addFloors: make([]int64, n), stored: make([]int64, n)}
+	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), stored: make([]int64, n)}
 }
 
 // Fork returns a copy that can take more reads. Until it has been checked, the
 // original must take nothing.
 func (h *History) Fork() *History {
-	f := &History{keys: h.keys, writes: h.writes, transacts: h.transacts, now: h.now}
-	f.floors, f.addFloors, f.stored = slices.Clone(h.floors), slices.Clone(h.addFloors), slices.Clone(h.stored)
-	for _, p := range h.points {
-		f.points = append(f.points, slices.Clip(p))
+	f := &History{keys: h.keys, transacts: h.transacts, now: h.now}
+	f.floors, f.stored = slices.Clone(h.floors), slices.Clone(h.stored)
+	for k, p := range h.points {
+		f.points, f.writes = append(f.points, slices.Clip(p)), append(f.writes, slices.Clip(h.writes[k]))
 	}
 	return f
 }
@@ -102,11 +100,7 @@ type call struct {
 
 func (h *History) begin(span keys.Span) call {
 	first, limit := h.within(span)
-	floors := slices.Clone(h.floors[first:limit])
-	for i := range floors {
-		floors[i] = max(floors[i], h.addFloors[first+i])
-	}
-	return call{h, span, first, floors, h.tick()}
+	return call{h, span, first, slices.Clone(h.floors[first:limit]), h.tick()}
 }
 
 func (h *History) tick() int64 {
@@ -204,8 +198,6 @@ type Write struct {
 	answered int64
 	// txn is set if it is a transaction's. Its answer then says nothing of what the key held.
 	txn *Txn
-	// commutes marks an add that may have been reserved.
-	commutes bool
 }
 
 // BeginWrite is called before a write's first attempt.

@@ -53,22 +53,30 @@ func TestVerdicts(t *testing.T) {
 	one, two := item("1", 10, 10, 1), item("2", 10, 20, 2)
 	deleteAll := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN}
 	outcome := &seampb.Outcome{Timestamp: 20}
+	replayed := &seampb.TxnResult{Timestamp: 20, Replayed: true, Branch: &seampb.Branch{Succeeded: true}}
 	right := map[string]func(*story){
-		"a descriptor from beneath a hold": func(s *story) { s.note(s.transact().Committing().Decided(outcome, "n1")); s.describe(10) },
-		"a record of an attempt in doubt":  func(s *story) { t := s.transact(); t.Committing(); s.note(t.Recorded(outcome)) },
-		"reads before and after":           func(s *story) { s.get(9, nil); s.get(10, one) },
-		"a write in doubt applied":         func(s *story) { s.add(); s.get(19, one); s.get(25, two) },
-		"two applied, one seen":            func(s *story) { s.add(); s.add(); s.get(35, item("3", 10, 30, 3)) },
-		"a span delete in doubt":           func(s *story) { s.send(deleteAll); s.get(30, nil) },
-		"deleted and made again, blind":    func(s *story) { s.add(); s.send(deleteAll); s.get(30, item("1", 20, 20, 1)) },
+		"a descriptor from beneath a lock": func(s *story) { s.note(s.transact().Committing().Decided(outcome, "n1")); s.describe(10) },
+		"a repeat's answer": func(s *story) {
+			t := s.transact()
+			s.note(errors.Join(t.Committing().Decided(outcome, "n1"), t.Answered(replayed, nil)))
+		},
+		"reads before and after":        func(s *story) { s.get(9, nil); s.get(10, one) },
+		"a write in doubt applied":      func(s *story) { s.add(); s.get(19, one); s.get(25, two) },
+		"two applied, one seen":         func(s *story) { s.add(); s.add(); s.get(35, item("3", 10, 30, 3)) },
+		"a span delete in doubt":        func(s *story) { s.send(deleteAll); s.get(30, nil) },
+		"deleted and made again, blind": func(s *story) { s.add(); s.send(deleteAll); s.get(30, item("1", 20, 20, 1)) },
 	}
 	wrong := map[string]func(*story){
 		"a descriptor from before a write": func(s *story) { s.transact(); s.describe(9) },
-		"a record of no attempt":           func(s *story) { s.note(s.transact().Recorded(outcome)) },
-		"a record of an attempt that aborts": func(s *story) {
+		"a record of no attempt":           func(s *story) { s.note(s.transact().Answered(replayed, nil)) },
+		"a record of an attempt in doubt":  func(s *story) { t := s.transact(); t.Committing(); s.note(t.Answered(replayed, nil)) },
+		"an attempt that commits and aborts": func(s *story) {
+			a := s.transact().Committing()
+			s.note(errors.Join(a.Decided(outcome, "n1"), a.Aborted()))
+		},
+		"two attempts that commit": func(s *story) {
 			t := s.transact()
-			a := t.Committing()
-			s.note(errors.Join(t.Recorded(outcome), a.Aborted()))
+			s.note(errors.Join(t.Committing().Decided(outcome, "n1"), t.Committing().Decided(outcome, "n1")))
 		},
 		"a lost write":               func(s *story) { s.get(30, nil) },
 		"a read from the future":     func(s *story) { s.get(9, one) },

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 	"strings"
 
@@ -43,31 +42,19 @@ func (v version) String() string {
 type lineage []placed
 
 type placed struct {
-	at       int64
-	op       precedence.Op
-	commutes bool
+	at int64
+	op precedence.Op
 }
 
 type graph = precedence.Graph[fmt.Stringer]
 
-// place puts an operation between two of the versions. Adds that commute are in no order among
-// themselves, so it is ordered against the whole run of them on each side.
-func (l lineage) place(g *graph, op precedence.Op, before, after int, commutes bool) {
-	for i := before; i >= 0; i-- {
-		if l[i].op != op && !(commutes && l[i].commutes) {
-			g.Order(l[i].op, op)
-		}
-		if !l[i].commutes {
-			break
-		}
+// place puts an operation between two of the versions.
+func (l lineage) place(g *graph, op precedence.Op, before, after int) {
+	if before >= 0 && l[before].op != op {
+		g.Order(l[before].op, op)
 	}
-	for i := after; i < len(l); i++ {
-		if l[i].op != op {
-			g.Order(op, l[i].op)
-		}
-		if !l[i].commutes {
-			break
-		}
+	if after < len(l) && l[after].op != op {
+		g.Order(op, l[after].op)
 	}
 }
 
@@ -82,32 +69,31 @@ func (h *History) checkOrder() error {
 	var g graph
 	txns, lineages := map[*Txn]precedence.Op{}, make([]lineage, len(h.keys))
 	for k := range h.keys {
-		addsInDoubt := slices.ContainsFunc(h.doubts(k), func(w *Write) bool { return w.commutes })
 		for i, v := range h.versions(k) {
-			p := placed{at: v.at, commutes: addsInDoubt}
+			p := placed{at: v.at}
 			switch w := v.write; {
 			case w == nil:
 				p.op = g.Add(v, 0, math.MaxInt64)
 			case w.txn == nil:
-				p.op, p.commutes = g.Add(v, w.began, w.answered), false
+				p.op = g.Add(v, w.began, w.answered)
 			default:
-				p.op, p.commutes = w.txn.in(&g, txns), w.commutes
+				p.op = w.txn.in(&g, txns)
 			}
-			lineages[k].place(&g, p.op, i-1, i, p.commutes)
+			lineages[k].place(&g, p.op, i-1, i)
 			lineages[k] = append(lineages[k], p)
 		}
 	}
 	for _, s := range h.sightings {
 		read := g.Add(s, s.began, s.answered)
 		for _, l := range lineages[s.first:s.limit] {
-			l.place(&g, read, l.after(s.at)-1, l.after(s.at), false)
+			l.place(&g, read, l.after(s.at)-1, l.after(s.at))
 		}
 	}
 	for _, t := range h.txns {
 		t.observed(func(span keys.Span) {
 			first, limit := h.within(span)
 			for _, l := range lineages[first:limit] {
-				l.place(&g, t.in(&g, txns), l.after(t.outcome.Timestamp-1)-1, l.after(t.outcome.Timestamp-1), false)
+				l.place(&g, t.in(&g, txns), l.after(t.outcome.Timestamp-1)-1, l.after(t.outcome.Timestamp-1))
 			}
 		})
 	}

@@ -18,30 +18,27 @@ import (
 type Txn struct {
 	h   *History
 	txn *seampb.Txn
-	// floors and addFloors are the history's, when it began.
-	floors, addFloors []int64
-	began, answered   int64
+	// floors are the history's, when it began.
+	floors          []int64
+	began, answered int64
 
-	attempts []*Attempt
-	// committed is the one attempt that may, and outcome is its decision.
-	committed *Attempt
-	outcome   *seampb.Outcome
-	result    *seampb.TxnResult
+	// outcome is that of the one attempt that may commit.
+	outcome *seampb.Outcome
+	result  *seampb.TxnResult
 }
 
-// Attempt is one whose Commit has been sent. It is in doubt until it is Aborted or Decided.
+// Attempt is one whose Commit has been sent. Nothing of it may show until it is Decided.
 type Attempt struct {
 	t       *Txn
-	writes  []*Write
 	aborted bool
-	// unknown marks one that stands for whichever left the record of a request ID.
-	unknown bool
+	// own stands for it once it is decided. That is t, unless t only reads, and has run before.
+	own *Txn
 }
 
 // BeginTxn is called before a transaction's first attempt.
 func (h *History) BeginTxn(txn *seampb.Txn) *Txn {
 	h.transacts = true
-	return &Txn{h: h, txn: txn, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.addFloors), began: h.tick()}
+	return &Txn{h: h, txn: txn, floors: slices.Clone(h.floors), began: h.tick()}
 }
 
 func (t *Txn) String() string {
@@ -67,134 +64,92 @@ func (t *Txn) observed(fn func(keys.Span)) {
 	}
 }
 
-// commutes reports whether the transaction does nothing to a key but add to it.
-func (t *Txn) commutes(key []byte) bool {
+// onlyAdds reports whether the transaction does nothing to a key but add to it.
+func (t *Txn) onlyAdds(key string) bool {
 	only := true
-	t.observed(func(s keys.Span) { only = only && !s.Contains(key) })
+	t.observed(func(s keys.Span) { only = only && !s.Contains([]byte(key)) })
 	return only
 }
 
-// writeOf returns a step as a write, or nil.
-func (t *Txn) writeOf(s *seampb.Step) *Write {
+// writesOf returns what an outcome has it write, as writes in doubt. The adds to one key make one version, and checkDecision judges their floors.
+func (t *Txn) writesOf(h *History, o *seampb.Outcome) (writes []*Write) {
 	kinds := map[seampb.Step_Kind]seampb.Mutation_Kind{
 		seampb.Step_PUT: seampb.Mutation_PUT, seampb.Step_DELETE: seampb.Mutation_DELETE,
 		seampb.Step_ADD: seampb.Mutation_ADD, seampb.Step_TOUCH: seampb.Mutation_TOUCH,
 	}
-	m := &seampb.Mutation{Kind: kinds[s.Kind], Value: s.Value, Delta: s.Delta, Floor: s.Floor, End: s.End}
-	if m.Kind == seampb.Mutation_NONE {
-		return nil
-	} else if s.End != nil {
-		m.Kind = seampb.Mutation_DELETE_SPAN
-	}
-	w := t.h.BeginWrite(&seampb.Write{Key: s.Key, Mutation: m})
-	w.txn, w.commutes = t, s.End == nil && t.commutes(s.Key)
-	for i := range w.floors {
-		if w.floors[i] = t.floors[w.first+i]; !w.commutes {
-			w.floors[i] = max(w.floors[i], t.addFloors[w.first+i])
+	adds := map[string]*seampb.Mutation{}
+	for _, s := range t.taken(len(o.Failed) == 0) {
+		m := &seampb.Mutation{Kind: kinds[s.Kind], Value: s.Value, Delta: s.Delta, Floor: s.Floor, End: s.End}
+		switch first := adds[string(s.Key)]; {
+		case m.Kind == seampb.Mutation_NONE || o.Declined() != nil:
+			continue
+		case s.End != nil:
+			m.Kind = seampb.Mutation_DELETE_SPAN
+		case m.Kind == seampb.Mutation_ADD && first != nil:
+			first.Delta, first.Floor = first.Delta+s.Delta, s.Floor
+			continue
+		case m.Kind == seampb.Mutation_ADD:
+			adds[string(s.Key)] = m
 		}
+		w := h.BeginWrite(&seampb.Write{Key: s.Key, Mutation: m})
+		w.txn, writes = t, append(writes, w)
+		copy(w.floors, t.floors[w.first:])
 	}
-	return w
+	return writes
 }
 
 // Committing is called before an attempt's Commit is first sent.
-func (t *Txn) Committing() *Attempt {
-	a := t.newAttempt()
-	t.attempts = append(t.attempts, a)
-	return a
+func (t *Txn) Committing() *Attempt { return &Attempt{t: t} }
+
+// Doubt has a history allow for the attempt's writes, where nobody will say whether it has committed.
+func (a *Attempt) Doubt(h *History, o *seampb.Outcome) { a.t.writesOf(h, o) }
+
+// harmless reports whether the transaction may commit any number of times.
+func (t *Txn) harmless() bool {
+	return len(t.txn.RequestId) == 0 && !slices.ContainsFunc(slices.Concat(t.txn.Then, t.txn.Otherwise), func(s *seampb.Step) bool { return s.Kind != seampb.Step_READ })
 }
 
-func (t *Txn) newAttempt() *Attempt {
-	a := &Attempt{t: t}
-	for _, s := range slices.Concat(t.txn.Then, t.txn.Otherwise) {
-		a.writes = append(a.writes, t.writeOf(s))
-	}
-	return a
-}
-
-func (a *Attempt) settle() {
-	for _, w := range a.writes {
-		if w != nil {
-			w.Refused()
-		}
-	}
-}
-
-// Committed reports whether the attempt was Decided.
-func (a *Attempt) Committed() bool { return a.t.committed == a }
-
-// Aborted takes anyone's word that the attempt will never commit.
+// Aborted takes its coordinator's word that the attempt will never commit.
 func (a *Attempt) Aborted() error {
-	if a.Committed() {
+	if a.aborted = !a.t.harmless(); a.aborted && a.own != nil {
 		return fmt.Errorf("%v has committed, and was said not to", a.t)
 	}
-	a.aborted = true
-	a.settle()
-	if a.t.committed != nil {
-		return a.t.checkRecord()
-	}
 	return nil
 }
 
-// checkRecord fails if there is no attempt that could have left the record of the request ID.
-func (t *Txn) checkRecord() error {
-	if !slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return !a.aborted }) {
-		return fmt.Errorf("%v has a record, though no attempt has committed", t)
-	}
-	return nil
-}
-
-// Decided takes the home's word that the attempt has committed.
+// Decided takes the home's word that the attempt has committed. A batch's attempts come in the order in which they ran.
 func (a *Attempt) Decided(o *seampb.Outcome, from string) error {
 	t, h, at := a.t, a.t.h, o.Timestamp
 	switch {
 	case a.aborted:
 		return fmt.Errorf("%v committed at %d, after it was said never to", t, at)
-	case t.committed != nil && t.outcome.Timestamp == at && (t.committed == a || t.committed.unknown):
-		t.committed = a
-		a.settle()
-		return nil
-	case t.committed != nil:
+	case t.harmless():
+		t = &Txn{h: h, txn: t.txn, floors: t.floors, began: t.began}
+	case t.outcome != nil:
 		return fmt.Errorf("%v committed again, at %d", t, at)
 	}
-	t.committed, t.outcome, t.answered = a, o, h.tick()
+	a.own, t.outcome, t.answered = t, o, h.tick()
 	h.txns = append(h.txns, t)
-	a.settle()
-	taken := a.writes[:len(t.txn.Then)]
-	if len(o.Failed) > 0 {
-		taken = a.writes[len(t.txn.Then):]
-	}
-	for _, w := range taken {
-		if w == nil || o.Declined() != nil {
-			continue
-		}
+	for _, w := range t.writesOf(h, o) {
+		w.Refused() // it is in no doubt
 		if err := w.follows(at-1, w.first+len(w.floors)); err != nil {
 			return err
 		}
 		for k := w.first; k < w.first+len(w.floors); k++ {
 			h.points[k] = append(h.points[k], point{at: at, write: w, reply: &seampb.Response{}, from: from})
-			if w.commutes {
-				h.addFloors[k] = max(h.addFloors[k], at)
-			} else {
-				h.floors[k] = max(h.floors[k], at)
-			}
+			h.floors[k] = max(h.floors[k], at)
 		}
 	}
 	return nil
 }
 
-// Recorded takes the outcome that the record of its request ID has.
-func (t *Txn) Recorded(o *seampb.Outcome) error {
-	if err := t.checkRecord(); err != nil || t.committed != nil {
-		return err
+// Answered takes what a caller was told, after some attempts of its own.
+func (t *Txn) Answered(result *seampb.TxnResult, attempts []*Attempt) error {
+	own := len(attempts) > 0 && attempts[len(attempts)-1].own != nil
+	if own {
+		t = attempts[len(attempts)-1].own
 	}
-	a := t.newAttempt()
-	a.unknown = true
-	return a.Decided(o, "a record")
-}
-
-// Answered takes what a caller was told. own says whether one of that caller's attempts has committed.
-func (t *Txn) Answered(result *seampb.TxnResult, own bool) error {
-	if t.committed == nil || result.Timestamp != t.outcome.Timestamp || result.Replayed == own {
+	if result.Timestamp != t.outcome.GetTimestamp() || result.Replayed == own {
 		return fmt.Errorf("%v was answered with {%v}", t, result)
 	}
 	result = result.CloneVT()
@@ -202,11 +157,13 @@ func (t *Txn) Answered(result *seampb.TxnResult, own bool) error {
 		return fmt.Errorf("%v was answered with {%v} and with {%v}", t, t.result, result)
 	}
 	t.result = result
+	added := map[string]int64{}
 	for i, r := range result.Branch.Steps {
-		if s := t.taken(result.Branch.Succeeded)[i]; s.End == nil && (s.Kind != seampb.Step_ADD || s.WantValue) {
+		s := t.taken(result.Branch.Succeeded)[i]
+		if added[string(s.Key)] += s.Delta; s.End == nil && (s.Kind != seampb.Step_ADD || s.WantValue) {
 			k, _ := t.h.within(single(s.Key))
 			t.h.saw(k, point{at: result.Timestamp - 1, item: r.Before, bare: !s.WantValue, from: "a transaction"})
-			if counter, _ := strconv.ParseInt(string(r.Before.GetValue()), 10, 64); s.Kind == seampb.Step_ADD && r.Total != counter+s.Delta {
+			if counter, _ := strconv.ParseInt(string(r.Before.GetValue()), 10, 64); s.Kind == seampb.Step_ADD && r.Total != counter+added[string(s.Key)] {
 				return fmt.Errorf("%v has the wrong total in {%v}", t, result)
 			}
 		}
@@ -266,7 +223,7 @@ func (t *Txn) decide(replays []*replay) (v verdict, err error) {
 		for _, r := range replays[first:limit] {
 			if len(r.doubts) > 0 {
 				err = errInDoubt
-			} else if c := r.cellAt(t.outcome.Timestamp - 1); c.version > 0 {
+			} else if c := r.cellBefore(t); c.version > 0 {
 				live = append(live, c)
 			}
 		}
@@ -278,9 +235,14 @@ func (t *Txn) decide(replays []*replay) (v verdict, err error) {
 	v.failed = slices.IndexFunc(t.txn.Checks, func(check *seampb.Check) bool {
 		return slices.ContainsFunc(before(extent(check.Key, check.End)), func(c cell) bool { return !c.meets([]*seampb.Condition{check.Condition}) })
 	})
+	added := map[string]int64{}
 	v.declined = slices.IndexFunc(t.taken(v.failed < 0), func(s *seampb.Step) bool {
 		c := before(single(s.Key))[0]
 		counter, _ := strconv.ParseInt(c.value, 10, 64) // absent is 0
+		if counter += added[string(s.Key)]; s.MustExist && c.version == 0 {
+			return true
+		}
+		added[string(s.Key)] += s.Delta
 		total := new(big.Int).Add(big.NewInt(counter), big.NewInt(s.Delta))
 		if s.Kind == seampb.Step_ADD && (!total.IsInt64() || s.Floor != nil && total.Int64() < *s.Floor) {
 			v.counter = counter

@@ -115,8 +115,8 @@ func (s *Script) request(verb string, a *args) *seampb.Request {
 		return s.when(&seampb.Read{Key: a.key(), End: a.key(), Shape: seampb.Read_SCAN}, a)
 	case "bounds":
 		return &seampb.Request{Read: &seampb.Read{Key: a.key(), End: a.key(), Shape: seampb.Read_BOUNDS, Snapshot: a.skip("snapshot")}}
-	case "holds":
-		return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_HOLDS, Key: a.key(), Boundary: a.key()}}
+	case "locks":
+		return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: a.key(), Boundary: a.key()}}
 	case "split":
 		return &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: a.key()}}
 	case "merge":
@@ -162,10 +162,10 @@ func (s *Script) report(call *sim.Call) {
 	switch read := call.Request.Read; {
 	case call.Result != nil:
 		words = append(words, describeResult(call.Result))
-	case call.Request.RangeOp.GetKind() == seampb.RangeOp_HOLDS:
-		words = append(words, "holds:")
-		for _, h := range response.Holds {
-			words = append(words, describeHold(h))
+	case call.Request.RangeOp.GetKind() == seampb.RangeOp_LOCKS:
+		words = append(words, "locks:")
+		for _, l := range response.Locks {
+			words = append(words, describeLock(l))
 		}
 	case read == nil:
 	case read.Fix.GetStep() == seampb.Fix_SEAL:

@@ -45,28 +45,15 @@ func namedWrite(s *Script, w *seampb.Write) *seampb.Response {
 	if response := unjudgedWrite(s, w); response.GetError().GetCode() != seampb.Error_SPILL {
 		return response
 	}
-	caller := &spiller{Coordinator: s.NewCoordinator("spill"), write: w}
-	txn.New(caller.Coordinator).Run(txn.Spill(w), caller)
-	s.RunUntil(time.Minute, func() bool { return caller.response != nil })
-	return caller.response
-}
-
-// A spiller is a txn.Caller.
-type spiller struct {
-	*sim.Coordinator
-	write    *seampb.Write
-	response *seampb.Response
-}
-
-func (c *spiller) Expired() error { return nil }
-
-func (c *spiller) Done(result *seampb.TxnResult, err error) {
-	if err == nil {
-		c.response, err = txn.SpillResponse(c.write, result)
+	call := s.NewCoordinator("spill").TransactUnjudged(txn.Spill(w), time.Minute, nil)
+	if call.Wait().Error != nil {
+		return call.Response
 	}
+	response, err := txn.SpillResponse(w, call.Result)
 	if err != nil {
-		c.response = &seampb.Response{Error: &seampb.Error{Message: err.Error()}}
+		return &seampb.Response{Error: &seampb.Error{Message: err.Error()}}
 	}
+	return response
 }
 
 func keepingRequests(keep time.Duration) *Script {
@@ -363,7 +350,7 @@ func TestRepeatThatIsMadeInTimeAppliesOnce(t *testing.T) {
 	}
 }
 
-// The same for a transaction, which begins again and again while it is held up.
+// The same for a transaction, whose Locks are held up. Its age is the time that has passed, whatever its caller's clock has said.
 func TestRepeatOfATransactionThatIsMadeInTimeAppliesOnce(t *testing.T) {
 	t.Parallel()
 	const keep = 16 * time.Second
@@ -375,12 +362,22 @@ func TestRepeatOfATransactionThatIsMadeInTimeAppliesOnce(t *testing.T) {
 	if first := s.NewCoordinator("X").Transact(pay, time.Minute, nil).Wait(); first.Error != nil {
 		t.Fatal(first.Error)
 	}
-	s.RunFor(keep - time.Second)
-	stall := s.HoldSteps(sim.KeepStep, func(text string) bool { return text == "Y commit a" })
+	s.RunFor(time.Second)
+	namedAdd(s, "a~", "later") // a record ages only once its range's time has passed it
+	s.RunFor(keep - 2*time.Second)
+	stall := s.HoldSteps(sim.KeepStep, func(text string) bool { return strings.HasPrefix(text, "Y lock") })
 	repeat := s.NewCoordinator("Y").Transact(pay, time.Minute, nil)
+	// This one waits as long before it reaches a node. A wrong clock then dates it, and only its age tells.
+	late := pay.CloneVT()
 	s.RunFor(keep)
 	stall.Release()
-	if got := repeat.Wait(); got.Error.GetCode() != seampb.Error_UNKNOWN_OUTCOME {
-		t.Errorf("the repeat got %v", got)
+	late.Asked, late.Age = s.Clock(), int64(keep)
+	// And this one has waited in a socket, which only its date tells.
+	buffered := pay.CloneVT()
+	buffered.Asked = s.Clock() - int64(keep)
+	for i, call := range []*sim.Call{repeat, s.NewCoordinator("Z").Transact(late, time.Minute, nil), s.NewCoordinator("V").Transact(buffered, time.Minute, nil)} {
+		if got := call.Wait(); got.Error.GetCode() != seampb.Error_FORGOTTEN {
+			t.Errorf("repeat %d got %v", i, got)
+		}
 	}
 }

@@ -27,10 +27,10 @@
 //
 // A transaction is "txn" and any of these. It runs in a process that "begin" names, and "kill NAME" ends.
 //
-//	if KEY VALUE    if-empty FROM TO    else    id NAME
+//	if KEY VALUE    if-empty FROM TO    else    id NAME    by NAME, for the process of another    on NODE
 //	get KEY         put KEY VALUE       delete-span FROM TO    add KEY DELTA [floor N]
 //	decided NAME           waits until it has heard that it has committed; its answer comes later
-//	holds FROM TO          is a request for those of one range
+//	locks FROM TO          is a request for those of one range
 //
 // Each of these lasts until "release NAME...". A packet meets the rules in the
 // order in which they were made.
@@ -46,7 +46,7 @@
 //	slow NAME NODE DURATION  delays each batch to or from it
 //	firewall NAME NODE     keeps all but gossip from it
 //	evict NAME NODE FROM TO  reading those keys needs a "fetch" task; from "-", so does its log
-//	delay NAME PATTERN     keeps back steps of transactions, such as "X resolve b" or "A inquire a"
+//	delay NAME PATTERN     keeps back steps of transactions, such as "X lock b", "X commit a", "X unlock b" or "A end a"
 //	deafen NAME PATTERN    keeps back their answers
 //	twin NAME PATTERN      keeps back their first copies, and lets the retries by
 //

@@ -422,8 +422,8 @@ func TestLeaderWithAFrozenLogIsReplacedAfterASplit(t *testing.T) {
 	}
 }
 
-// A transaction's Prepares are answered a sync or two apart. Its coordinator is new, and asks for no patience.
-func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
+// A transaction's Locks are answered a sync or two apart. Its coordinator is new, and knows nothing of the disks.
+func TestSlowDisksDoNotHaveALiveTransactionEnded(t *testing.T) {
 	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "split h", "split p", "transfer a A", "transfer h B", "transfer p C", "settle")
@@ -434,7 +434,7 @@ func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
 	const transactions = 5
 	attempts := 0
 	s.HoldSteps(sim.KeepStep, func(step string) bool {
-		if strings.HasSuffix(step, "prepare p") {
+		if strings.HasSuffix(step, "commit a") {
 			attempts++
 		}
 		return false
@@ -447,17 +447,17 @@ func TestSlowDisksDoNotHaveALiveTransactionBarred(t *testing.T) {
 	}
 }
 
-// The disks hang once, and a caller that is then slow to commit is waited for. A minute later that must be forgotten.
-func TestHoldIsNotSparedForDisksThatAreQuickAgain(t *testing.T) {
+// The disks hang once, and a coordinator that is then slow to commit is waited for. A minute later that must be forgotten.
+func TestLockIsNotSparedForDisksThatAreQuickAgain(t *testing.T) {
 	t.Parallel()
 	s := start(t, Config())
 	do(t, s, "split h", "transfer a A", "transfer h B", "settle", "txn put a 1 put h 1", "run 5s")
 	do(t, s, "stall a A log", "stall b B log", "stall c C log", "begin write put z 1", "run 3s", "release a", "release b", "release c")
 	do(t, s, "delay first X commit", "begin X txn put a 2 put h 2", "until-held first", "run 1s", "release first", "wait X", "run 1m")
-	if got := do(t, s, "delay second Y commit", "begin Y txn put a 3 put h 3", "until-held second", "holds h p"); !strings.Contains(got, " h") {
+	if got := do(t, s, "delay second Y commit", "delay cut remind Y", "begin Y txn put a 3 put h 3", "until-held second", "locks h p"); !strings.Contains(got, " h") {
 		t.Fatalf("h is not held: %s", got)
 	}
-	if got := do(t, s, "run 400ms", "holds h p"); got != "holds:\n" { // a coordinator that has been slow asks for 350 ms
+	if got := do(t, s, "run 400ms", "locks h p"); got != "locks:\n" {
 		t.Error(got)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 
-// transact starts a transaction in a process of its own. Its home is the first key that it writes.
+// transact starts a transaction in a process of its own, or in another's. Its home is the first key that it writes.
 func (s *Script) transact(name string, a *args) *sim.Call {
-	txn := new(seampb.Txn)
+	txn, by := new(seampb.Txn), s.NewCoordinator(name)
 	for steps := &txn.Then; a.more(); {
 		switch verb := a.word(); verb {
 		case "id":
@@ -20,6 +20,11 @@ func (s *Script) transact(name string, a *args) *sim.Call {
 		case "if-empty":
 			absent := &seampb.Condition{Target: seampb.Condition_VERSION}
 			txn.Checks = append(txn.Checks, &seampb.Check{Key: a.key(), End: a.key(), Condition: absent})
+		case "on":
+			by = a.node().Coordinator()
+		case "by":
+			by = s.callers[a.word()]
+			require(by != nil, "no such process has begun")
 		case "else":
 			steps = &txn.Otherwise
 		default:
@@ -28,8 +33,8 @@ func (s *Script) transact(name string, a *args) *sim.Call {
 	}
 	// Which keys share a range decides what is sent, so it must not be left to stale routes.
 	s.LearnRoutes()
-	s.callers[name] = s.NewCoordinator(name)
-	return s.callers[name].Transact(txn, 10*waitTimeout, nil)
+	s.callers[name] = by
+	return by.Transact(txn, 10*waitTimeout, nil)
 }
 
 func (s *Script) step(verb string, a *args) *seampb.Step {
@@ -75,10 +80,9 @@ func describeResult(r *seampb.TxnResult) string {
 	return strings.Join(words, ", ")
 }
 
-func describeHold(h *seampb.Hold) string {
-	text := fmt.Sprintf("%s %s", strings.ToLower(h.Mode.String()), h.Leg.Key)
-	if h.Leg.IsSpan() {
-		text += fmt.Sprintf("..%s", h.Leg.End)
+func describeLock(l *seampb.Lock) string {
+	if l.End != nil {
+		return fmt.Sprintf("%s..%s", l.Key, l.End)
 	}
-	return text
+	return string(l.Key)
 }

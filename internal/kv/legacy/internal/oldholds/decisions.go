@@ -64,3 +64,13 @@ func decodeDecision(data []byte) (ID, decision, bool) {
 	ok := d.UnmarshalVT(data) == nil && d.Outcome != nil
 	return ID{d.Nonce, d.Born}, decision{home: d.Home, encoded: bytes.Clone(data)}, ok
 }
+
+// Decisions returns them all, oldest first.
+func (t *Table) Decisions() (all []*oldpb.Decision) {
+	if t != nil {
+		for _, id := range t.sortedDecisions() {
+			all = append(all, t.Decision(id))
+		}
+	}
+	return all
+}

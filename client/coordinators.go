@@ -1,0 +1,80 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Any node can coordinate a transaction, but two that want the same keys take turns with them. So every client sends all its
+// transactions to the store with the lowest ID that answers and is fit. No answer depends on that.
+
+const (
+	// A node that is unfit to coordinate is asked again after passOver.
+	passOver = 250 * time.Millisecond
+	// The list of nodes is fetched again if it is older than listLasts, while there are transactions.
+	listLasts = time.Second
+)
+
+// candidates is the cluster's nodes, in the order of their stores' IDs.
+type candidates struct {
+	list     atomic.Pointer[[]candidate]
+	listed   atomic.Int64 // mono
+	fetching atomic.Bool
+	// fetches counts those that found no node to use. It belongs to whoever set fetching.
+	fetches int
+}
+
+type candidate struct {
+	store uint64
+	node  *node
+}
+
+// learn takes the answer to a question about everyone.
+func (cs *candidates) learn(b *addressBook, addresses []*seampb.Address) {
+	var list []candidate
+	for _, a := range addresses {
+		if s, ok := b.stores()[a.Store]; ok {
+			list = append(list, candidate{a.Store, s.node})
+		}
+	}
+	slices.SortFunc(list, func(a, b candidate) int { return cmp.Compare(a.store, b.store) })
+	if len(list) > 0 {
+		cs.list.Store(&list)
+	}
+}
+
+// coordinator returns the first node that may coordinate, or the last of so many after it, or nil.
+func (c *Client) coordinator(now time.Duration, skip int) (chosen *node) {
+	cs := &c.candidates
+	if list := cs.list.Load(); list != nil {
+		skip %= len(*list)
+		for _, candidate := range *list {
+			if n := candidate.node; now >= time.Duration(n.unfitUntil.Load()) && n.usable() {
+				if chosen, skip = n, skip-1; skip < 0 {
+					break
+				}
+			}
+		}
+	}
+	if (chosen == nil || now > time.Duration(cs.listed.Load())+listLasts) && cs.fetching.CompareAndSwap(false, true) {
+		go c.listCandidates(chosen == nil)
+	}
+	return chosen
+}
+
+func (c *Client) listCandidates(needed bool) {
+	cs := &c.candidates
+	news, err := c.ask(c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true}, cs.fetches)
+	if err != nil {
+		c.search.failure.Store(&seampb.Error{Message: err.Error()})
+	}
+	if cs.listed.Store(int64(c.mono())); needed && !news { // the node that was asked may be cut off
+		cs.fetches++
+		time.Sleep(searchPause)
+	}
+	cs.fetching.Store(false)
+}

@@ -1,0 +1,116 @@
+package steps
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// A Part is all that a batch does under one lock. A Commit carries it to the home, and an Unlock to its range, where
+// it applies only if the session still has the lock by that grant. A bare part has no Through, and only gives the lock up.
+type Part struct {
+	// Extent is the lock's, as it was granted.
+	Extent
+	Grant int64
+	// Through is the timestamp of the last transaction that used the lock, even if that only read.
+	Through int64
+	// Changes is a list, in the order of their timestamps. Those are after Grant, and no later than Through.
+	Changes []byte
+}
+
+// AppendPart adds one to a list.
+func AppendPart(list []byte, p Part) []byte {
+	list = appendTime(appendExtent(list, p.Extent), p.Grant)
+	return appendBytes(binary.AppendUvarint(list, uint64(max(p.Through-p.Grant, 0))), p.Changes)
+}
+
+func (r *reader) part() Part {
+	p := Part{Extent: r.extent(), Grant: r.time()}
+	if later := int64(r.number()); later != 0 {
+		p.Through = p.Grant + later
+	}
+	p.Changes = r.bytes()
+	return p
+}
+
+// Parts yields those in a list.
+func Parts(list []byte) iter.Seq[Part] {
+	return func(yield func(Part) bool) {
+		for r := (reader{rest: list}); r.more(); {
+			if p := r.part(); r.failed || !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// Latest returns the latest timestamp or date that some parts bring to a range, or 0.
+func Latest(parts []byte) (latest int64) {
+	for p := range Parts(parts) {
+		latest = max(latest, p.Through)
+		for c := range p.Each() {
+			latest = max(latest, c.Date)
+		}
+	}
+	return latest
+}
+
+// Kind is that of a change.
+type Kind uint8
+
+const (
+	// Put makes a version.
+	Put Kind = iota
+	// Delete deletes whichever keys of its extent have values.
+	Delete
+	// Record stores the record of the request ID that is spelled like the key, and Generated that of a generated one.
+	Record
+	Generated
+)
+
+// A Change is one thing that a part does. A span's are all deletes, and a key gets one version at a timestamp.
+type Change struct {
+	Kind Kind
+	// Timestamp is that of its transaction. It must be one that seampb.CommitFrom allows.
+	Timestamp int64
+	// Extent lies within its part's. In the part of one key it is left empty when it is appended.
+	Extent
+	// Value is a Put's value, or a record's data.
+	Value []byte
+	// Writes is by how many a Put raises the key's Version. Adds that share a timestamp make one Put.
+	Writes int64
+	// Date is that of a record's request ID, or 0.
+	Date int64
+}
+
+// AppendChange adds one to a list.
+func AppendChange(list []byte, c Change) []byte {
+	list = appendBytes(appendExtent(appendTime(append(list, byte(c.Kind)), c.Timestamp), c.Extent), c.Value)
+	if c.Kind == Put {
+		return binary.AppendUvarint(list, uint64(c.Writes))
+	}
+	return binary.AppendUvarint(list, uint64(c.Date))
+}
+
+func (r *reader) change(of Extent) Change {
+	c := Change{Kind: Kind(r.number()), Timestamp: r.time(), Extent: r.extent(), Value: r.bytes()}
+	if !of.IsSpan() {
+		c.Extent = of
+	}
+	if n := int64(r.number()); c.Kind == Put {
+		c.Writes = n
+	} else {
+		c.Date = n
+	}
+	return c
+}
+
+// Each yields the part's changes.
+func (p Part) Each() iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		for r := (reader{rest: p.Changes}); r.more(); {
+			if c := r.change(p.Extent); r.failed || !yield(c) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
+)
+
+// No two locks overlap. So a transaction with spans first claims them: younger ones keep out, while older ones finish.
+// It then locks them in pieces that are its own, around its keys, and reads each piece at its grant.
+
+const (
+	// mostClaims bounds the transactions with spans that are under way.
+	mostClaims = 32
+	// A span is read in pages that grow, since a check may fail at its first key.
+	firstPage, pageGrowth, mostPage = 16, 8, 8 << 10
+	pageBytes                       = 256 << 10
+)
+
+func extentOf(l *txn.Leg) steps.Extent { return steps.Extent{Key: l.Key, End: l.End} }
+
+// inSpans reports whether one of a transaction's spans meets an extent.
+func (t *Transaction) inSpans(e steps.Extent) bool {
+	for i := range t.plan.Legs {
+		if l := &t.plan.Legs[i]; l.IsSpan() && extentOf(l).Meets(e) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayJoin reports whether a transaction is clear of older ones' claims, and its spans of the session's locks.
+func (s *session) mayJoin(t *Transaction, claims []*Transaction) bool {
+	for _, older := range claims {
+		for i := range t.plan.Legs {
+			if older.inSpans(extentOf(&t.plan.Legs[i])) {
+				t.since = s.now
+				return false
+			}
+		}
+	}
+	if !t.hasSpans {
+		return true
+	} else if len(claims) == mostClaims {
+		t.since = s.now
+		return false
+	}
+	if !slices.ContainsFunc(s.slots, func(l *slot) bool { return (l.wanted || l.inUse()) && t.inSpans(l.Extent) }) {
+		return true
+	}
+	if s.now-max(t.since, t.notBefore) > s.patience() { // it must not keep others out for a range that is away
+		s.pause(t)
+		t.notBefore, t.timeouts = t.notBefore+s.patienceOf(t), t.timeouts+1
+	}
+	return false
+}
+
+// cutPieces covers a transaction's spans, less its keys. No piece has the edge of a span or of a known range within it.
+func (s *session) cutPieces(t *Transaction) {
+	var edges [][]byte
+	for i := range t.plan.Legs {
+		if span := extentOf(&t.plan.Legs[i]).Span(); len(span.End) > 0 {
+			edges = append(edges, span.Start, span.End)
+		} else {
+			edges = append(edges, span.Start)
+		}
+	}
+	slices.SortFunc(edges, bytes.Compare)
+	edges = append(slices.CompactFunc(edges, bytes.Equal), []byte{})
+	for i, start := range edges[:len(edges)-1] {
+		isKey := slices.ContainsFunc(t.uses, func(u use) bool { return u.slot != nil && bytes.Equal(u.slot.Key, start) })
+		for more := !isKey && t.inSpans(steps.Extent{Key: start}); more; {
+			end := edges[i+1]
+			if of := s.cluster.Range(start); of != nil && keys.CompareEnds(of.End, end) < 0 {
+				end = of.End
+			} else {
+				more = false
+			}
+			s.addPiece(t, steps.Extent{Key: start, End: end})
+			start = end
+		}
+	}
+}
+
+func (s *session) addPiece(t *Transaction, e steps.Extent) {
+	l := s.newSlot(e)
+	l.owner, t.pieces = t, append(t.pieces, l)
+}
+
+// cut takes a grant that ends short of its piece.
+func (s *session) cut(l *slot, end []byte) {
+	if t := l.owner; slices.Contains(t.pieces, l) && !t.done {
+		s.addPiece(t, steps.Extent{Key: end, End: l.End})
+	}
+	l.End = end
+}
+
+// pieceBytes is at most what the pieces add to a batch.
+func (t *Transaction) pieceBytes() (size int) {
+	for _, l := range t.pieces {
+		size += legBytes + 2*(len(l.Key)+len(l.End))
+	}
+	return size
+}
+
+// isSurveyed reports whether a transaction has seen what it needs of its pieces. If not, it has them read.
+func (s *session) isSurveyed(t *Transaction) bool {
+	if !t.surveyed && !t.surveying {
+		t.surveying = true
+		s.survey(t, 0, nil, firstPage)
+	}
+	return t.surveyed
+}
+
+// survey reads on in the pieces, from a key of one of them, or nil for its start. The locks keep the ranges as they were at their grants.
+func (s *session) survey(t *Transaction, piece int, from []byte, limit uint32) {
+	var readers []int
+	shape := seampb.Read_KEYS
+	for ; piece < len(t.pieces) && readers == nil; piece++ {
+		for i := range t.plan.Legs {
+			if l := &t.plan.Legs[i]; l.IsSpan() && l.Covers(t.pieces[piece].Key) && t.run.Wants(i) {
+				if readers = append(readers, i); l.NeedsValue() {
+					shape = seampb.Read_SCAN
+				}
+			}
+		}
+		if readers == nil {
+			from = nil
+		}
+	}
+	if readers == nil {
+		t.surveying, t.surveyed = false, true
+		return
+	}
+	piece--
+	l, attempt := t.pieces[piece], t.attempt
+	if from == nil {
+		from = l.Key
+	}
+	read := &seampb.Read{Key: from, End: l.End, Mode: seampb.Read_AT, Timestamp: l.grant, Confirmed: true, Shape: shape, Limit: limit, MaxBytes: pageBytes}
+	s.cluster.Send(&seampb.Request{Read: read, Admin: s.admin}, nil, func(resp *seampb.Response) {
+		if s.over || t.done || t.attempt != attempt {
+			return
+		}
+		if s.now, s.news = s.cluster.Mono(), true; resp.Error != nil {
+			s.pause(t)
+			return
+		}
+		for _, item := range resp.Items {
+			cell := txn.CellOf(item)
+			for _, leg := range readers {
+				t.run.See(leg, item.Key, &cell)
+			}
+		}
+		if len(resp.Resume) > 0 && keys.Before(resp.Resume, read.End) {
+			s.survey(t, piece, resp.Resume, min(limit*pageGrowth, mostPage))
+		} else {
+			s.survey(t, piece+1, nil, limit)
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/locks"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+)
+
+// A locked key may yet get a version beneath the closed timestamp, at any time after its grant. So
+// plain reads and writes must keep clear of locks (R27, R28). A busy key is locked again by the entry that unlocks
+// it, and yet neither waits for more than one batch:
+//
+//   - A write rides in that entry, between its Unlocks and its Locks.
+//   - A current read is answered as of the new grant.
+//   - Whatever needs many keys at once, and has waited for a while, claims them. Their Locks are then refused (R33).
+
+const (
+	// grace is how long a call waits before it claims its keys. Most locks are gone by then.
+	grace     = 10 * time.Millisecond
+	maxClaims = 32
+	maxRivals = 128
+	// maxListed is the most locks in one response.
+	maxListed = 1024
+	// A listing is made on the worker. After one of more than cheapListing bytes, the next
+	// must wait restPerListed for each, which is many times what they took.
+	cheapListing, restPerListed = 16 << 10, 20 * time.Nanosecond
+	// askForNewsEvery is how often a follower whose reads wait for locks reminds its leader.
+	askForNewsEvery = 4 * time.Millisecond
+)
+
+// waiting is what a call keeps while it waits for locks.
+type waiting struct {
+	// A current read found the locks up to a timestamp, in a generation of the range and a term.
+	found            int64
+	generation, term uint64
+}
+
+func extentOf(read *seampb.Read) steps.Extent {
+	if read.Shape == seampb.Read_GET {
+		return steps.Extent{Key: read.Key}
+	}
+	return steps.Over(keys.Span{Start: read.Key, End: read.End})
+}
+
+// foundBy returns the closed timestamp at which a call began to wait, or 0 if that says nothing of a view.
+func (w *waiting) foundBy(v *lifecycle.View) int64 {
+	if w == nil || w.generation != v.RangeState.Range.Generation || w.term != v.Term {
+		return 0
+	}
+	return w.found
+}
+
+// avoidLocks is timestampFor for a read that could be answered at a timestamp if nothing were locked.
+func avoidLocks(v *lifecycle.View, c *Call, at, now int64) (int64, bool) {
+	read := c.Request.Read
+	lock := v.Locks.Earliest(extentOf(read))
+	switch {
+	case lock == nil, read.Describe:
+		return at, true
+	case read.Mode == seampb.Read_AT:
+		return at, at <= lock.Number
+	case read.Mode == seampb.Read_RECENT:
+		return lock.Number, lock.Number >= v.GCThreshold && now-lock.Number <= recentAge
+	}
+	// Any of the transactions may have committed. So the answer must be of a moment since
+	// the read arrived at which none of its keys was locked. Only a snapshot can do without that.
+	found, free := c.waiting.foundBy(v), v.Locks.Since()
+	if read.Snapshot && read.Shape == seampb.Read_BOUNDS {
+		return at, found != 0 && lock.Number > found
+	} else if read.Shape == seampb.Read_GET {
+		free = lock.Number
+	}
+	return free, found != 0 && free > found && free >= v.GCThreshold
+}
+
+// passLocks takes a read that only locks can keep from the gate.
+func (q *Queue) passLocks(c Call, now int64) {
+	v := q.gate.View()
+	if _, ok := q.timestampFor(v, &c, c.index, now); ok {
+		q.host.Resubmit(c)
+		return
+	}
+	q.noteConflict(&c)
+	if c.waiting.foundBy(v) == 0 {
+		*c.waiting = waiting{v.Closed(), v.RangeState.Range.Generation, v.Term}
+	}
+	if !q.raft.Leads() && q.clock.Due(q.advanceAskedAt+askForNewsEvery) {
+		q.seekAdvance(q.machine.Data.Closed) // which only has the leader say promptly what has committed
+		q.clock.WakeIn(askForNewsEvery)
+	}
+	q.park(c, "a transaction has locked the key")
+}
+
+// awaitLocks parks a write that would be blocked, and reports whether it did.
+// A named piece of a span delete first goes to the log once, where it may be found to be a repeat.
+func (q *Queue) awaitLocks(c Call) bool {
+	w := c.Request.Write
+	if c.waiting == nil && eval.NamesPiece(w) || w.Load != nil || q.machine.Data.Locks.Earliest(eval.ExtentOf(w)) == nil {
+		return false
+	}
+	q.noteConflict(&c)
+	q.park(c, "a transaction has locked the key")
+	return true
+}
+
+func (q *Queue) noteConflict(c *Call) {
+	if c.waiting == nil {
+		q.env.Counters.Conflicts.Add(1)
+		c.waiting = new(waiting)
+	}
+}
+
+// admitRiders takes the parked writes that a step's Unlocks will free.
+func (q *Queue) admitRiders(step *seampb.SessionStep) {
+	waits := func(c Call) bool { return c.waiting != nil && c.Request.Write != nil }
+	if len(step.Locks) == 0 || len(step.Parts) == 0 || !slices.ContainsFunc(q.parked, waits) {
+		return
+	}
+	left, _ := q.machine.Data.Locks.Release(locks.AppendSession(nil, step.Session), step.Parts, nil)
+	var riders []Call
+	q.parked = slices.DeleteFunc(q.parked, func(c Call) bool {
+		rides := waits(c) && left.Earliest(eval.ExtentOf(c.Request.Write)) == nil
+		if rides {
+			riders = append(riders, c)
+		}
+		return rides
+	})
+	for _, c := range riders {
+		c.rides = true
+		q.Handle(c)
+	}
+}
+
+// claimed returns the spans that parked calls have waited for too long. Behind a lock that is
+// overdue a call may wait for as long as a home is away, so it then leaves its keys to those that can get through.
+func (q *Queue) claimed() (list []byte) {
+	claims, waited := 0, q.host.Now()-q.commits.hold(grace)
+	for _, c := range q.parked {
+		var e steps.Extent
+		switch read := c.Request.Read; {
+		case c.waiting == nil || c.since > waited || claims == maxClaims:
+			continue
+		case read == nil:
+			e = eval.ExtentOf(c.Request.Write)
+		case read.Mode == seampb.Read_CURRENT && !read.Snapshot:
+			e = extentOf(read)
+		}
+		if !e.IsSpan() {
+			continue
+		}
+		if lock := q.machine.Data.Locks.Earliest(e); lock == nil || q.host.Now() < lock.At+q.patience() {
+			list, claims = steps.AppendLock(list, steps.Lock{Extent: e}), claims+1
+		}
+	}
+	return list
+}
+
+// A rival is a session that has found an extent busy. Once it asks again, and until it has had its turn, or has stopped asking, none that came later gets that.
+type rival struct {
+	steps.Extent
+	nonce uint64
+	until time.Duration
+	// waits is set once it has asked again. It may only have been waiting for another key.
+	waits bool
+}
+
+func (q *Queue) rivals() []rival {
+	l := q.leading
+	l.rivals = slices.DeleteFunc(l.rivals, func(r rival) bool { return r.until <= q.host.Now() })
+	return l.rivals
+}
+
+// noteRivals takes the answer to a step's locks.
+func (q *Queue) noteRivals(step *seampb.SessionStep, reply *seampb.StepReply) {
+	l, rest := q.leading, step.Locks
+	if l == nil {
+		return
+	}
+	for g := range steps.Grants(reply.Grants) {
+		var asked steps.Lock
+		asked, rest = steps.FirstLock(rest)
+		if g.Status != steps.Busy && len(l.rivals) == 0 {
+			continue
+		}
+		until := q.host.Now() + 2*q.commits.hold(grace)
+		switch i := slices.IndexFunc(l.rivals, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {
+		case i >= 0 && g.Status == steps.Busy: // it keeps its place
+			l.rivals[i].until, l.rivals[i].waits = until, true
+		case i >= 0:
+			l.rivals = slices.Delete(l.rivals, i, i+1)
+		case g.Status == steps.Busy && len(l.rivals) < maxRivals:
+			l.rivals = append(l.rivals, rival{steps.Extent{Key: slices.Clone(asked.Key), End: slices.Clone(asked.End)}, step.Session.Nonce, until, false})
+		}
+	}
+}
+
+func (q *Queue) listLocks(c Call, op *seampb.RangeOp) {
+	if q.host.Now() < q.listingAllowedAt {
+		q.refuse(c, seampb.Error_OVERLOADED, "its locks have just been listed")
+		return
+	}
+	response, size := &seampb.Response{Timestamp: q.machine.Data.Closed}, 0
+	if end := q.machine.Desc().End; keys.CompareEnds(end, op.Boundary) < 0 {
+		response.Resume = end
+	}
+	for r := range q.machine.Data.Locks.Each(locks.Held) {
+		for l := range r.On(steps.Over(keys.Span{Start: op.Key, End: op.Boundary})) {
+			if response.More = len(response.Locks) == maxListed || size > entryBytes; response.More {
+				break
+			}
+			listed := &seampb.Lock{Key: l.Key, End: l.End, Session: r.Session.Message(), Grant: r.Number, Age: int64(q.host.Now() - r.At)}
+			response.Locks, size = append(response.Locks, listed), size+listed.SizeVT()+seampb.PartBytes
+		}
+	}
+	slices.SortStableFunc(response.Locks, func(a, b *seampb.Lock) int { return slices.Compare(a.Key, b.Key) })
+	if size > cheapListing {
+		q.listingAllowedAt = q.host.Now() + time.Duration(size)*restPerListed
+	}
+	c.Respond(response)
+}

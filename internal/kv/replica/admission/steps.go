@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+)
+
+// A step of a session never waits for a lock or a fence, and nothing keeps its Unlocks or a Commit out of the log, since
+// others wait for those. The leader only says in the entry which of its Locks to refuse (R33).
+
+// fenceAll is the Fenced of a step that meets a scan's fence.
+var fenceAll = steps.AppendLock(nil, steps.Lock{Extent: steps.Everything})
+
+func (q *Queue) handleStep(c Call) {
+	step := c.Request.Write.Step
+	begins := step.Kind == seampb.SessionStep_OPEN || step.Kind == seampb.SessionStep_EXCHANGE && len(step.Parts) == 0
+	switch {
+	case q.predatesStore(c.Request):
+		c.Respond(&seampb.Response{Step: &seampb.StepReply{Status: seampb.StepReply_REBOOTED}, Incarnation: q.env.Incarnation})
+	case len(q.writes) >= 2*maxWaiting, begins && (len(q.writes) >= maxWaiting || q.env.Engine.Overloaded()):
+		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
+	case begins && q.locksAreFull():
+		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
+	case step.Unlocks() && steps.Latest(step.Parts) > max(q.env.Peers.Limit(), q.machine.Data.Closed):
+		q.clock.WakeIn(followerTimeout)
+		q.parkBlameless(c, "a timestamp or a date of the batch is ahead of the clock")
+	case q.leading.Transferring():
+		q.park(c, "leadership is being transferred")
+	default:
+		q.admitRiders(step)
+		q.writes = append(q.writes, c)
+		q.owner.Schedule()
+	}
+}
+
+// predatesStore reports whether a step passes on what may have been said before the store's incarnation began.
+//
+// A coordinator can outlive a restore of the whole cluster, which no store can tell from a power cut. It then has grants
+// whose locks are gone, or a batch that its home never committed. But every restore begins an incarnation, and nobody
+// can name one before it has begun. So what was asked for after this store's was heard of is from the present history (R30).
+func (q *Queue) predatesStore(request *seampb.Request) bool {
+	return request.Incarnation != nil && *request.Incarnation != q.env.Incarnation
+}
+
+// refusals is what a leader has against the Locks that it is about to propose.
+type refusals struct {
+	fenced []byte
+	flags  steps.Flags
+	rivals []rival
+}
+
+func (q *Queue) refusals(fenced bool) refusals {
+	r := refusals{fenced: fenceAll}
+	if !fenced {
+		r.fenced, r.rivals = q.claimed(), q.rivals()
+	}
+	if q.env.Space() != storeenv.Ample || q.raft.Full() || q.env.Engine.Overloaded() || q.locksAreFull() {
+		r.flags |= steps.Grows
+	}
+	if tooManyTombstones(q.machine.Data.Tombstones, q.env.Settings().NodeMemory) {
+		r.flags |= steps.Clears
+	}
+	return r
+}
+
+// onto returns what a step puts in the log. The request stays as it is, since it may be proposed again.
+func (r refusals) onto(w *seampb.Write) *seampb.Write {
+	s := w.Step
+	for i, other := range r.rivals {
+		waitedLonger := func(own rival) bool { return own.nonce == s.Session.Nonce && own.Meets(other.Extent) }
+		if other.waits && !slices.ContainsFunc(r.rivals[:i+1], waitedLonger) && steps.AnyMeets(s.Locks, other.Extent) {
+			r.fenced = steps.AppendLock(slices.Clip(r.fenced), steps.Lock{Extent: other.Extent, Flags: steps.Rival})
+		}
+	}
+	if bytes.Equal(s.Fenced, r.fenced) && s.Refused == uint32(r.flags) {
+		return w
+	}
+	return &seampb.Write{Key: w.Key, Step: &seampb.SessionStep{
+		Session: s.Session, Parts: s.Parts, Locks: s.Locks, Fenced: r.fenced, Refused: uint32(r.flags),
+	}}
+}
+
+// anyFenceable reports whether a fence would keep out some write or lock.
+func (q *Queue) anyFenceable() bool {
+	return slices.ContainsFunc(q.writes, func(c Call) bool { return c.Request.Write.Step == nil || len(c.Request.Write.Step.Locks) > 0 })
+}
+
+// proposeSteps lets the steps past a fence, without their Locks.
+func (q *Queue) proposeSteps() {
+	var passing []Call
+	fenced := slices.DeleteFunc(q.writes, func(c Call) bool {
+		if c.Request.Write.Step != nil {
+			passing = append(passing, c)
+		}
+		return c.Request.Write.Step != nil
+	})
+	q.writes = passing
+	q.proposeWaitingWrites(true)
+	q.writes = fenced
+}
+
+// disturbs reports whether a write in the log is likely to spoil a scan's seal.
+func disturbs(w *seampb.Write) bool {
+	s := w.Step
+	return s == nil || s.Unlocks() || s.Kind == seampb.SessionStep_OPEN || len(s.Locks) > 0 && !bytes.Equal(s.Fenced, fenceAll)
+}
+
+// stepApplied completes the response to a step.
+func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
+	if w.Step.Kind == seampb.SessionStep_COMMIT && response.Step.Status == seampb.StepReply_DONE {
+		q.env.Counters.Transactions.Add(uint64(w.Step.Transactions))
+	}
+	if len(w.Step.Locks) > 0 {
+		q.noteRivals(w.Step, response.Step)
+	}
+	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.
+	if w.Step.Kind == seampb.SessionStep_EXCHANGE && !steps.Within(w.Step, q.machine.Span()) {
+		response.Replica = &seampb.ReplicaInfo{Route: q.gate.View().Route()}
+	}
+}
+
+// CountLocks brings the replica's part of the store's total up to date.
+func (q *Queue) CountLocks() {
+	var size int64
+	if q.gate.State() < lifecycle.Destroyed {
+		size = q.machine.Data.Locks.Bytes()
+	}
+	if size != q.countedLocks {
+		q.shared.lockBytes.Add(size - q.countedLocks)
+		q.countedLocks = size
+	}
+}
+
+// locksAreFull reports whether locks and batches have had their share of the range's memory, or of the store's.
+func (q *Queue) locksAreFull() bool {
+	total := q.env.Settings().NodeMemory
+	return q.countedLocks >= memory.Holds(total) || q.shared.lockBytes.Load() >= memory.PlanFor(total).Holds
+}

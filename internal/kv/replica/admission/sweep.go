@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/locks"
+)
+
+// A leader looks after the sessions whose coordinators seem to be gone. No answer depends
+// on when it does, since only a session's home decides anything (R30).
+
+const (
+	// usualPatience is how long a lock is left to its coordinator, and then how long that has to answer a reminder.
+	usualPatience = 150 * time.Millisecond
+	// idlePatience is the same for a session at its home, for which nobody waits.
+	idlePatience = 3 * time.Second
+	// askAgain is how long a recovery is given before it is asked for again.
+	askAgain = 350 * time.Millisecond
+	// After maxReminders, a coordinator that still has the lock is no longer asked.
+	maxReminders = 12
+)
+
+// Recoverer finishes sessions in place of their coordinators, as a client of the cluster.
+// Its methods are called on a worker, and must only start the work.
+type Recoverer interface {
+	// End ends a session and finishes some locks, which are given as bare parts. Unless
+	// patience is 0, it first gives the coordinator that long to answer a reminder.
+	End(s *seampb.Session, bare []byte, patience time.Duration)
+	// Finish unlocks all the batches of a session that has ended, and then has its home forget it.
+	Finish(s *seampb.Session, batches []*seampb.SessionStep)
+}
+
+// sweeper is not replicated, and goes with the leadership.
+type sweeper struct {
+	asked map[*locks.Record]recovery
+	// late is set while some lock is still there though its recovery has had its time.
+	late bool
+	// entryTakes is how long the disks may take over an entry, as of the last sweep that met an old lock.
+	entryTakes time.Duration
+}
+
+type recovery struct {
+	at    time.Duration
+	times int
+}
+
+// patience is never less than an entry takes in this range, since a coordinator waits for others like it.
+func (q *Queue) patience() time.Duration { return max(usualPatience, q.leading.sweeper.entryTakes) }
+
+// WatchLocks makes sure that SweepLocks will run in time.
+func (q *Queue) WatchLocks() {
+	switch {
+	case !q.raft.Serving():
+	case q.machine.Data.Locks.Locked():
+		q.clock.WakeIn(usualPatience)
+	case q.machine.Data.Locks != nil:
+		q.clock.WakeIn(idlePatience)
+	}
+}
+
+// SweepLocks sets about the recoveries that are due.
+func (q *Queue) SweepLocks() {
+	if !q.raft.Serving() {
+		return
+	}
+	q.settleFences()
+	s, table, now := &q.leading.sweeper, q.machine.Data.Locks, q.host.Now()
+	before := s.asked
+	if s.asked, s.late = nil, false; table == nil || q.doubted() {
+		return
+	}
+	if slices.ContainsFunc(table.Records(), func(r *locks.Record) bool { return now >= r.At+usualPatience }) {
+		s.entryTakes = syncsPerEntry * q.raft.MajoritySync() // few get so old, and asking takes a lock that all ranges share
+	}
+	if s.entryTakes > usualPatience {
+		q.WatchLocks() // the disks may soon be quicker, or be so already
+	}
+	// due reports whether to ask about a record now, and how often that has been done.
+	due := func(r *locks.Record, first, again time.Duration) (bool, int) {
+		last := before[r]
+		ok := q.clock.Due(r.At+first) && (last.times == 0 || q.clock.Due(last.at+again))
+		if ok {
+			last = recovery{now, last.times + 1}
+			q.clock.WakeIn(again)
+		}
+		if last.times > 0 {
+			if s.asked == nil {
+				s.asked = map[*locks.Record]recovery{}
+			}
+			s.asked[r] = last
+		}
+		return ok, last.times
+	}
+	for r := range table.Each(locks.Held) {
+		ok, times := due(r, q.patience(), q.patience()+askAgain)
+		if s.late = s.late || times > 1; !ok {
+			continue
+		}
+		patience := q.patience()
+		if times > maxReminders {
+			patience = 0
+		}
+		q.env.Counters.Recoveries.Add(1)
+		q.shared.Recoverer.End(r.Session.Message(), r.Bare(), patience)
+	}
+	for _, h := range homesIn(table) {
+		switch ok, _ := due(h.latest, idlePatience, idlePatience); {
+		case !ok:
+		case h.open:
+			q.shared.Recoverer.End(h.latest.Session.Message(), nil, idlePatience)
+		default:
+			q.env.Counters.Recoveries.Add(1)
+			q.shared.Recoverer.Finish(h.latest.Session.Message(), h.unlocks())
+		}
+	}
+}
+
+// A home is what a table has of a session, but for its locks.
+type home struct {
+	open    bool
+	latest  *locks.Record
+	batches []*locks.Record
+}
+
+func homesIn(table *locks.Table) (homes []*home) {
+	bySession := map[string]*home{}
+	for _, r := range table.Records() {
+		if r.Kind() != locks.Open && r.Kind() != locks.Batch {
+			continue
+		}
+		h := bySession[string(r.Session)]
+		if h == nil {
+			h = &home{latest: r}
+			bySession[string(r.Session)], homes = h, append(homes, h)
+		}
+		if r.At > h.latest.At {
+			h.latest = r
+		}
+		if r.Kind() == locks.Open {
+			h.open = true
+		} else {
+			h.batches = append(h.batches, r)
+		}
+	}
+	return homes
+}
+
+func (h *home) unlocks() (batches []*seampb.SessionStep) {
+	for _, r := range h.batches {
+		batches = append(batches, &seampb.SessionStep{Parts: r.List, Decision: r.Legacy})
+	}
+	return batches
+}

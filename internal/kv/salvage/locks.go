@@ -1,0 +1,127 @@
+package salvage
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/legacy"
+	"github.com/seamkv/seam/internal/kv/locks"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+)
+
+// examine returns what a source has at the end of its tail. A batch that the tail has dropped had no part left to apply.
+func (d Disk) examine(s *Source, sought []*seampb.SessionStep) (*Sessions, error) {
+	type batch struct {
+		session string
+		number  int64
+	}
+	committed := map[batch]bool{}
+	var unread error
+	b := d.Engine.NewBatch()
+	data, err := d.Replay(b, s, func(index uint64, _ *wire.Writes, data *eval.State) {
+		if index > s.Committed {
+			return
+		}
+		table, err := legacy.Sessions(data.Locks, 0)
+		for r := range table.Each(locks.Batch) {
+			committed[batch{string(r.Session), r.Number}] = true
+		}
+		unread = cmp.Or(unread, err)
+	})
+	if err = cmp.Or(err, unread); err != nil {
+		return nil, err
+	}
+	found, table := &Sessions{Closed: data.Closed}, data.Locks.Clip(s.Span())
+	for r := range table.Each(locks.Held) {
+		found.Held = append(found.Held, &Held{Session: r.Session.Message(), Grant: r.Number, Locks: r.List})
+	}
+	for r := range table.Each(locks.Batch) {
+		step := &seampb.SessionStep{Session: r.Session.Message(), Batch: uint64(r.Number), Parts: r.List, Decision: r.Legacy}
+		found.Batches = append(found.Batches, &Batch{Step: step, Committed: committed[batch{string(r.Session), r.Number}]})
+	}
+	for _, step := range sought {
+		if has, err := hasAnyWrite(b, s.Span(), step.Parts); err != nil {
+			return nil, err
+		} else if has {
+			found.Proven = append(found.Proven, &seampb.SessionStep{Session: step.Session, Batch: step.Batch})
+		}
+	}
+	return found, nil
+}
+
+// hasAnyWrite reports whether a span has a version or a record just as one of some parts would leave it.
+func hasAnyWrite(b *mvcc.Batch, span keys.Span, parts []byte) (has bool, err error) {
+	for p := range steps.Parts(parts) {
+		for c := range p.Each() {
+			switch {
+			case !span.Contains(c.Key):
+			case c.Kind == steps.Put:
+				var v mvcc.Version
+				v, err = b.Get(c.Key, c.Timestamp, mvcc.Tombstones{})
+				has = v.Timestamp == c.Timestamp && v.Nonce == 0 && bytes.Equal(v.Value, c.Value)
+			case c.Kind == steps.Record:
+				var record []byte
+				record, has, err = b.Record(c.Key, eval.TransactionRecordID, 0)
+				has = has && bytes.Equal(record, c.Value)
+			}
+			if has || err != nil {
+				return has, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// endLocks releases every lock on the part's keys, as its leader would, and leaves the marks of those in doubt.
+func (p *Part) endLocks(b *mvcc.Batch, data *eval.State) error {
+	data.Locks = data.Locks.Clip(p.Source.Span())
+	unlocks := slices.Clip(p.Unlocks)
+	for r := range data.Locks.Each(locks.Held) {
+		unlocks = append(unlocks, &seampb.SessionStep{Session: r.Session.Message(), Parts: r.Bare()})
+	}
+	for _, step := range unlocks {
+		if err := legacy.Unlock(b, data, eval.Proposal{}, step); err != nil {
+			return err
+		}
+	}
+	for dropped := range steps.Parts(p.Dropped) {
+		if dropped.IsSpan() {
+			continue
+		} else if err := data.MarkDropped(b, dropped.Key, dropped.Grant, p.Until); err != nil {
+			return err
+		}
+	}
+	for _, id := range p.Unknown {
+		if _, answered, err := b.Record(id, eval.TransactionRecordID, data.RequestThreshold); err != nil {
+			return err
+		} else if !answered {
+			data.PutRequestRecord(b, eval.UnknownRecord(id, p.Until))
+		}
+	}
+	return nil
+}
+
+// pieces yields the part's keys in order, each with the time before which its writes are in doubt. The
+// lock of a span has no one place for a mark, so a piece is cut out for it if it was dropped.
+func (p *Part) pieces(doubt int64) iter.Seq2[keys.Span, int64] {
+	doubts := keys.NewMap[int64]().Assign(p.Source.Span(), doubt)
+	for dropped := range steps.Parts(p.Dropped) {
+		if dropped.IsSpan() {
+			doubts = doubts.Assign(dropped.Span(), max(doubt, p.Until))
+		}
+	}
+	return func(yield func(keys.Span, int64) bool) {
+		for piece := range doubts.Overlapping(p.Source.Span()) {
+			if !yield(piece.Span, piece.Value) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,190 @@
+// Package transactions runs a node's coordinator on real time, and joins it and the store's recoverer to the node's client.
+package transactions
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/kv/coordinator"
+)
+
+// longestTurn bounds the time that a caller may ask for.
+const longestTurn = 15 * time.Minute
+
+// Config is what a Service needs.
+type Config struct {
+	Client *client.Client
+	// Home is that of a coordinator.Cluster.
+	Home func(last []byte, moveOn bool) (store uint64, key []byte)
+	// Addresses lists the stores, and AddressOf gives that of one, or "".
+	Addresses func() []*seampb.Address
+	AddressOf func(store uint64) string
+}
+
+// Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
+// the transactions, and others make the answers, so that it does only what must be done in turn.
+type Service struct {
+	cfg   Config
+	epoch time.Time
+	wake  chan struct{}
+
+	mu      sync.Mutex
+	inbox   inbox
+	stopped bool
+	stats   coordinator.Stats
+
+	// These belong to the goroutine.
+	logic *coordinator.Coordinator
+	done  []*call
+}
+
+type inbox struct {
+	calls  []*call
+	events []func()
+}
+
+// A call is a transaction and its caller.
+type call struct {
+	coordinator.Transaction
+	s       *Service
+	ctx     context.Context
+	respond func(*seampb.Response)
+}
+
+func (k *call) Gone() bool                    { return k.ctx.Err() != nil }
+func (k *call) Done(*coordinator.Transaction) { k.s.done = append(k.s.done, k) }
+
+// New returns a service, which needs Run.
+func New(cfg Config) *Service {
+	s := &Service{cfg: cfg, epoch: time.Now(), wake: make(chan struct{}, 1)}
+	s.logic = coordinator.New(cluster{s})
+	return s
+}
+
+var errStopped = &seampb.Error{Message: "the node is stopping", Unfit: true}
+
+// Serve takes a transaction or a reminder, which it keeps, and responds once.
+func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
+	if r := req.Reminder; r != nil {
+		s.remind(r, respond)
+		return
+	} else if s.cfg.Client.Forward(ctx, req, respond) {
+		return
+	}
+	k := &call{s: s, ctx: ctx, respond: respond}
+	if err := k.Plan(req.Txn.Txn); err != nil {
+		why := strings.TrimPrefix(err.Error(), txn.ErrInvalid.Error()+": ")
+		respond(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}})
+		return
+	}
+	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
+	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
+	if !s.post(k, nil) {
+		respond(&seampb.Response{Error: errStopped})
+	}
+}
+
+func (s *Service) remind(r *seampb.Reminder, respond func(*seampb.Response)) {
+	answer := func(keep bool) {
+		reply := new(seampb.StepReply)
+		if !keep {
+			reply.Status = seampb.StepReply_ENDED
+		}
+		respond(&seampb.Response{Step: reply})
+	}
+	if !s.post(nil, func() { answer(s.logic.Remind(r)) }) {
+		answer(false)
+	}
+}
+
+// post gives the goroutine a call or an event, unless it has stopped.
+func (s *Service) post(k *call, event func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	in := &s.inbox
+	if s.stopped {
+		return false
+	} else if len(in.calls)+len(in.events) == 0 {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	if k != nil {
+		in.calls = append(in.calls, k)
+	} else {
+		in.events = append(in.events, event)
+	}
+	return true
+}
+
+// Run coordinates until ctx ends, and then fails what is left.
+func (s *Service) Run(ctx context.Context) {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	var taken inbox
+	for stopped := false; !stopped; {
+		select {
+		case <-s.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+			stopped = true
+		}
+		s.mu.Lock()
+		taken, s.inbox, s.stopped, s.stats = s.inbox, taken, stopped, s.logic.Stats
+		s.mu.Unlock()
+		for _, k := range taken.calls {
+			s.logic.Submit(&k.Transaction)
+		}
+		for _, event := range taken.events {
+			event()
+		}
+		clear(taken.calls)
+		clear(taken.events)
+		taken = inbox{taken.calls[:0], taken.events[:0]}
+		if s.answer(); stopped {
+			s.logic.Stop()
+		} else {
+			timer.Reset(s.logic.Advance() - time.Since(s.epoch))
+		}
+		s.answer()
+	}
+}
+
+// answer hands over the calls that are done.
+func (s *Service) answer() {
+	if done := s.done; len(done) > 0 {
+		s.done = nil
+		go func() {
+			for _, k := range done {
+				k.respond(k.Response())
+			}
+		}()
+	}
+}
+
+// Stats are those of the coordinator, as of a moment ago.
+func (s *Service) Stats() coordinator.Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stats
+}
+
+// cluster is the service as a coordinator.Cluster.
+type cluster struct{ *Service }
+
+func (c cluster) Send(req *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
+	c.cfg.Client.GoStep(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
+}
+
+func (c cluster) Heard() coordinator.Heard                       { return c.cfg.Client.Heard(c.cfg.Addresses()) }
+func (c cluster) Range(key []byte) *seampb.Descriptor            { return c.cfg.Client.CachedRange(key) }
+func (c cluster) Home(last []byte, moveOn bool) (uint64, []byte) { return c.cfg.Home(last, moveOn) }
+func (c cluster) Mono() time.Duration                            { return time.Since(c.epoch) }
+func (c cluster) Random() uint64                                 { return rand.Uint64() }
