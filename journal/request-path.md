@@ -50,8 +50,8 @@ brought it. They hold no pointers, and live until they are applied and released.
 
 ## The collector
 
-With 6,000 ranges a node keeps about 220,000 objects, or 35 for a range, and no one kind is a sixth of them. So nothing was flattened. Collections are instead 30 s apart and not 10. That takes less memory than
-10 s did with the old garbage. Its effect on the p99 was not measured by itself.
+With 8,000 ranges a node keeps 320,000 objects, and marking them takes about 200 ms of CPU. **That was not made shorter.** The largest part, two fifths, is the ranges' states as protobuf messages, with
+an object for each member. Collections are instead up to 30 s apart and not 10, which takes no more memory than 10 s did with the old garbage. Its effect on the p99 was not measured by itself.
 
 ## Not built: answers written by the worker
 

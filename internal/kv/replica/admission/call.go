@@ -69,10 +69,7 @@ func (c *Call) unlimited() bool {
 	return ok && to.Unlimited() && !c.Request.Read.Fix.Limited
 }
 
-// Keep leaves the call's room to the collector, so that the request's bytes may be used after it is answered.
-func (c *Call) Keep() { c.Room = nil }
-
-// Respond answers the call. Neither its request nor the response may be used afterwards.
+// Respond answers the call. Neither its request nor the response may be used afterwards, so whatever notes a key must copy it.
 // After an error the room is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag = c.Request.Tag

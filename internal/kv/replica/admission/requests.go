@@ -164,9 +164,6 @@ func (q *Queue) park(c Call, why string) {
 	case len(q.parked) >= maxWaiting:
 		q.refuse(c, seampb.Error_OVERLOADED, why)
 	default:
-		if c.waiting != nil { // what it waits for may have noted its key
-			c.Keep()
-		}
 		q.parked = append(q.parked, c)
 	}
 }
