@@ -37,6 +37,10 @@ It sends a digest for each of 64 parts of its voter sets, and a store lists only
 | the same, of the gatherer | | 7,798, and 37% of a core |
 | sockets of the median node | 149 | 128 |
 
+Among 24, the median node's writes went from 1,210 a second to 771, and reads took 4 ms both ways. 96 processes overload those cores even when idle.
+There it served 486 of the 500 ops a second, with a read p50 of 310 ms and 150 sockets a node. The version before had 252 sockets, and its run was stopped before it had reported.
+The 300 processes that showed the problem were not run again. A storm on 15 nodes, which are enough to have a gatherer, passed the outside checker.
+
 ## What still grows
 
 - The gatherer has two connections for each store, and a round takes longer with more. Every other node's cost for the marks is constant.

@@ -88,3 +88,25 @@ func TestUnheardOfRangeKeepsANodeUnreadyOnlyUntilItsNeighborsHaveSpoken(t *testi
 	}
 	unready(1, 1, "yet to record")
 }
+
+func TestClusterIsUntroubledUntilAStoreFallsSilent(t *testing.T) {
+	t.Parallel()
+	f, st := newFixture(t, 0), new(restartedStore)
+	members, addr := startMember(t, st.ID(), f.cfg.Directory)
+	if _, err := members.Found(t.Context(), false); err != nil {
+		t.Fatal(err)
+	}
+	f.Attach(st, members)
+	await := func(untroubled bool) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); len(members.View().Members) < 2 || f.Untroubled() != untroubled; time.Sleep(5 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("it never became %v", untroubled)
+			}
+		}
+	}
+	other, _ := startMember(t, 2, directory.New(), addr)
+	await(true)
+	other.Close()
+	await(false)
+}
