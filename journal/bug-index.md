@@ -228,6 +228,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Status called a range whole while it was still replacing a dead voter](bugs/bug-status-of-a-joint-range.md) | |
 | [An STM on healthy ranges is refused while another range is lost](bugs/bug-stm-beside-a-lost-range.md) | `stm-beside-a-lost-range` |
 | [A peer that was slow to answer was dialed twenty times over](bugs/bug-storm-of-hellos.md) | |
+| [A cut filled the proxies with hellos](bugs/n34-hellos-across-a-cut.md) | |
 | [A stranger spoke for a copy, and a client followed its recovery](bugs/bug-stranger-spoke-for-a-copy.md) | |
 | [A lone survivor that restarts refuses reads at the last write](bugs/bug-survivor-behind.md) | `survivor-behind` |
 | [One forced removal missed another](bugs/bug-suspended-forced-removal.md) | |

@@ -841,7 +841,7 @@ Of the 47 runs, 46 passed. No acknowledged write was lost, and no answer was wro
 | `spilled-ids` | 395525255 | 41,903 | passed |
 | `wide` | 14108358 | 117,782 | **failed** `script`: N34 |
 
-**N34, which is open.** In `wide`, the driver's proxies failed 5,190 times to take a connection. Every other check held, `sufficient` included, and the cluster served 2 s after the last fault.
+**N34, [since fixed](bugs/n34-hellos-across-a-cut.md).** In `wide`, the driver's proxies failed 5,190 times to take a connection. Every other check held, `sufficient` included, and the cluster served 2 s after the last fault.
 
 The seed was played again to count the driver's open files every 2 s, beside 9dd52c34, on twelve cores each. It cuts 10 nodes off from the other 17 for 9 s.
 

@@ -1,0 +1,33 @@
+# Writes resume after a node is lost
+
+The targets are 0.5 s after a kill and 1 s after a node falls silent. The runs here had 2,000 ranges and 30,000 ops/s, with three nodes and the driver on four crowded cores.
+Each run lost three nodes in turn, 8 s apart. [performance.md](../docs/performance.md#a-node-is-lost) has the figures from a quiet machine.
+
+## A kill
+
+Most ranges had a leader after 0.25 s, but in about half of the kills a few took 0.7 to 1.5 s.
+
+Wrong guesses came first. The slow calls had often failed no attempt, and their ranges' IDs were all odd or all even, which looked like one stalled worker. Data in memory did not help.
+In fact a follower holds a request while its range has no leader, and the ID's parity decides which survivor campaigns first.
+
+A trace of the elections showed the cause. One survivor often learns of the death 50 ms after the other, since its first new dial meets the dying listener. The campaigns are staggered by 60 ms. So in half of
+the ranges both began together, in about 3% their pre-votes crossed, each granted the other's, and each voted for itself. A split vote costs 0.5 s or more.
+
+| option | |
+| --- | --- |
+| a longer stagger | It moves the collision to another delay, and slows every range whose first voter is behind. Not tried. |
+| a shorter pause between dials | It narrows one cause of the skew, but not a busy node's. Not tried. |
+| **one of the two gives way** | A replica that grants a pre-vote during its own first one, to a rival with a higher ID, drops its own. Dropping a pre-vote is always safe. |
+
+| the longest write of a run, in ms | |
+| --- | --- |
+| before | 741, 765, 638, 694, 702, 804 |
+| after | 248 |
+
+## Silence
+
+The longest write took 1.00 to 1.03 s. The survivors give up on a peer after 0.85 s, the elections take 0.1 s, and the client's next scout comes within 75 ms. The client itself gives up on the connection after 0.5 s, so it is not in the way.
+
+A node that was itself frozen a few seconds before grants its peers [slack](overload.md), and then it took 1.5 s.
+
+The timeout of 800 ms was left alone. A cut link must find its relay within it, and a healthy echo can be 375 ms old.
