@@ -4,13 +4,17 @@ import (
 	"context"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
-// A Batch starts operations as [Client.Go] does, but may keep them until Flush. That sends them
+// A Batch starts operations as [Client.Go] does, but may keep them until Flush, which must follow. That sends them
 // together, on the caller's goroutine, and never waits for a node. It is the cheapest way to start
 // many at once. The operations remain independent. A Batch is for one goroutine at a time.
 type Batch struct {
 	c *Client
+	// kept have yet to be attempted. next is for the next operation.
+	kept []*call
+	next *call
 	// reqs and calls are for the local node.
 	reqs  []*seampb.Request
 	calls batchCalls
@@ -23,13 +27,54 @@ func (c *Client) NewBatch() *Batch { return &Batch{c: c} }
 
 // Go starts an operation. done may run inside the local node, so it must not start another.
 func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
-	k := b.c.newAsyncCall(ctx, &op, done)
-	if k == nil {
+	if err := op.validate(); err != nil {
+		done(Result{}, err)
 		return
 	}
-	if k.batch = b; k.admit() {
+	k := b.next
+	if b.next = takeCall(); k == nil {
+		k = takeCall()
+	}
+	op.fill(k.begin(b.c, ctx))
+	if k.done, k.batch = done, b; !k.admit() {
+		return
+	}
+	if b.kept = append(b.kept, k); len(b.kept) == prefetch.Group {
+		b.attemptKept()
+	}
+}
+
+// attemptKept finds the routes of several calls together, so that their waits for memory overlap.
+func (b *Batch) attemptKept() {
+	var keys [prefetch.Group][]byte
+	var found [prefetch.Group]*seampb.Route
+	for i, k := range b.kept {
+		keys[i] = k.req.Key()
+	}
+	routes := found[:len(b.kept)]
+	b.c.routes.LookupEach(keys[:len(b.kept)], routes)
+	for depth := range 4 {
+		for i, route := range routes {
+			switch {
+			case depth == 0:
+				prefetch.Value(route)
+			case route == nil || b.kept[i].req.Write != nil:
+			case depth == 1:
+				prefetch.Value(route.Range)
+			case depth == 2:
+				prefetch.Slice(route.Range.Members)
+			default:
+				for _, m := range route.Range.Members {
+					prefetch.Value(m)
+				}
+			}
+		}
+	}
+	for _, k := range b.kept {
 		b.attempt(k)
 	}
+	clear(b.kept)
+	b.kept = b.kept[:0]
 }
 
 func (b *Batch) attempt(k *call) {
@@ -41,6 +86,11 @@ func (b *Batch) attempt(k *call) {
 
 // Flush sends what has been kept.
 func (b *Batch) Flush() {
+	b.attemptKept()
+	if b.next != nil {
+		callPool.Put(b.next)
+		b.next = nil
+	}
 	for _, cn := range b.conns {
 		cn.flushNow()
 	}

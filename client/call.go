@@ -93,9 +93,16 @@ type callState struct {
 
 var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
 
-func (c *Client) newCall(ctx context.Context) *call {
+func takeCall() *call {
 	k := callPool.Get().(*call)
-	prefetch.Value(&k.callState) // it last ended on another processor
+	prefetch.Value(&k.mu) // it last ended on another processor
+	prefetch.Value(&k.callState)
+	return k
+}
+
+func (c *Client) newCall(ctx context.Context) *call { return takeCall().begin(c, ctx) }
+
+func (k *call) begin(c *Client, ctx context.Context) *call {
 	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
 	k.asked, k.req.Admin = k.began, isAdmin(ctx)
 	return k

@@ -113,7 +113,7 @@ func (cn *conn) enqueue(k *call, sender *Batch) *seampb.Error {
 	cn.pending.put(k.req.Tag, k)
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
-	cn.crowding.note(k.sent, cn.pending.count, cn.watch.roundTrip)
+	cn.crowding.note(k.sent, cn.pending.count, cn.watch.quickest)
 	if k.isFollowerGet() {
 		cn.track(k)
 	}
@@ -210,6 +210,7 @@ func (cn *conn) handshake() error {
 	cn.link, cn.open = link, true
 	cn.n.greeter.Store(pong.Process.GetStore())
 	cn.watch.roundTrip, cn.watch.earned = roundTrip, cn.n.markUp(roundTrip)
+	cn.watch.quickest = roundTrip
 	cn.questions.usual.Store(int64(max(roundTrip, 1)))
 	cn.heard(pong)
 	close(cn.opened)

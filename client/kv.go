@@ -169,21 +169,14 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 // must not change until it is called. A deadline may take some tens of milliseconds
 // to be noticed, and among hundreds of calls a cancellation half a second.
 func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
-	if k := c.newAsyncCall(ctx, &op, done); k != nil {
-		k.start()
-	}
-}
-
-// newAsyncCall returns nil if it has told done that the operation is invalid.
-func (c *Client) newAsyncCall(ctx context.Context, op *Op, done func(Result, error)) *call {
 	if err := op.validate(); err != nil {
 		done(Result{}, err)
-		return nil
+		return
 	}
 	k := c.newCall(ctx)
 	op.fill(k)
 	k.done = done
-	return k
+	k.start()
 }
 
 func (op *Op) validate() error {

@@ -32,7 +32,8 @@ func TestValuesOutliveLaterAnswers(t *testing.T) {
 			all.Wait()
 		}
 	}
-	all.Wait() // the last of them are sent even without a Flush
+	batch.Flush()
+	all.Wait()
 	for i, r := range results {
 		if i %= len(values) + 1; r.Found != (i < len(values)) || r.Found && !bytes.Equal(r.Value, values[i]) {
 			t.Fatalf("key %d: found %v, with %d bytes that begin %.8q", i, r.Found, len(r.Value), r.Value)

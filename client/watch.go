@@ -48,6 +48,7 @@ type watch struct {
 	// To ask others as well would only add to an overload.
 	slack     time.Duration
 	roundTrip time.Duration // of the first ping
+	quickest  time.Duration // round trip so far; the first may have met a busy node
 	earned    time.Duration // timeout beyond minSilence, which wears off
 	ping      bool          // the writer is to send one
 	// delivering is set while the reader runs callbacks, and so cannot hear.
@@ -139,7 +140,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		return nil, nil, nil
 	}
 	if w.timer.Reset(checkEvery); len(cn.queue.bytes) > 0 {
-		cn.wakeWriter() // a Batch may be slow to flush
+		cn.wakeWriter() // a Batch may be slow to flush, and the node is not to be blamed
 	}
 	now := cn.n.c.mono()
 	if !w.delivering.Load() {

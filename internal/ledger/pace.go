@@ -16,12 +16,12 @@ import (
 const (
 	// laneRate is the most requests a second that one lane is given, if there
 	// are cores for more lanes. Each lane costs its own wake-ups and writes, whatever its rate.
-	laneRate = 150_000
+	laneRate = 125_000
 	// longestBurst is how many requests a lane sends at most before it flushes them.
-	longestBurst = 256
-	// nap is the shortest sleep. At high rates a lane wakes this often and sends
+	longestBurst = 128
+	// nap is the least time from one waking to the next. At high rates a lane wakes this often and sends
 	// what fell due meanwhile. The wait counts as latency.
-	nap = 400 * time.Microsecond
+	nap = 500 * time.Microsecond
 	// maxOpen bounds a lane's requests in flight, and so the driver's memory.
 	maxOpen = 1 << 19
 )
@@ -130,7 +130,7 @@ func (r *run) newLanes(end time.Duration) []*lane {
 func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 	alarm := sleep.NewAlarm()
 	defer alarm.Close()
-	o, now := l.newOp(), start
+	o, now, woke := l.newOp(), start, start
 	for next := float64(start); ; {
 		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
 			l.flush()
@@ -144,7 +144,10 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 		for ; due > now && ctx.Err() == nil; now = l.now() {
 			if now = l.now(); due > now {
 				l.flush()
-				alarm.Sleep(min(max(due-l.now(), nap), 100*time.Millisecond))
+				if wait := max(due, woke+nap) - l.now(); wait > 0 {
+					alarm.Sleep(min(wait, 100*time.Millisecond))
+				}
+				woke = l.now()
 			}
 		}
 		if ctx.Err() != nil {

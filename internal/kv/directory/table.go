@@ -174,6 +174,11 @@ func (t *Table) count(pieces []piece, delta int) {
 // Lookup returns the newest known route that covers key, or nil.
 func (t *Table) Lookup(key []byte) *seampb.Route { return t.index.Load().At(key) }
 
+// LookupEach is Lookup for a few keys, whose waits for memory overlap.
+func (t *Table) LookupEach(keys [][]byte, routes []*seampb.Route) {
+	t.index.Load().AtEach(keys, routes)
+}
+
 // Before returns the newest known route that covers the keys just before key,
 // or nil. Nothing comes before the empty key.
 func (t *Table) Before(key []byte) *seampb.Route {
