@@ -63,7 +63,7 @@ type Config struct {
 	// error closes the connection.
 	//
 	// It gains encryption and a role, and is off by default as it needs certificates. Set it for nodes that run with
-	// --certs (journal/access.md). In one run its cost was lost in the noise (docs/performance.md).
+	// --certs (journal/access.md). In one run its cost was lost in the noise (journal/earlier-figures.md).
 	TLS *tls.Config
 	// Zone makes follower reads prefer the replicas in that zone.
 	//

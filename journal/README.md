@@ -51,6 +51,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | --- | --- |
 | [baseline](baseline.md) | What did the first whole version do? Later ones are measured against it. |
 | [measurements](measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? |
+| [earlier-figures](earlier-figures.md) | What was measured before the steady path was redesigned? |
 | [tail-latency](tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
 | [own-raft](own-raft.md) | Why does Seam implement Raft itself? |
 | [frames](frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |

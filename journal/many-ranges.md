@@ -2,7 +2,7 @@
 
 Workers and readers prefetch the replicas of a batch together, and a drain writes all its progress records as one entry. A connection's reader
 takes all the batches that wait as one, sockets avoid BBR, and Pebble runs one compaction at a time until it falls behind. With 8,000 ranges
-an op now costs about 30% less than at `89fcf31`, but the targets for the write p99 are still missed ([performance.md](../docs/performance.md#targets)).
+an op now costs about 30% less than at `89fcf31`, but the targets for the write p99 are still missed ([performance.md](earlier-figures.md#targets)).
 
 Unless it says otherwise, a figure is from three separate virtual machines of 8 cores, with two drivers on two more. Their network is emulated by a process on each, with a
 round trip of about 2 ms, and their hosts were shared: a machine lost up to two of its cores for seconds at a time. So CPU for an op can be compared there, and tails only roughly.

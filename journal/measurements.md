@@ -5,7 +5,9 @@ It also keeps the runs that later ones replaced.
 
 ## Performance
 
-| in [performance.md](../docs/performance.md) | commit |
+The figures in [performance.md](../docs/performance.md) are from "store: reuse the batches that are received, and those that confirm reads", built without a profile.
+
+| in [earlier-figures](earlier-figures.md) | commit |
 | --- | --- |
 | The main job; many ranges against few; idle ranges in the targets | *before* is `89fcf31`, and *now* is `6fceb19`; the main job at 250,000 ops/s is `e6eb42a`, less a few commits before it |
 | Against etcd; saturation; a node is killed; other measurements | `70921b3` |

@@ -63,7 +63,7 @@ save perhaps a tenth of the CPU by the profile. I judged that not worth a second
 ## The result
 
 Ten minutes with two pauses and a restart hold the limits at 120,000 ops/s, and miss the write p99 by 0.2 ms at 150,000
-([performance.md](../docs/performance.md#60-million-accounts-in-8000-ranges)). The first run missed two limits at 100,000.
+([performance.md](earlier-figures.md#60-million-accounts-in-8000-ranges)). The first run missed two limits at 100,000.
 
 ## What did not help
 

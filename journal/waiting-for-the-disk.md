@@ -44,7 +44,7 @@ worker's wait for a processor rose from 0.15 to 0.74 ms. Eight more of Go's proc
 
 ## The runs
 
-[performance.md](../docs/performance.md#data-far-larger-than-memory) has the method. *Before* is `4c569aa`, driven by `05d7cce`. No build was profile-guided. The later versions also have
+[performance.md](earlier-figures.md#data-far-larger-than-memory) has the method. *Before* is `4c569aa`, driven by `05d7cce`. No build was profile-guided. The later versions also have
 [new filters](table-summaries.md) and other changes, which share the credit. Each cell is warm and then cold, in the order in which they ran.
 
 | 40,000 ops/s, p99 in ms | version | writes | current reads | failed |

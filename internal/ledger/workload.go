@@ -51,7 +51,7 @@ type Config struct {
 	// HotRate is how many more adds a second go to it, in an open loop of their own.
 	//
 	// It is off by default, as House already gives the ledger its busy key. Set it to measure one key apart: 20,000
-	// adds a second beside 100,000 ops/s had a p99 of 4.2 ms (docs/performance.md, journal/measurements.md).
+	// adds a second beside 100,000 ops/s had a p99 of 4.2 ms (journal/earlier-figures.md, journal/measurements.md).
 	HotRate float64
 	// RequestIDs gives each write of the traffic one. The house account's are dated.
 	//
@@ -78,7 +78,7 @@ type Config struct {
 
 	// Archive deletes old spans of the journal, so that ranges merge under the traffic. It is off by default, so that
 	// a plain run measures the traffic alone. Set it for the main job, as bench/ does. With light archival the write
-	// p99 was 12.5, 7.3 and 7.7 ms, against 7.5, 7.3 and 6.8 (docs/performance.md, journal/measurements.md).
+	// p99 was 12.5, 7.3 and 7.7 ms, against 7.5, 7.3 and 6.8 (journal/earlier-figures.md, journal/measurements.md).
 	Archive bool
 	// ArchiveRate is in spans a second. It sizes the backlog even without Archive.
 	ArchiveRate float64

@@ -60,7 +60,7 @@ type Config struct {
 	// Neither is on by default, so that nobody runs unprotected by accident. CertsDir gains encryption, roles and
 	// revocation (journal/access.md), and is for any cluster whose data matters. Insecure saves making certificates,
 	// and is for trials. It gains no measured speed: in one run at 175,000 ops/s, the cost of TLS was lost in the
-	// noise (docs/performance.md, journal/measurements.md).
+	// noise (journal/earlier-figures.md, journal/measurements.md).
 	CertsDir string
 	Insecure bool
 
