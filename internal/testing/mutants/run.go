@@ -119,8 +119,7 @@ func (b build) compile(folder string) (program string, err error) {
 	if _, err := os.Stat(program); err == nil {
 		return program, nil
 	}
-	// With -trimpath, copies of the tree share the build cache.
-	out, err := command(b.tree, "go", "test", "-c", "-trimpath", "-vet=off", "-ldflags=-s", "-overlay", b.overlay(), "-o", program, "./"+folder)
+	out, err := b.command(b.tree, "go", "test", "-c", "-vet=off", "-ldflags=-s", "-o", program, "./"+folder)
 	if err != nil {
 		return "", fmt.Errorf("it does not compile: %w\n%s", err, out)
 	}
@@ -162,7 +161,7 @@ func (b build) run(t Test) (failures []Failure, err error) {
 	if t.Name != "" {
 		args = append(args, "-test.failfast", "-test.run=^"+strings.ReplaceAll(t.Name, "/", "$/^")+"$")
 	}
-	out, err := command(filepath.Join(b.tree, t.Package), program, args...)
+	out, err := b.command(filepath.Join(b.tree, t.Package), program, args...)
 	if strings.Contains(out, "no tests to run") || strings.Contains(out, "test timed out") {
 		return nil, fmt.Errorf("%s %s: %.200s", t.Package, t.Name, out)
 	}
@@ -181,10 +180,11 @@ func (b build) run(t Test) (failures []Failure, err error) {
 	return nil, fmt.Errorf("%s %s: %w: %.200s", t.Package, t.Name, err, out)
 }
 
-// command runs a program on one core, since mutants run side by side.
-func command(dir, name string, args ...string) (string, error) {
+// command runs a program on one core, since mutants run side by side. The flags also reach a test that
+// builds seam for itself. With -trimpath, copies of the tree share the build cache.
+func (b build) command(dir, name string, args ...string) (string, error) {
 	cmd := exec.Command(name, args...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOFLAGS="+os.Getenv("GOFLAGS")+" -trimpath -overlay="+b.overlay())
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
