@@ -94,13 +94,16 @@ func (m *Mutant) build(tree string) (build, error) {
 	if err != nil {
 		return build{}, err
 	}
+	if tree, err = filepath.Abs(tree); err != nil { // the overlay is also used from other folders
+		return build{}, err
+	}
 	dir, err := os.MkdirTemp("", "seam-mutant")
 	if err != nil {
 		return build{}, err
 	}
 	b, replace := build{tree, dir}, make(map[string]string)
 	for path, text := range files {
-		replace[path] = b.file(path)
+		replace[filepath.Join(tree, path)] = b.file(path)
 		err = errors.Join(err, os.WriteFile(b.file(path), []byte(text), 0o600))
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
