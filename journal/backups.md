@@ -92,6 +92,9 @@ Two things were wrong at first, on 1,000 small ranges and four busy cores. Each 
 
 The simulator's first failures were its own: its nodes did not poll for pins in the new band, and it took a restored backup's open cluster for a salvage's closed one. Neither it nor the scenario has found a wrong file.
 
+Seed 17000000016 once broke R13, with no backup involved but for the long history that pins keep. Three staged files took 38,222 bytes of a budget of 32,768, while the 29,179 that had been received were within it.
+The table of metadata that an install writes is the suspect. That is not confirmed, and **not fixed**.
+
 ## S3
 
 `minio-go` was chosen over Amazon's SDK, as one module in place of about fifteen. Each file is one conditional request. Credentials come from the environment or a file.
