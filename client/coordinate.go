@@ -11,13 +11,17 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// Forward is for a client that runs inside a node. If another node should coordinate a transaction that this one was sent, it passes
+// Outranked is for a client that runs inside a node. It reports whether another node should coordinate.
+func (c *Client) Outranked() bool {
+	n := c.coordinator(c.mono(), 0)
+	return n != nil && !n.local
+}
+
+// Forward is for such a client too. If another node should coordinate a transaction that this one was sent, it passes
 // it on and returns true. It responds once, after one attempt, since only the first sender knows whether an earlier one is in doubt.
 func (c *Client) Forward(ctx context.Context, request *seampb.Request, respond func(*seampb.Response)) bool {
 	req := request.Txn
-	if req.Here || req.Txn == nil {
-		return false
-	} else if n := c.coordinator(c.mono(), 0); n == nil || n.local {
+	if req.Here || req.Txn == nil || !c.Outranked() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(req.Timeout), longestTurn)+answerTime/2)
@@ -34,7 +38,7 @@ func (c *Client) Forward(ctx context.Context, request *seampb.Request, respond f
 	return true
 }
 
-// GoStep is for a client that runs inside a node. It takes a step of a session, or a read, to the leader of its key's range. If heard is not nil,
+// GoStep is too. It takes a step of a session, or a read, to the leader of its key's range. If heard is not nil,
 // each attempt names the incarnation that it has for the store. then may run inside the local node, so it must not block or start a request.
 func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(*seampb.Response)) {
 	k := c.newCall(c.lifetime)
@@ -51,7 +55,7 @@ func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(
 	k.start()
 }
 
-// Remind is for such a client too. It asks the node at an address, once, and reports whether that keeps the session.
+// Remind is too. It asks the node at an address, once, and reports whether that keeps the session.
 func (c *Client) Remind(ctx context.Context, addr string, r *seampb.Reminder) (keep bool) {
 	k := c.newCall(ctx)
 	k.req.Reminder, k.target = r, target{addr: addr, only: true}
@@ -65,8 +69,9 @@ func (c *Client) Heard(known []*seampb.Address) map[uint64]uint64 {
 	return *c.nodes.heard.Load()
 }
 
-// CachedRange is too. It returns what the client knows of a key's range. If that is nothing, it looks for it.
-func (c *Client) CachedRange(key []byte) *seampb.Descriptor {
+// CachedRange is too. It takes the node's route for a key, and returns the newest descriptor known. If there is none, it looks for one.
+func (c *Client) CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor {
+	c.routes.Learn(known)
 	route := c.routes.Lookup(key)
 	if route == nil {
 		c.searchSoon(key)

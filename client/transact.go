@@ -116,6 +116,7 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	req, now := k.req.Txn, k.c.mono()
 	if e.Unfit {
 		k.coordinator.unfitUntil.Store(int64(now + passOver))
+		k.turn = 0
 	}
 	switch t := req.Txn; {
 	case k.forwarded && (!e.Unfit || e.Code != seampb.Error_UNAVAILABLE):

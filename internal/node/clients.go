@@ -75,7 +75,9 @@ func (n *Node) makeClient() (err error) {
 	if err != nil {
 		return err
 	}
-	n.transactions = transactions.New(transactions.Config{Client: n.client, Home: n.home, Addresses: n.addresses, AddressOf: n.addressOf})
+	n.transactions = transactions.New(transactions.Config{Client: n.client,
+		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
+	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil
 }

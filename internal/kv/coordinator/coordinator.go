@@ -23,6 +23,8 @@ import (
 const (
 	// tickEvery is how often a coordinator that has work looks at the time.
 	tickEvery = 10 * time.Millisecond
+	// goneEvery is how often it asks whether its callers still wait.
+	goneEvery = 100 * time.Millisecond
 	// A session is closed after idleAfter, so that an idle cluster keeps nothing. The next transaction then waits for one more commit.
 	idleAfter = 2 * time.Second
 	// Never is what Advance returns if only news can give it work.
@@ -43,6 +45,8 @@ type Cluster interface {
 	// Home returns the node's store, and a key in a range that it leads, which is the last one if that will do.
 	// To move on, it gives another range if it has one. The store is 0 if the node had better not coordinate.
 	Home(last []byte, moveOn bool) (store uint64, key []byte)
+	// Outranked reports whether another node should have the transactions.
+	Outranked() bool
 	Mono() time.Duration
 	Random() uint64
 }
@@ -58,9 +62,12 @@ type Coordinator struct {
 	// retired sessions take no transactions, and release what they can.
 	retired []*session
 	// store and home are as the cluster gave them at the last tick.
-	store  uint64
-	home   []byte
-	tickAt time.Duration
+	store     uint64
+	home      []byte
+	outranked bool
+	tickAt    time.Duration
+	// expireAt is when the transactions are next looked over. None runs out of time sooner.
+	expireAt time.Duration
 	// homesLeft counts those that have been left since one last answered in time.
 	homesLeft int
 	// usual is how long the median step of a round has lately taken.
@@ -79,6 +86,7 @@ func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
 
 // Submit takes a transaction, whose caller will be told once that it is done. Advance must follow.
 func (c *Coordinator) Submit(t *Transaction) {
+	c.expireAt = min(c.expireAt, t.Deadline)
 	if c.queue.push(t); c.session != nil {
 		c.session.news = true
 	}
@@ -116,19 +124,42 @@ func (c *Coordinator) sessions() []*session {
 	return append(slices.Clip(c.retired), c.session)
 }
 
-// tick ends what has run out of time.
+// tick sees to what depends on the time.
 func (c *Coordinator) tick() {
 	s := c.session
 	if c.tickAt = c.now + tickEvery; s != nil {
 		c.home = s.id.Home
 	}
 	c.store, c.home = c.cluster.Home(c.home, s != nil && s.stuck())
-	crowded := s != nil && s.crowded
-	c.queue.drop(func(t *Transaction) bool {
-		return t.expire(c.now) || crowded && c.now-t.Arrived > c.stretch(longestQueue) && t.fail(errCrowded)
-	})
+	if c.outranked = c.cluster.Outranked(); c.now >= c.expireAt {
+		c.expire()
+	}
 	for _, s := range c.sessions() {
 		s.tick()
+	}
+}
+
+// expire fails the transactions that have run out of time, or whose callers have gone.
+func (c *Coordinator) expire() {
+	c.expireAt = c.now + goneEvery
+	done := func(t *Transaction) bool {
+		if t.expire(c.now) {
+			return true
+		}
+		c.expireAt = min(c.expireAt, t.Deadline)
+		return false
+	}
+	crowded := c.session != nil && c.session.crowded
+	c.queue.drop(func(t *Transaction) bool {
+		return done(t) || crowded && c.now-t.Arrived > c.stretch(longestQueue) && t.fail(errCrowded)
+	})
+	for _, s := range c.sessions() {
+		for _, t := range s.active {
+			done(t)
+		}
+		for _, b := range s.batches {
+			b.run = slices.DeleteFunc(b.run, done)
+		}
 	}
 }
 

@@ -126,12 +126,6 @@ func (s *session) stuck() bool {
 
 func (s *session) tick() {
 	s.news = s.news || !s.idle()
-	for _, t := range s.active {
-		t.expire(s.now)
-	}
-	for _, b := range s.batches {
-		b.run = slices.DeleteFunc(b.run, func(t *Transaction) bool { return t.expire(s.now) })
-	}
 	switch {
 	case s == s.session && s.stuck() && (s.store == 0 || !bytes.Equal(s.home, s.id.Home)):
 		s.retire()

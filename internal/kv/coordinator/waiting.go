@@ -178,6 +178,8 @@ func (s *session) ready(t *Transaction) bool {
 		t.leave()
 	case granted:
 		return !kept
+	case busy != nil && s.outranked: // two sessions that both have thousands waiting for the same keys get little done
+		t.fail(errOutranked)
 	case fenced != nil:
 		s.narrow(t, fenced, false)
 	case busy != nil && s.now-t.since <= s.patienceOf(t):

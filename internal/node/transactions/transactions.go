@@ -20,8 +20,11 @@ const longestTurn = 15 * time.Minute
 // Config is what a Service needs.
 type Config struct {
 	Client *client.Client
-	// Home is that of a coordinator.Cluster.
-	Home func(last []byte, moveOn bool) (store uint64, key []byte)
+	// Home and Outranked are those of a coordinator.Cluster.
+	Outranked func() bool
+	Home      func(last []byte, moveOn bool) (store uint64, key []byte)
+	// Route is the directory's. A step would teach the client of only one range in each round.
+	Route func(key []byte) *seampb.Route
 	// Addresses lists the stores, and AddressOf gives that of one, or "".
 	Addresses func() []*seampb.Address
 	AddressOf func(store uint64) string
@@ -183,8 +186,11 @@ func (c cluster) Send(req *seampb.Request, heard coordinator.Heard, then func(*s
 	c.cfg.Client.GoStep(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
 }
 
-func (c cluster) Heard() coordinator.Heard                       { return c.cfg.Client.Heard(c.cfg.Addresses()) }
-func (c cluster) Range(key []byte) *seampb.Descriptor            { return c.cfg.Client.CachedRange(key) }
+func (c cluster) Heard() coordinator.Heard { return c.cfg.Client.Heard(c.cfg.Addresses()) }
+func (c cluster) Range(key []byte) *seampb.Descriptor {
+	return c.cfg.Client.CachedRange(key, c.cfg.Route(key))
+}
+func (c cluster) Outranked() bool                                { return c.cfg.Outranked() }
 func (c cluster) Home(last []byte, moveOn bool) (uint64, []byte) { return c.cfg.Home(last, moveOn) }
 func (c cluster) Mono() time.Duration                            { return time.Since(c.epoch) }
 func (c cluster) Random() uint64                                 { return rand.Uint64() }

@@ -83,6 +83,8 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	service := transactions.New(transactions.Config{
 		Client:    c,
 		Home:      func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
+		Route:     func([]byte) *seampb.Route { return nil },
+		Outranked: func() bool { return false },
 		Addresses: func() []*seampb.Address { return nil },
 	})
 	go service.Run(life)
