@@ -12,7 +12,7 @@ import (
 )
 
 // format is the version of the store's records and log entries.
-const format = 14
+const format = 15
 
 var identityKey = []byte("identity")
 

@@ -9,7 +9,7 @@ import (
 // side sends frames whose bodies begin with a Kind.
 const (
 	ClientMagic   = "SEAC"
-	ClientVersion = 7
+	ClientVersion = 8
 )
 
 // A Kind says what the rest of a body is.

@@ -15,7 +15,7 @@ import (
 // Hello.
 const (
 	magic   = "SEAM"
-	version = 17
+	version = 18
 
 	// maxHello has room for credentials that name some 30,000 reboots.
 	maxHello = 512 << 10
