@@ -44,11 +44,11 @@ A wrong guess: the arithmetic of a store's share was rewritten to cap all zones 
 
 ## What was run
 
-| on real processes, under the outside checker (scenario `five`) | writes were answered again after |
+| on real processes, under the outside checker (scenario `five`, five turns) | all its writes and reads were answered after |
 | --- | --- |
-| two of five killed | 0.18 s |
-| one killed, and one rebooted | 0.65 s |
-| a zone lost | 1.2 s |
+| two of five killed | 0.2 to 0.5 s |
+| one killed, and one rebooted | 0.7 to 1.0 s |
+| a zone lost | 1.0 to 2.3 s; the two turns over 2 s were not examined |
 
 Under the ledger at 2,000 ops/s (scenario `five-ledger`), 250 ranges grew to five in 1.9 s and shrank again in 2.4. Through those three faults no request failed, and the longest write took 0.9 s.
 
