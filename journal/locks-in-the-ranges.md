@@ -66,14 +66,15 @@ Each attempt becomes a session that has ended, whose locks carry the old holds. 
 A Commit no longer writes any key, so a deposed leader's log cannot pay twice. The cutting of tails is gone.
 
 A finished transaction that had lost a write in a doubtful span could give its repeat the first answer. A repeat now locks all its keys, and each grant tells of its span's doubt.
-That was not enough. With a lost home, the record may have applied while a lock in a *sound* span was dropped. So a salvage marks each such key. Three guesses failed in the tests:
+That was not enough. With a lost home, the record may have applied while a lock in a *sound* span was dropped. So a salvage marks each such key. Four guesses failed in the tests:
 
 - To raise the doubt of a whole range for a span's lock. It refused repeats that had nothing to do with it. The span is now cut out by itself.
 - To find a torn transaction's ID by its timestamp. Unrelated ones in a batch often share one.
+- To doubt every transaction that ever wrote in a doubtful span. A range now keeps the time up to which it is known to be complete.
 - To keep one period for a key. After two salvages it covered the time between them.
 
-The price is that a repeat which wrote in a doubtful span gets "outcome unknown" even if its write survived, until the doubt is cleared. Once it is cleared, a repeat of a finished one gets its first answer on the operator's word.
-The same goes for a key whose old folder had dropped dated IDs early, which is in doubt after the upgrade. Asking what became of an ID locks no other key, and tells only what its record says.
+The price is that a repeat which wrote in a doubtful span after that time gets "outcome unknown", unless its version is still the key's latest, until the doubt is cleared. Once it is cleared, a repeat of a finished one gets its first answer on the operator's word.
+Asking what became of an ID locks no other key, and tells only what its record says.
 
 ## The model
 

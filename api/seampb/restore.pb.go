@@ -307,6 +307,7 @@ type RestoreStep struct {
 	DatedThreshold   int64 `protobuf:"fixed64,6,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	Doubt            int64 `protobuf:"fixed64,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	Doubtful         bool  `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Intact           int64 `protobuf:"fixed64,320,opt,name=intact,proto3" json:"intact,omitempty"`
 	// REVIEW: a salvage's report, compressed, for the first range to keep.
 	Report        []byte `protobuf:"bytes,9,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -397,6 +398,13 @@ func (x *RestoreStep) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *RestoreStep) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
+	}
+	return 0
 }
 
 func (x *RestoreStep) GetReport() []byte {
@@ -530,7 +538,7 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x06LOADED\x10\x03\x12\n" +
 	"\n" +
 	"\x06REVIEW\x10\x04\x12\b\n" +
-	"\x04OPEN\x10\x05\"\xb6\x02\n" +
+	"\x04OPEN\x10\x05\"\xcf\x02\n" +
 	"\vRestoreStep\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.seam.v1.Restoration.PhaseR\x05phase\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x16\n" +
@@ -539,7 +547,8 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x0ecall_threshold\x18\x05 \x01(\x10R\rcallThreshold\x12'\n" +
 	"\x0fdated_threshold\x18\x06 \x01(\x10R\x0edatedThreshold\x12\x14\n" +
 	"\x05doubt\x18\a \x01(\x10R\x05doubt\x12\x1a\n" +
-	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x16\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x17\n" +
+	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x16\n" +
 	"\x06report\x18\t \x01(\fR\x06report\"\xd0\x01\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +

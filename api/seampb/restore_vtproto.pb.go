@@ -116,6 +116,7 @@ func (m *RestoreStep) CloneVT() *RestoreStep {
 	r.DatedThreshold = m.DatedThreshold
 	r.Doubt = m.Doubt
 	r.Doubtful = m.Doubtful
+	r.Intact = m.Intact
 	if rhs := m.Report; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -307,6 +308,9 @@ func (this *RestoreStep) EqualVT(that *RestoreStep) bool {
 		return false
 	}
 	if string(this.Report) != string(that.Report) {
+		return false
+	}
+	if this.Intact != that.Intact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -565,6 +569,14 @@ func (m *RestoreStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.Report) > 0 {
 		i -= len(m.Report)
 		copy(dAtA[i:], m.Report)
@@ -821,6 +833,9 @@ func (m *RestoreStep) SizeVT() (n int) {
 	l = len(m.Report)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Intact != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1415,6 +1430,16 @@ func (m *RestoreStep) UnmarshalVT(dAtA []byte) error {
 				m.Report = []byte{}
 			}
 			iNdEx = postIndex
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2218,6 +2243,16 @@ func (m *RestoreStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Report = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

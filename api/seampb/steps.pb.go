@@ -453,7 +453,9 @@ type RequestMemory struct {
 	// If it is not 0, writes and records from before this time may have been lost.
 	Doubt int64 `protobuf:"fixed64,4,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The range has no room for another record, unless its ID is generated.
-	Full          bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	// Whatever the doubt, no write up to this time has been lost.
+	Intact        int64 `protobuf:"fixed64,6,opt,name=intact,proto3" json:"intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,13 @@ func (x *RequestMemory) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *RequestMemory) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
+	}
+	return 0
 }
 
 // Reminder tells a coordinator of locks that have grown old, or with none, of a session that has long been idle.
@@ -702,13 +711,14 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\t\n" +
 	"\x05ENDED\x10\x01\x12\f\n" +
-	"\bREBOOTED\x10\x02\"\x85\x01\n" +
+	"\bREBOOTED\x10\x02\"\x9d\x01\n" +
 	"\rRequestMemory\x12\x1c\n" +
 	"\tgenerated\x18\x01 \x01(\x10R\tgenerated\x12\x14\n" +
 	"\x05dated\x18\x02 \x01(\x10R\x05dated\x12\x16\n" +
 	"\x06called\x18\x03 \x01(\x10R\x06called\x12\x14\n" +
 	"\x05doubt\x18\x04 \x01(\x10R\x05doubt\x12\x12\n" +
-	"\x04full\x18\x05 \x01(\bR\x04full\"L\n" +
+	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
+	"\x06intact\x18\x06 \x01(\x10R\x06intact\"L\n" +
 	"\bReminder\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.seam.v1.SessionR\asession\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\fR\x05parts\"\x8b\x01\n" +

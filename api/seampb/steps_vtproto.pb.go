@@ -144,6 +144,7 @@ func (m *RequestMemory) CloneVT() *RequestMemory {
 	r.Called = m.Called
 	r.Doubt = m.Doubt
 	r.Full = m.Full
+	r.Intact = m.Intact
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -345,6 +346,9 @@ func (this *RequestMemory) EqualVT(that *RequestMemory) bool {
 		return false
 	}
 	if this.Full != that.Full {
+		return false
+	}
+	if this.Intact != that.Intact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -701,6 +705,12 @@ func (m *RequestMemory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.Full {
 		i--
 		if m.Full {
@@ -988,6 +998,9 @@ func (m *RequestMemory) SizeVT() (n int) {
 	}
 	if m.Full {
 		n += 2
+	}
+	if m.Intact != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1923,6 +1936,16 @@ func (m *RequestMemory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3104,6 +3127,16 @@ func (m *RequestMemory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func (ctl *Controller) entryFor(step *seampb.RestoreStep) *wire.Restore {
 	case seampb.Restoration_LOADING:
 		next.Cleared, entry.Thresholds.History = now, now
 	case seampb.Restoration_LOADED:
-		entry.Thresholds = &wire.Thresholds{History: now, Requests: step.RequestThreshold, Calls: step.CallThreshold, Dated: step.DatedThreshold, Doubt: step.Doubt}
+		entry.Thresholds = &wire.Thresholds{History: now, Requests: step.RequestThreshold, Calls: step.CallThreshold, Dated: step.DatedThreshold, Doubt: step.Doubt, Intact: step.Intact}
 		if step.Doubtful {
 			entry.Thresholds.Doubt = now
 		}

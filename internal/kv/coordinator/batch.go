@@ -119,7 +119,7 @@ func (s *session) repeat(t *Transaction, record []byte) {
 		return
 	}
 	for l := range t.slots {
-		dropped := steps.Grant{Dropped: l.dropped}
+		dropped := steps.Grant{Modified: l.cell.Modified, Dropped: l.dropped}
 		switch {
 		case !t.plan.Changed(first, l.Key):
 		case dropped.MayHaveLost(first.Timestamp, l.memory.RequestMemory):

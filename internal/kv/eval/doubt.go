@@ -9,8 +9,11 @@ func (s *State) InDoubt() bool { return s.Recall().InDoubt() }
 // InDoubt is that of the State.
 func (r Recall) InDoubt() bool { return r.Doubt > r.RequestThreshold }
 
-// RaiseDoubt notes that the records of requests from before a time may be lost.
-func (s *State) RaiseDoubt(before int64) {
+// RaiseDoubt notes that the records of requests from before a time may be lost, and so may the writes since intact.
+func (s *State) RaiseDoubt(before, intact int64) {
+	if before != 0 && (s.Doubt == 0 || intact < s.Intact) {
+		s.Intact = intact
+	}
 	s.Doubt, s.Closed = max(s.Doubt, before), max(s.Closed, before)
 }
 

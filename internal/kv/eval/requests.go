@@ -41,7 +41,7 @@ func (a *attempt) memory(m *seampb.RequestMemory) *seampb.RequestMemory {
 	s := a.s
 	m.Generated, m.Dated, m.Called, m.Full = s.GCThreshold, max(s.RequestThreshold, s.DatedThreshold), max(s.RequestThreshold, s.CallThreshold), a.proposed.NamesFull
 	if s.InDoubt() {
-		m.Doubt = s.Doubt
+		m.Doubt, m.Intact = s.Doubt, s.Intact
 	}
 	return m
 }

@@ -112,7 +112,7 @@ func TestDoubtfulSpanAdmitsNoRequestIDThatItHasNoRecordOf(t *testing.T) {
 		t.Run(ending, func(t *testing.T) {
 			r := newReplica(t)
 			kept := r.request("kept", 0, add(1))
-			r.RaiseDoubt(founded)
+			r.RaiseDoubt(founded, 0)
 			r.State = r.Divide(keys.Span{End: []byte("a")}, keys.Span{Start: []byte("a")}, 0)
 			r.RequestThreshold = founded - 1
 			for _, date := range []int64{0, founded - 1, founded + 1} {
@@ -140,8 +140,8 @@ func TestMergedRangeDoubtsWhatAnyOfItsPartsDid(t *testing.T) {
 	for _, cleared := range []bool{false, true} {
 		for _, founded := range [][2]int64{{100, 200}, {200, 100}} {
 			left, right, date := newReplica(t), new(State), int64(0)
-			left.RaiseDoubt(founded[0])
-			right.RaiseDoubt(founded[1])
+			left.RaiseDoubt(founded[0], 0)
+			right.RaiseDoubt(founded[1], 0)
 			if cleared {
 				left.ClearDoubt()
 				right.ClearDoubt()

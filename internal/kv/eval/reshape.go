@@ -27,7 +27,8 @@ func (s *State) Divide(left, right keys.Span, leftBytes int64) State {
 func (s *State) Join(o *State) {
 	s.Closed, s.GCThreshold = max(s.Closed, o.Closed), max(s.GCThreshold, o.GCThreshold)
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
-	s.CallThreshold, s.Doubt, s.RareUntil = max(s.CallThreshold, o.CallThreshold), max(s.Doubt, o.Doubt), max(s.RareUntil, o.RareUntil)
+	s.CallThreshold, s.RareUntil = max(s.CallThreshold, o.CallThreshold), max(s.RareUntil, o.RareUntil)
+	s.RaiseDoubt(o.Doubt, o.Intact)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Locks = s.Locks.Join(o.Locks)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes

@@ -32,6 +32,8 @@ type State struct {
 	RecordsUntil int64
 	// Doubt is the time before which records of request IDs may have been lost, or 0. Only ClearDoubt lowers it.
 	Doubt int64
+	// Intact is the time up to which no write was lost, while there is doubt. It only falls meanwhile.
+	Intact int64
 	// RareUntil is the timestamp of the latest rare record. Once that has expired, a request ID takes one lookup.
 	RareUntil int64
 
@@ -67,7 +69,7 @@ type State struct {
 // Digest hashes what is replicated, but for the tombstones: mvcc.View.Digest covers what they do.
 func (s *State) Digest() uint64 {
 	h := hasher{s.Locks.Digest()}
-	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Doubt, s.RareUntil)
+	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Doubt, s.Intact, s.RareUntil)
 	return h.sum
 }
 

@@ -240,8 +240,11 @@ func TestLockTellsOfWritesThatASalvageMayHaveLost(t *testing.T) {
 	if mayHaveLost("dropped", 10) || !mayHaveLost("dropped", 11) || mayHaveLost("dropped", 51) || mayHaveLost("other", 11) {
 		t.Error("a dropped lock casts doubt on other times or keys than its own")
 	}
-	if r.RaiseDoubt(100); !mayHaveLost("other", 11) || mayHaveLost("other", 101) {
+	if r.RaiseDoubt(100, 10); mayHaveLost("other", 10) || !mayHaveLost("other", 11) || mayHaveLost("other", 101) {
 		t.Error("a doubtful span casts doubt on other times than those before its cluster")
+	}
+	if r.Join(&State{Doubt: 100, Intact: 5}); !mayHaveLost("other", 6) {
+		t.Error("a merge has vouched for what its right range may have lost")
 	}
 }
 

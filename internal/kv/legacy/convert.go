@@ -27,7 +27,7 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 	for _, gap := range old.Lost {
 		recovered = max(recovered, gap.Until)
 	}
-	data.RaiseDoubt(recovered)
+	data.RaiseDoubt(recovered, 0)
 	if data.DatedSince != 0 || data.RequestsSince != 0 && data.InDoubt() { // or it has none to convert, and need not be read
 		if err := convertRecords(b, commit, data, view, remains.Era); err != nil {
 			return state, err
@@ -38,7 +38,7 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 		data.ClearDoubt()
 	}
 	if dropped > c.GetForgotten() { // a retry that is dated anew would pass for a new request
-		data.RaiseDoubt(dropped)
+		data.RaiseDoubt(dropped, dropped)
 	}
 	return marked(state, nil), nil
 }

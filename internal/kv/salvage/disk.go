@@ -91,10 +91,12 @@ func (d Disk) export(p *Part, w *backup.Writer) error {
 	if err != nil {
 		return err
 	}
-	for span, doubt := range p.pieces(data.Doubt) {
+	for piece := range p.pieces(data).Overlapping(p.Source.Span()) {
+		span := piece.Span
 		w.Begin(&backup.Span{
 			Start: span.Start, End: span.End, Timestamp: data.Closed, Doubtful: p.Source.Doubtful(),
-			RequestThreshold: data.RequestThreshold, CallThreshold: data.CallThreshold, DatedThreshold: data.DatedThreshold, Doubt: doubt,
+			RequestThreshold: data.RequestThreshold, CallThreshold: data.CallThreshold, DatedThreshold: data.DatedThreshold,
+			Doubt: piece.Value.before, Intact: piece.Value.intact,
 		})
 		if err := exportSpan(b, span, data, w, &unproven); err != nil {
 			return err

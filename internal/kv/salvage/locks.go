@@ -3,7 +3,6 @@ package salvage
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -108,20 +107,34 @@ func (p *Part) endLocks(b *mvcc.Batch, data *eval.State) error {
 	return nil
 }
 
-// pieces yields the part's keys in order, each with the time before which its writes are in doubt. The
-// lock of a span has no one place for a mark, so a piece is cut out for it if it was dropped.
-func (p *Part) pieces(doubt int64) iter.Seq2[keys.Span, int64] {
-	doubts := keys.NewMap[int64]().Assign(p.Source.Span(), doubt)
+// A doubt is that of a range: see eval.State.
+type doubt struct{ before, intact int64 }
+
+func (d doubt) raised(before, intact int64) doubt {
+	s := eval.State{Doubt: d.before, Intact: d.intact}
+	s.RaiseDoubt(before, intact)
+	return doubt{s.Doubt, s.Intact}
+}
+
+// pieces returns the doubt about each of the part's keys. The lock of a span
+// has no one place for a mark, so a piece is cut out for it if it was dropped.
+func (p *Part) pieces(data *eval.State) *keys.Map[doubt] {
+	all := doubt{data.Doubt, data.Intact}
+	if p.Source.Doubtful() {
+		all.intact = all.raised(p.Until, p.Source.Complete).intact // the restore says when that doubt ends
+	}
+	doubts := keys.NewMap[doubt]().Assign(p.Source.Span(), all)
 	for dropped := range steps.Parts(p.Dropped) {
-		if dropped.IsSpan() {
-			doubts = doubts.Assign(dropped.Span(), max(doubt, p.Until))
+		if !dropped.IsSpan() {
+			continue
 		}
-	}
-	return func(yield func(keys.Span, int64) bool) {
-		for piece := range doubts.Overlapping(p.Source.Span()) {
-			if !yield(piece.Span, piece.Value) {
-				return
+		for piece := range doubts.Overlapping(dropped.Span()) {
+			d := piece.Value
+			if p.Source.Doubtful() {
+				d.before = p.Until
 			}
+			doubts = doubts.Assign(piece.Intersect(dropped.Span()), d.raised(p.Until, dropped.Grant))
 		}
 	}
+	return doubts
 }

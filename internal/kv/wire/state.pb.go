@@ -745,6 +745,7 @@ type Progress struct {
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	Doubt            int64                  `protobuf:"fixed64,100,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	RareUntil        int64                  `protobuf:"fixed64,101,opt,name=rare_until,json=rareUntil,proto3" json:"rare_until,omitempty"`
+	Intact           int64                  `protobuf:"fixed64,320,opt,name=intact,proto3" json:"intact,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	GarbageSince     int64                  `protobuf:"fixed64,9,opt,name=garbage_since,json=garbageSince,proto3" json:"garbage_since,omitempty"`
@@ -859,6 +860,13 @@ func (x *Progress) GetDoubt() int64 {
 func (x *Progress) GetRareUntil() int64 {
 	if x != nil {
 		return x.RareUntil
+	}
+	return 0
+}
+
+func (x *Progress) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
 	}
 	return 0
 }
@@ -1964,6 +1972,8 @@ type Thresholds struct {
 	RequestMarks []*AgeMark `protobuf:"bytes,51,rep,name=request_marks,json=requestMarks,proto3" json:"request_marks,omitempty"`
 	// Records of request IDs from before this time may be lost.
 	Doubt int64 `protobuf:"fixed64,100,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// No write up to this time is.
+	Intact int64 `protobuf:"fixed64,320,opt,name=intact,proto3" json:"intact,omitempty"`
 	// An operator has ended that doubt.
 	ClearDoubt    bool `protobuf:"varint,101,opt,name=clear_doubt,json=clearDoubt,proto3" json:"clear_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2038,6 +2048,13 @@ func (x *Thresholds) GetRequestMarks() []*AgeMark {
 func (x *Thresholds) GetDoubt() int64 {
 	if x != nil {
 		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Thresholds) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
 	}
 	return 0
 }
@@ -2210,7 +2227,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xaf\x06\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xc8\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2222,7 +2239,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12\x14\n" +
 	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x1d\n" +
 	"\n" +
-	"rare_until\x18e \x01(\x10R\trareUntil\x12\x1d\n" +
+	"rare_until\x18e \x01(\x10R\trareUntil\x12\x17\n" +
+	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x03R\fgarbageBytes\x12#\n" +
@@ -2339,7 +2357,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +
 	"\x0eREMOVE_LEARNER\x10\x02\x12\x0f\n" +
-	"\vLEAVE_JOINT\x10\x03\"\xe1\x01\n" +
+	"\vLEAVE_JOINT\x10\x03\"\xfa\x01\n" +
 	"\n" +
 	"Thresholds\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x10R\ahistory\x12\x1a\n" +
@@ -2347,7 +2365,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05dated\x182 \x01(\x10R\x05dated\x12\x14\n" +
 	"\x05calls\x18< \x01(\x10R\x05calls\x12:\n" +
 	"\rrequest_marks\x183 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12\x14\n" +
-	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x1f\n" +
+	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x17\n" +
+	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x1f\n" +
 	"\vclear_doubt\x18e \x01(\bR\n" +
 	"clearDoubt\"5\n" +
 	"\tIDRequest\x12\x14\n" +

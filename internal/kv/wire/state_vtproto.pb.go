@@ -281,6 +281,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.CallThreshold = m.CallThreshold
 	r.Doubt = m.Doubt
 	r.RareUntil = m.RareUntil
+	r.Intact = m.Intact
 	r.LiveBytes = m.LiveBytes
 	r.GarbageBytes = m.GarbageBytes
 	r.GarbageSince = m.GarbageSince
@@ -669,6 +670,7 @@ func (m *Thresholds) CloneVT() *Thresholds {
 	r.Dated = m.Dated
 	r.Calls = m.Calls
 	r.Doubt = m.Doubt
+	r.Intact = m.Intact
 	r.ClearDoubt = m.ClearDoubt
 	if rhs := m.RequestMarks; rhs != nil {
 		tmpContainer := make([]*AgeMark, len(rhs))
@@ -1162,6 +1164,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.RareUntil != that.RareUntil {
+		return false
+	}
+	if this.Intact != that.Intact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1700,6 +1705,9 @@ func (this *Thresholds) EqualVT(that *Thresholds) bool {
 		return false
 	}
 	if this.ClearDoubt != that.ClearDoubt {
+		return false
+	}
+	if this.Intact != that.Intact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2426,6 +2434,14 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.RareUntil != 0 {
 		i -= 8
@@ -3726,6 +3742,14 @@ func (m *Thresholds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.ClearDoubt {
 		i--
 		if m.ClearDoubt {
@@ -4170,6 +4194,9 @@ func (m *Progress) SizeVT() (n int) {
 	if m.RareUntil != 0 {
 		n += 10
 	}
+	if m.Intact != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4612,6 +4639,9 @@ func (m *Thresholds) SizeVT() (n int) {
 	}
 	if m.ClearDoubt {
 		n += 3
+	}
+	if m.Intact != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6505,6 +6535,16 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RareUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -9172,6 +9212,16 @@ func (m *Thresholds) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClearDoubt = bool(v != 0)
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11144,6 +11194,16 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RareUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -13805,6 +13865,16 @@ func (m *Thresholds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClearDoubt = bool(v != 0)
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -217,7 +217,7 @@ func (r run) load(ctx context.Context, spans []*backup.Span) error {
 		}
 		return inParallel(ctx, min(r.Parallel, len(p)), p, func(ctx context.Context, s *backup.Span) error {
 			return r.Send.enter(ctx, s.Bounds(), &seampb.RestoreStep{
-				Phase: seampb.Restoration_LOADED, Backup: r.id, Doubtful: s.Doubtful, Doubt: s.Doubt,
+				Phase: seampb.Restoration_LOADED, Backup: r.id, Doubtful: s.Doubtful, Doubt: s.Doubt, Intact: s.Intact,
 				RequestThreshold: s.RequestThreshold, CallThreshold: s.CallThreshold, DatedThreshold: s.DatedThreshold,
 			})
 		})

@@ -196,6 +196,8 @@ type Span struct {
 	DatedThreshold   int64 `protobuf:"fixed64,7,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	// What is left of an earlier salvage's doubt.
 	Doubt int64 `protobuf:"fixed64,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// With either kind of doubt: no write up to this time is missing.
+	Intact int64 `protobuf:"fixed64,320,opt,name=intact,proto3" json:"intact,omitempty"`
 	// The rest is filled in by a Writer. A span that holds nothing needs none of it.
 	File     string    `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
 	Chunks   []*Extent `protobuf:"bytes,10,rep,name=chunks,proto3" json:"chunks,omitempty"`
@@ -296,6 +298,13 @@ func (x *Span) GetDatedThreshold() int64 {
 func (x *Span) GetDoubt() int64 {
 	if x != nil {
 		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Span) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
 	}
 	return 0
 }
@@ -600,7 +609,7 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\aSalvage\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12 \n" +
-	"\vauthorities\x18\x03 \x03(\fR\vauthorities\"\xa1\x03\n" +
+	"\vauthorities\x18\x03 \x03(\fR\vauthorities\"\xba\x03\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
@@ -610,7 +619,8 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\x11request_threshold\x18\x05 \x01(\x10R\x10requestThreshold\x12%\n" +
 	"\x0ecall_threshold\x18\x06 \x01(\x10R\rcallThreshold\x12'\n" +
 	"\x0fdated_threshold\x18\a \x01(\x10R\x0edatedThreshold\x12\x14\n" +
-	"\x05doubt\x18\b \x01(\x10R\x05doubt\x12\x12\n" +
+	"\x05doubt\x18\b \x01(\x10R\x05doubt\x12\x17\n" +
+	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x12\n" +
 	"\x04file\x18\t \x01(\tR\x04file\x12.\n" +
 	"\x06chunks\x18\n" +
 	" \x03(\v2\x16.seam.backup.v1.ExtentR\x06chunks\x12\x1a\n" +

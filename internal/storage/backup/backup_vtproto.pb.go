@@ -107,6 +107,7 @@ func (m *Span) CloneVT() *Span {
 	r.CallThreshold = m.CallThreshold
 	r.DatedThreshold = m.DatedThreshold
 	r.Doubt = m.Doubt
+	r.Intact = m.Intact
 	r.File = m.File
 	r.Versions = m.Versions
 	r.Records = m.Records
@@ -418,6 +419,9 @@ func (this *Span) EqualVT(that *Span) bool {
 		return false
 	}
 	if this.Bytes != that.Bytes {
+		return false
+	}
+	if this.Intact != that.Intact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -767,6 +771,14 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
@@ -1229,6 +1241,9 @@ func (m *Span) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if m.Intact != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1998,6 +2013,16 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3224,6 +3249,16 @@ func (m *Span) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

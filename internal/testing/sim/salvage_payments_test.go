@@ -157,9 +157,14 @@ func (p *payment) writes(part steps.Part) bool {
 	return slices.ContainsFunc(p.Then, func(s *seampb.Step) bool { return part.Meets(steps.Extent{Key: s.Key, End: s.End}) })
 }
 
-// inDoubtfulSpan reports whether any key that a payment writes is in one.
+// inDoubtfulSpan reports whether any key that a payment writes is in one, after the time up to
+// which they are all complete. Two that merge after the restore keep the earlier of their times.
 func (d *disaster) inDoubtfulSpan(p *payment) bool {
-	return slices.ContainsFunc(p.Then, func(s *seampb.Step) bool { return d.mayLack(string(s.Key), 0, salvage.Support_SOUND) })
+	at := p.result.GetTimestamp()
+	late := at == 0 || slices.ContainsFunc(d.salvages, func(s *salvaged) bool {
+		return slices.ContainsFunc(s.Sources, func(source *salvage.Source) bool { return source.Doubtful() && at > source.Complete })
+	})
+	return late && slices.ContainsFunc(p.Then, func(s *seampb.Step) bool { return d.mayLack(string(s.Key), 0, salvage.Support_SOUND) })
 }
 
 // mayLack reports whether a salvage has said that a key may lack a write at some time, which is 0 if it is not known.

@@ -164,7 +164,7 @@ func (m *Machine) raiseThresholds(t *wire.Thresholds) {
 	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
 	d.DatedThreshold, d.CallThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated), max(d.CallThreshold, t.Calls)
 	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold, d.CallThreshold)
-	if d.RaiseDoubt(t.Doubt); t.ClearDoubt {
+	if d.RaiseDoubt(t.Doubt, t.Intact); t.ClearDoubt {
 		d.ClearDoubt()
 	}
 }
