@@ -45,7 +45,11 @@ The parts were told apart only on a shared machine, whose speed drifted by a thi
 
 | part | load | CPU µs an op without | with |
 | --- | --- | --- | --- |
-| the reader runs the round | 3,000 ops/s, 200 ranges | 266, 249 | 259, 235 |
+| the view advances in place | 25,000 ops/s, 4,000 ranges | 57.5, 57.3 | 56.0, 56.0 |
+| frames, and no timers | the same | 57.8, 57.8 | 56.3, 53.2 |
+| Raft's state in the replica's own object, and less prefetched | the same | 54.4, 57.5 | 54.6, 55.2 |
+| fewer wake-ups, and one batch for each sync | 3,000 ops/s, 200 ranges | 324, 299 | 317, 284 |
+| the reader runs the round | the same | 266, 249 | 259, 235 |
 
 ## Who reads the sockets
 
