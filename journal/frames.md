@@ -21,7 +21,7 @@ In a profile of 4,000 ranges at saturation, the workers and the peers' sockets t
    whose head is the only timer. Seam does this.
 
 Tests see a frame as its messages, and the simulator packs again what its rules leave. So every script, fault and audit reached frames unchanged.
-`model/links` searches two ranges on one link, and finds a violation without each of ten guards. It leaves elections to `model/recovery`.
+`model/links` searches two ranges on one link, and finds a violation without each of ten guards. With them all it finds none in 362,000 states of two appends and two faults, nor in 31 million of three. It leaves elections to `model/recovery`.
 
 Reads are still confirmed by a list of claims, in one question for each peer. One counter of a store's votes would replace the list, but every split,
 merge or election there would spoil it for all ranges, and archival merges several a second. Not built.

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-const ranges, maxSends, maxPackets = 2, 3, 9
+const ranges, maxSends, maxPackets = 2, 3, 15
 
 // A log is the terms of its entries, and then zeros.
 type log [maxSends]uint8
@@ -93,9 +93,9 @@ func initial(sends, faults uint8) state {
 	return s
 }
 
-// put keeps the network in order, so that equal sets are equal states.
+// put keeps the network in order, so that equal sets are equal states. It panics if that is full.
 func (s *state) put(p packet) {
-	if n := slices.Index(s.network[:], packet{}); n >= 0 && !slices.Contains(s.network[:], p) {
+	if n := slices.Index(s.network[:], packet{}); !slices.Contains(s.network[:], p) {
 		s.network[n] = p
 		slices.SortStableFunc(s.network[:n+1], func(a, b packet) int {
 			return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to), cmp.Compare(a.number, b.number))
