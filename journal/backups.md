@@ -64,6 +64,9 @@ One guess was that 24 parts at once leave level 0 too wide. With everything scal
 
 Less CPU for more writing may be a loss where the disk is the limit, so nothing was changed without a large run. Ingesting tables is what would really help: a fifth of the CPU is the lookup that makes a repeated load harmless.
 
+A restore from changes alone is as quick. A backup followed an empty cluster through a ledger of 1.5 million accounts, with archival and request IDs. On four busy cores that was restored in 9.7 s, and equalled a scan.
+A node peaked at 894 MiB of its 1 GiB. Its merges may hold 200 MiB, which `node.memory` does not plan for.
+
 ### Beside the main job
 
 `bench/job.sh large --rates 330000 --faults none`, with and without `--backup`, in turn on the quiet machine. That is 60% of the rate, on 2 million accounts in 8,000 ranges, for 15 s.
@@ -94,6 +97,8 @@ The simulator's first failures were its own: its nodes did not poll for pins in 
 
 Seed 17000000016 once broke R13, with no backup involved but for the long history that pins keep. Three staged files took 38,222 bytes of a budget of 32,768, while the 29,179 that had been received were within it.
 The table of metadata that an install writes is the suspect. That is not confirmed, and **not fixed**.
+
+Two mutants survived at first. The runner mutated the test, but not the `seam` that the test builds, so no mutant in a node's code could be caught by real processes. It now passes its overlay on.
 
 ## S3
 
