@@ -93,7 +93,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A transaction has held a key on {{ $labels.instance }} for over a minute."
-          action: Run "seam holds" to find its home, and "seam status" to see why that range does not answer.
+          action: Run "seam locks" to find its home, and "seam status" to see why that range does not answer.
 
       - alert: SeamReplicasWaiting
         expr: seam_replicas_waiting > 0

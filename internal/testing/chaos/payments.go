@@ -178,7 +178,16 @@ func (b *books) mayBeUnknown(p *payment) bool {
 	return b.mayLose(p, p.receipts[0]) || slices.ContainsFunc(b.losses, func(l loss) bool {
 		support, until := l.doubts(p.receipts[0])
 		unproven := p.at == 0 || p.kind == namedSweep && until < p.at // a salvage trusts no span delete in a doubtful tail
-		return unproven && support != "" || l.lists(p.receipts) && (p.at == 0 || len(l.lossy) > 0)
+		return unproven && support != "" || l.lists(p.receipts) && (p.at == 0 || len(l.lossy) > 0) || l.mayHaveTorn(p)
+	})
+}
+
+// mayHaveTorn reports whether a transfer wrote to an account in a doubtful span after that span's "until".
+// Others have written to the account since, so no version shows that the transfer's own write has survived.
+func (l loss) mayHaveTorn(p *payment) bool {
+	return p.kind < etcdPuts && slices.ContainsFunc(p.receipts, func(receipt string) bool {
+		support, until := l.doubts(accountOf(receipt))
+		return support != "" && until < p.at
 	})
 }
 

@@ -37,8 +37,8 @@ var (
 	fetchAim        = aim{[]string{"store/fetch.go:runFetch", "mvcc/get.go:committed", "mvcc/get.go:version"}, 50, 50 * time.Millisecond}
 	longFetchAim    = aim{[]string{"store/fetch.go:runFetch"}, 30, 300 * time.Millisecond}
 	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/apply.go", "store/sync.go"}, 100, 20 * time.Millisecond}
-	transactionsAim = aim{[]string{"holds", "eval/txn.go", "eval/decision.go", "admission/holdread.go", "apply/holdrecords.go", "admission/contention.go",
-		"lifecycle/gate.go"}, 100, 50 * time.Millisecond}
+	transactionsAim = aim{[]string{"locks", "eval/exchange.go", "eval/session.go", "admission/lockwait.go", "admission/steps.go", "apply/lockrecords.go",
+		"coordinator/session.go", "lifecycle/gate.go"}, 100, 50 * time.Millisecond}
 )
 
 // sitePattern matches the names of the sites in any of some packages, files and functions.
