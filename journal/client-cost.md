@@ -25,12 +25,13 @@ On a quiet 32-core machine, with 2 million accounts in 8,000 ranges, for 12 to 1
 - **Fewer cache lines.** Pending calls are in a ring and not a map. A reader prefetches the calls of a frame. An answer leaves a note for its lane, which keeps its own counts.
   The oracle's slabs became slices, since Go checks a pointer to an array by loading its first byte, and that was 3% of the CPU.
 - **Routes are found 16 at a time,** and lanes flush at a steady beat. On four crowded cores that took 9.3 and 9.0 µs to 9.0 and 8.3, and cost the nodes about 1 µs for the extra frames.
+  The figures from the quiet machine are from before this step.
 
 Of the garbage that is left, two fifths are values. Much of the rest is pools and the oracle's tables growing, which a longer run would not repeat, and reads that ask a witness.
 
 ## What failed, and wrong guesses
 
-- Garbage seemed to be the CPU's cause. It was not: two thirds of it went for no gain in CPU.
+- Garbage seemed to be the CPU's cause. On one core, two thirds of it went for no gain in CPU.
 - A lane slept 400 µs after each burst, however long that had taken. At 73% busy it flushed only every 1.5 ms, and the driver's own lag was 3 to 4 ms of a write p99 of 9 to 15.
 - The batch that was sending was first a field of the call, cleared after the send. A hedge could end and be reused before that. The race detector found it, and it is now an argument.
 - Judging answers on the lane that sent them would keep all in one cache. It was not built, as another lane could then begin a read before an earlier answer was known, which weakens the check.
@@ -50,6 +51,8 @@ At 400,000 ops/s with a pause, 16a4e62d took 42.1 to 43.1 µs of the nodes' CPU 
 | routing and serving reads | 10% |
 | prefetching, which stalls once too many lines are asked for | 10% |
 | the scheduler; allocation | 4%; 3% |
+
+The compiler's profile was then made anew. On four crowded cores its gain was lost in the noise: 10.5, 12.0 and 16.6 µs an op with it, against 16.9, 10.4 and 17.4 with none.
 
 ## Request IDs on a full key
 

@@ -22,12 +22,15 @@ the ranges both began together, in about 3% their pre-votes crossed, each grante
 | the longest write of a run, in ms | |
 | --- | --- |
 | before | 741, 765, 638, 694, 702, 804 |
-| after | 248 |
+| after | 248, 184, 267 |
+
+With 8,000 ranges and 330,000 ops/s on the quiet machine, the longest write took 0.82 s. That was not traced. There are four times as many elections, and a process
+of several gigabytes [is slow to close its port](round-trips.md#a-kill) as it dies.
 
 ## Silence
 
 The longest write took 1.00 to 1.03 s. The survivors give up on a peer after 0.85 s, the elections take 0.1 s, and the client's next scout comes within 75 ms. The client itself gives up on the connection after 0.5 s, so it is not in the way.
 
-A node that was itself frozen a few seconds before grants its peers [slack](overload.md), and then it took 1.5 s.
+With 8,000 ranges and 330,000 ops/s it took 1.25 s. A node that was itself frozen a few seconds before grants its peers [slack](overload.md), and then it took 1.5 s.
 
 The timeout of 800 ms was left alone. A cut link must find its relay within it, and a healthy echo can be 375 ms old.
