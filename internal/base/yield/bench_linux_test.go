@@ -12,29 +12,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// BenchmarkRequests serves requests of 300 µs at a third of what the cores can do, beside
-// background work for every core. It stops the world now and then, as a collection does.
+// BenchmarkRequests serves requests of 300 µs at half of what the cores can do, beside
+// background work for half of them. A node has -cpu set to two more than its cores. It stops the world now and then, as a collection does.
 func BenchmarkRequests(b *testing.B) {
 	cores, data := runtime.NumCPU(), make([]byte, 4<<10)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2*cores + 1))
 	spin := func(d time.Duration) {
 		for end := time.Now().Add(d); time.Now().Before(end); {
 			crc32.ChecksumIEEE(data)
 		}
 	}
-	for _, how := range []string{"equal", "idle", "yield"} {
+	for _, how := range []string{"equal", "idle", "kernel", "both"} {
 		b.Run(how, func(b *testing.B) {
 			var over atomic.Bool
 			var pieces atomic.Int64
 			var background, servers sync.WaitGroup
-			for range cores {
+			for range cores / 2 {
 				background.Go(func() {
 					if how == "idle" {
 						runtime.LockOSThread() // the thread ends with the goroutine
 						_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 					}
 					for task := new(Task); !over.Load(); pieces.Add(1) {
-						if spin(60 * time.Microsecond); how == "yield" {
+						if spin(60 * time.Microsecond); how == "kernel" {
+							core()
+						} else if how == "both" {
 							task.Step()
 						}
 					}
@@ -45,7 +46,7 @@ func BenchmarkRequests(b *testing.B) {
 			for i := range late {
 				servers.Go(func() {
 					for n := range b.N {
-						due := began.Add(time.Duration(n) * 900 * time.Microsecond)
+						due := began.Add(time.Duration(n) * 600 * time.Microsecond)
 						for time.Until(due) > 0 {
 							_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(time.Until(due)))), nil)
 						}

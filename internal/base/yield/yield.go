@@ -5,7 +5,10 @@
 // world to stop. A Task steps aside only where it holds nothing (journal/stepping-aside.md).
 package yield
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// A task waits for at most this many times as long as it works, so it cannot be starved.
@@ -20,8 +23,14 @@ type Task struct {
 	credit  time.Duration
 }
 
-// Step gives the core to any thread that is waiting for it. Call it every 100 µs or so, holding no lock.
-func (t *Task) Step() { t.step(time.Now, core) }
+// Step gives the core to any goroutine or thread that is waiting for it. Either alone gains little.
+// Call it every 100 µs or so, holding no lock.
+func (t *Task) Step() {
+	t.step(time.Now, func() {
+		runtime.Gosched()
+		core()
+	})
+}
 
 func (t *Task) step(clock func() time.Time, stepAside func()) {
 	now := clock()

@@ -2,6 +2,4 @@
 
 package yield
 
-import "runtime"
-
-func core() { runtime.Gosched() }
+func core() {}
