@@ -21,7 +21,7 @@ func BenchmarkRequests(b *testing.B) {
 			crc32.ChecksumIEEE(data)
 		}
 	}
-	for _, how := range []string{"equal", "idle", "kernel", "both"} {
+	for _, how := range []string{"equal", "idle", "kernel", "task"} {
 		b.Run(how, func(b *testing.B) {
 			var over atomic.Bool
 			var pieces atomic.Int64
@@ -35,7 +35,7 @@ func BenchmarkRequests(b *testing.B) {
 					for task := new(Task); !over.Load(); pieces.Add(1) {
 						if spin(60 * time.Microsecond); how == "kernel" {
 							core()
-						} else if how == "both" {
+						} else if how == "task" {
 							task.Step()
 						}
 					}

@@ -13,6 +13,8 @@ import (
 const (
 	// A task waits for at most this many times as long as it works, so it cannot be starved.
 	waitsPerWork = 3
+	// It works for this long between, since stepping aside takes some microseconds.
+	leastWork = 250 * time.Microsecond
 	// It saves up no more waiting than this.
 	maxCredit = 50 * time.Millisecond
 )
@@ -34,6 +36,9 @@ func (t *Task) Step() {
 
 func (t *Task) step(clock func() time.Time, stepAside func()) {
 	now := clock()
+	if now.Sub(t.resumed) < leastWork {
+		return
+	}
 	t.credit = min(t.credit+waitsPerWork*min(now.Sub(t.resumed), maxCredit), maxCredit)
 	if t.resumed = now; t.credit > 0 {
 		stepAside()

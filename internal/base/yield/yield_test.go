@@ -6,7 +6,7 @@ import (
 )
 
 func TestTaskKeepsAShareOfACrowdedCore(t *testing.T) {
-	const piece, pieces = 100 * time.Microsecond, 100_000
+	const piece, pieces = leastWork, 100_000
 	for wait, want := range map[time.Duration]time.Duration{0: 0, piece: piece, 4 * time.Millisecond: waitsPerWork * piece} {
 		var task Task
 		var waited time.Duration
