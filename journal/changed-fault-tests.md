@@ -1181,6 +1181,7 @@ These changed with [straight-to-tables](straight-to-tables.md), and await a seco
 | `TestDirectReaderDeclinesWhatHasChangedSinceItsListing` is `TestLookupsFindWhatHasChangedSinceTheListing` | It requires the same answers, but no longer that Pebble gives them. |
 | `TestDamageNeverLeavesAHole` also plays a history that is all in packs | Otherwise the receipts of ingests find every hole, and those of steps go untested. |
 | The storms `threads-engine`, `threads-cramped-engine` and `threads-clearing` hold threads in the flush, the iterator and the install | The functions that they named are gone. |
+| `TestMergeIsNotMisledByALowerTableThatIsNotListed` and the mutant `shortcut sides` give way to `TestMergeDoesNotUseAListingThatWasReplaced` and `shortcut relisted` | A scan no longer reads some tables itself and others through Pebble. |
 | `TestPacksAreBounded`, the test of the record of changed keys, and the mutants `R16 sync-first`, `pack through`, `pack delete`, `R31 fleeting-packed`, `shortcut swept` and `shortcut cleared` are gone | So are their mechanisms. |
 | `bug_range_id_given_twice` | The random range ID in its transcript is another. |
 

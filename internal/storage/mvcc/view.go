@@ -46,13 +46,13 @@ func (b *Batch) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
 // every table's filter and index in memory until it is closed.
 func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error) {
 	merge := e.tables.NewMerge()
-	v, err := e.pin(span, tombstones, nil, merge.Filters()...)
+	v, err := e.pin(span, tombstones, nil)
 	if err != nil {
 		merge.Close()
 		return nil, err
 	}
 	v.merge, v.it.tables = merge, merge
-	merge.Start(v.it.pebble, v.lower, v.upper)
+	merge.Start(v.it.pebble, v.upper)
 	return v, nil
 }
 

@@ -17,22 +17,16 @@ var errNeedsPebble = errors.New("pointread: only Pebble can tell what is there")
 const maxMergedBlock = 256 << 10
 
 // Merge walks forward through a span, as one of Pebble's iterators would. It reads the listed
-// tables itself, which costs a third as much for each level, and leaves the iterator only the
-// tables that are newer than the listing.
+// tables itself, which costs a third as much for each level. The caller lays over it whatever
+// Pebble has been given since the listing, or tells of that by Deleting.
 //
-// Together the two hold all that the iterator would. They may hold more: what was deleted
-// since the listing, as the deletion is on Pebble's side and the entry on this. So the caller
-// lays such deletions over it until they are listed, or tells of them by Deleting.
-//
-// Whatever else is odd (a span that a table clears, an entry on which the two sides differ, a huge
-// block, any error) makes it go on with the iterator alone, over all of the tables that were there
-// when that was opened.
+// Whatever is odd (a span that a table clears, a huge block, any error) makes it go on with
+// Pebble's iterator, which has until then read nothing.
 type Merge struct {
-	tables       *Tables
-	listing      *listing
-	filters      [2]pebble.BlockPropertyFilter // Pebble appends one
-	it           *pebble.Iterator
-	lower, upper []byte
+	tables  *Tables
+	listing *listing
+	it      *pebble.Iterator
+	upper   []byte
 	// direct is set until the iterator takes over, which it would do at from.
 	direct bool
 	from   []byte
@@ -47,14 +41,7 @@ type Merge struct {
 
 type mergeCursor struct {
 	tableCursor
-	table *table // nil for Pebble's iterator
-}
-
-func (c *mergeCursor) rank() int {
-	if c.table == nil {
-		return -1
-	}
-	return c.table.rank
+	table *table
 }
 
 // checkSize returns errNeedsPebble once the cursor has read a huge block.
@@ -72,32 +59,17 @@ var (
 	mergeCursors = sync.Pool{New: func() any { return new(mergeCursor) }}
 )
 
-// NewMerge is to be followed by opening an iterator with its Filters, and then by Start or Close.
+// NewMerge is to be followed by opening an iterator, and then by Start or Close.
 func (s *Tables) NewMerge() *Merge {
 	m := merges.Get().(*Merge)
 	m.tables, m.listing, m.steps = s, s.pin(), 0
 	return m
 }
 
-// Filters is for IterOptions.PointKeyFilters.
-func (m *Merge) Filters() []pebble.BlockPropertyFilter {
-	m.filters[0] = (*unlisted)(m.listing)
-	return m.filters[:1]
-}
-
-// Start takes an iterator between two stored keys.
-// The caller closes it, and then the Merge.
-func (m *Merge) Start(it *pebble.Iterator, lower, upper []byte) {
-	m.it, m.lower, m.upper, m.direct, m.stretch = it, lower, upper, true, -1
-	if l := m.listing; !l.listed || m.tables.deleting.Load() > 0 || m.tables.listing.Load() != l {
-		m.yield()
-	}
-}
-
-// yield leaves the rest to the iterator.
-func (m *Merge) yield() {
-	m.it.SetOptions(&pebble.IterOptions{LowerBound: m.lower, UpperBound: m.upper})
-	m.direct = false
+// Start takes an iterator that ends before a stored key. The caller closes it, and then the Merge.
+func (m *Merge) Start(it *pebble.Iterator, upper []byte) {
+	m.it, m.upper, m.stretch = it, upper, -1
+	m.direct = m.listing.listed && m.tables.deleting.Load() == 0 && m.tables.listing.Load() == m.listing
 }
 
 // Close lets go of the tables.
@@ -110,7 +82,7 @@ func (m *Merge) Close() {
 	}
 	m.spare = slices.Delete(m.spare, 0, len(m.spare))
 	m.listing.unpin()
-	m.tables, m.listing, m.it, m.filters = nil, nil, nil, [2]pebble.BlockPropertyFilter{}
+	m.tables, m.listing, m.it = nil, nil, nil
 	merges.Put(m)
 }
 
@@ -130,7 +102,7 @@ func (m *Merge) Key() []byte {
 
 // ValueAndErr returns the value that goes with Key.
 func (m *Merge) ValueAndErr() ([]byte, error) {
-	if !m.direct || m.cursors[0].table == nil {
+	if !m.direct {
 		return m.it.ValueAndErr()
 	}
 	return m.cursors[0].value, nil
@@ -188,12 +160,11 @@ func (m *Merge) begin() error {
 			return err
 		}
 	}
-	return m.open(nil, false)
+	return nil
 }
 
 func (m *Merge) open(t *table, onlyBegin bool) error {
 	switch {
-	case t == nil:
 	case t.endsBefore(m.from):
 		return nil
 	case t.file == nil:
@@ -215,9 +186,6 @@ func (m *Merge) open(t *table, onlyBegin bool) error {
 // seek and next move one cursor.
 func (m *Merge) seek(i int) error {
 	c := m.cursors[i]
-	if c.table == nil {
-		return m.tookStep(i, m.it.SeekGE(m.from))
-	}
 	ok, err := c.seek(m.tables, c.table, m.from)
 	m.place(i, ok)
 	return cmp.Or(err, c.checkSize())
@@ -225,21 +193,10 @@ func (m *Merge) seek(i int) error {
 
 func (m *Merge) next(i int) error {
 	c := m.cursors[i]
-	if c.table == nil {
-		return m.tookStep(i, m.it.Next())
-	}
 	m.steps++
 	ok, err := c.next(m.tables, c.table, m.upper)
 	m.place(i, ok)
 	return cmp.Or(err, c.checkSize())
-}
-
-func (m *Merge) tookStep(i int, ok bool) error {
-	if ok {
-		m.cursors[i].key = m.it.Key()
-	}
-	m.place(i, ok)
-	return m.it.Error()
 }
 
 // place puts a cursor that has moved on back in order, or drops it if it is at its end.
@@ -251,7 +208,7 @@ func (m *Merge) place(i int, ok bool) {
 	}
 	for ; i+1 < len(m.cursors); i++ {
 		other := m.cursors[i+1]
-		if order := bytes.Compare(c.key, other.key); order < 0 || order == 0 && c.rank() < other.rank() {
+		if order := bytes.Compare(c.key, other.key); order < 0 || order == 0 && c.table.rank < other.table.rank {
 			break
 		}
 		m.cursors[i], m.cursors[i+1] = other, c
@@ -278,33 +235,13 @@ func (m *Merge) settle(err error) bool {
 		case len(m.cursors) == 0:
 			return false
 		case len(m.cursors) > 1 && bytes.Equal(reached, m.cursors[1].key):
-			if err = errNeedsPebble; m.cursors[0].table != nil || m.sidesAgree() {
-				err = m.next(1)
-			}
+			err = m.next(1)
 		case m.cursors[0].deletion:
 			err = m.next(0)
 		default:
 			return true
 		}
 	}
-	m.yield()
+	m.direct = false
 	return m.it.SeekGE(m.from)
 }
-
-// sidesAgree compares the iterator's entry with the listed one for the same stored key. Either
-// may be the newer, since a table that is not listed may be on any level.
-func (m *Merge) sidesAgree() bool {
-	value, err := m.it.ValueAndErr()
-	return err == nil && !m.cursors[1].deletion && bytes.Equal(value, m.cursors[1].value)
-}
-
-// unlisted has Pebble skip the tables of a listing.
-type unlisted listing
-
-func (*unlisted) Name() string { return propertyName }
-
-func (l *unlisted) Intersects(property []byte) (bool, error) {
-	return (*listing)(l).fileWith(property) == nil, nil
-}
-
-func (*unlisted) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }

@@ -10,9 +10,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
-// A compaction that rewrites a lower table takes it out of the listing, while the upper one,
-// which replaces or deletes its entry, stays.
-func TestMergeIsNotMisledByALowerTableThatIsNotListed(t *testing.T) {
+// The change is listed between NewMerge and Start, or before both.
+func TestMergeDoesNotUseAListingThatWasReplaced(t *testing.T) {
 	for want, change := range map[string]func(*pebble.DB) error{
 		"new": func(db *pebble.DB) error { return db.Set([]byte("k"), []byte("new"), nil) },
 		"":    func(db *pebble.DB) error { return db.Delete([]byte("k"), nil) },
@@ -26,25 +25,23 @@ func TestMergeIsNotMisledByALowerTableThatIsNotListed(t *testing.T) {
 		s := NewTables(TablesConfig{FS: disk, Dir: "db", Options: o, SummaryBytes: 1 << 20})
 		equal(t, errors.Join(db.Set([]byte("k"), []byte("old"), nil), db.Flush()), nil)
 		s.Refresh(db)
-		lower := s.listing.Load().byID
+		early := s.NewMerge()
 		equal(t, errors.Join(change(db), db.Flush()), nil)
 		s.Refresh(db)
-		for id := range lower {
-			delete(s.listing.Load().byID, id)
-		}
 
-		m := s.NewMerge()
-		it, err := db.NewIter(&pebble.IterOptions{PointKeyFilters: m.Filters()})
-		equal(t, err, nil)
-		m.Start(it, []byte("a"), []byte("z"))
-		var got []byte
-		if m.SeekGE([]byte("a")) {
-			got, _ = m.ValueAndErr()
+		for _, m := range []*Merge{early, s.NewMerge()} {
+			it, err := db.NewIter(nil)
+			equal(t, err, nil)
+			m.Start(it, []byte("z"))
+			var got []byte
+			if m.SeekGE([]byte("a")) {
+				got, _ = m.ValueAndErr()
+			}
+			equal(t, string(got), want)
+			equal(t, it.Close(), nil)
+			m.Close()
+			equal(t, len(m.spare), 0) // or the next scan would have their buffers while it waits
 		}
-		equal(t, string(got), want)
-		equal(t, it.Close(), nil)
-		m.Close()
-		equal(t, len(m.spare), 0) // or the next scan would have their buffers while it waits
 		s.Close()
 		equal(t, db.Close(), nil)
 	}

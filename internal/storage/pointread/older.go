@@ -20,9 +20,8 @@ func (m *Merge) OlderUntil(end []byte, ts int64) []byte {
 	return end
 }
 
-// olderUntil takes nil for Pebble's iterator.
 func (t *table) olderUntil(from, end []byte, ts int64) []byte {
-	if from = bytes.Clone(from); t != nil && t.file != nil {
+	if from = bytes.Clone(from); t.file != nil {
 		if t.file.index.newest < ts {
 			return end
 		}
