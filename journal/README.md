@@ -64,6 +64,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
+| [dead-keys](dead-keys.md) | How does a scan get past what was deleted? |
 | [late-apply](late-apply.md) | When does a follower apply? |
 | [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | What does a request that needs the disk delay? |

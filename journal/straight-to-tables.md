@@ -26,6 +26,31 @@ span's buffered writes. And ingests that wait behind a memtable, which were how 
 | replay splits and merges from the Raft logs too | Start-up would have to order ranges by what they hand each other, and R18 would be a new protocol. |
 | hand Pebble the sorted buffer as one large batch | It copies the buffer, and its log can only be turned off for all batches. |
 
+## What it gains
+
+`BenchmarkLedger` has one node's engine, at a twentieth of the full size. The two engines ran side by side, on two cores each of a shared machine, and changed cores each time.
+The new one also [steps aside](stepping-aside.md), which costs it a little.
+
+    go test ./internal/kv/eval -run - -bench Ledger -benchtime 200x -ledger.scale 20 -ledger.rate 45000
+
+| | before | after |
+| --- | --- | --- |
+| CPU µs a request | 10.6, 13.2, 11.1 | 8.3, 10.6, 8.9 |
+| bytes of tables for a write | 1,330, 1,293, 1,357 | 861, 806, 858 |
+| compaction still owed (MiB), at 0.7 bytes a write for each | 21, 47, 40 | 111, 173, 116 |
+| a round's p99 (µs) | 269, 639, 277 | 225, 442, 235 |
+| µs a scan | 268, 400, 261 | **379, 526, 378** |
+
+With the debt that is 30% fewer bytes of tables. Pebble's log, which is not counted there, took about 250 more for each write.
+
+Scans lost at first, since each sorts a leaf, and had Pebble open a table on every level only to skip it. The buffers now hold all that the listing lacks, so a scan leaves Pebble's
+iterator alone. In one more run a scan then took 230 µs against 262, and a request 8.6 µs against 10.9.
+
+Eight shapes of the tree were tried again, once each. With the debt they wrote 1,000 to 1,300 bytes a write, and the present shape 1,070, so it stays.
+
+**The target of 22 GiB a node is missed.** After 500 s of the full rate, at a fiftieth of the size, the tables alone came to 22 to 24 GiB at full size, in every shape.
+The accounts and the new journal entries are most of that, and the ledger's values do not compress. No run had 60 million accounts.
+
 ## What it costs
 
 - After a kill, a busy node applies again what its buffers held, which is about ten seconds of the full ledger.

@@ -1,5 +1,7 @@
 # Taking Pebble off the workers' path
 
+Much of this has since been replaced: see [straight-to-tables.md](straight-to-tables.md).
+
 ## The problem
 
 In a profile of a node under the main job, committing to Pebble was 16% of the CPU and 36% of the workers' time: 9 µs a
