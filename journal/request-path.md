@@ -72,3 +72,22 @@ A current read still waits for a round of marks and, mostly, for an entry. Pacin
 
 **A wrong guess** was that the nodes alone bound the peak. On a quiet 32-core machine, with three nodes of four cores, etcd's client took 63 to 73 µs an op, and so 9 or 10 of the driver's 12 cores.
 Before frames and straight-to-tables, the peak there was 114,000, 127,000 and 140,000 ops/s, against 120,000, 139,000 and 146,000 at 9dd52c34. The processors waited for the host for 23, 12 and 2 s, and for under 1 s with 9dd52c34.
+
+## The peak
+
+These are from the same quiet machine, with 48 ranges, 300,000 accounts, 20 cores for the driver and no profile-guided optimization. They have all the changes to Raft and the engine too. Runs of 6 to 8 s took turns,
+no answer was wrong, and the processors waited for the host for under 1 s in each.
+
+| closed loop | thousands of ops/s | the nodes' µs an op | bytes an op |
+| --- | --- | --- | --- |
+| etcd's API at 9dd52c34 | 130, 150, 159 | 84, 73, 69 | 4,950 |
+| etcd's API now | 186, 185, 192 | 57, 57, 55 | 3,050 |
+| the Go client | 493, 516, 533 | 21, 20, 20 | 500 |
+| the Go client with TLS | 469, 472, 482 | 23, 23, 22 | 520 |
+
+TLS costs 5 to 10% of the peak. It needed no change: its records and ciphers are 3% of a profile.
+
+**The peak through etcd's API is 1.23 times what it was, and the aim was 1.5.** That needs 47 µs an op, and the profile has no part that would give the other 10. Two thirds of the current reads and writes
+are passed on to another node, and each current read needs a round of marks and mostly an entry. The next thing to try is to raise a range to the mark without an entry of its own, by one record for the store.
+
+At 1,000 ops/s on the shared cores, the p50 of a write was 0.70 and 0.64 ms, against 0.79 and 0.67 before. That of a current read was 0.29 and 0.27, against 0.38 and 0.32.
