@@ -160,3 +160,21 @@ func TestTransactionThatRunsOutOfTimeAfterItsCommitIsInDoubt(t *testing.T) {
 		c.Close()
 	}
 }
+
+// Clients that have come to a second node while the first still coordinates are sent back, or the two would only refuse each other.
+func TestOutrankedCoordinatorGivesWayOnlyForABusyKey(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	second := c.Nodes[1]
+	transfer := &seampb.RangeOp{Kind: seampb.RangeOp_TRANSFER, Key: []byte("m"), Store: second.Store().ID()}
+	c.Do(&seampb.Request{RangeOp: transfer}, time.Minute, nil).Wait()
+	c.RunFor(time.Second)
+	c.HoldSteps(KeepStep, func(text string) bool { return strings.HasPrefix(text, "X commit") })
+	c.NewCoordinator("X").Transact(adding("a"), time.Minute, nil)
+	c.RunFor(time.Second)
+	free, busy := second.Coordinator().Transact(adding("m"), 5*time.Second, nil), second.Coordinator().Transact(adding("a"), 5*time.Second, nil)
+	if free.Wait().Error != nil || !busy.Wait().Error.GetUnfit() {
+		t.Errorf("they got %v and %v: %v", free.Response, busy.Response, c.Err())
+	}
+}
