@@ -1210,7 +1210,7 @@ These changed with [batched transactions](batched-transactions.md), and await a 
 
 | change | why |
 | --- | --- |
-| The oracle no longer allows for adds that commute, nor for a transaction in doubt | Stricter. No write may show before its batch is seen to commit, and adds are in real-time order. A rehearsal and a salvage still allow for undecided batches. |
+| The oracle no longer allows for adds that commute, nor for a transaction in doubt | Stricter. No write may show before its batch is seen to commit, and adds are in real-time order. A rehearsal and a salvage still allow for undecided batches, whose adds may share a version. |
 | Storms send bursts of up to five transactions, with twelve under way in place of six, mostly to a node's own coordinator | So that batches have several. Rivals still die and pause at any step. Transfers now repeat accounts, and require some to exist. |
 | The `txn_*` scripts | Their steps are gone. Each block has its counterpart, but for those of reserved adds, which `txn_batches` replaces, and of ages and recovering a live coordinator for a scan, which have no mechanism now. |
 | `TestRepeatThroughAnotherClientKeepsItsAge` is `TestTransactionGetsPastRivalSessions` | It has the same forty rivals and limits. Its repeats reach one coordinator, as different clients' now do, and it no longer requires that one was needed. |

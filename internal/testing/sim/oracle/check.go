@@ -3,6 +3,7 @@ package oracle
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -143,7 +144,7 @@ func (r *replay) step(w world, p point, yield func(world)) {
 		for _, before := range r.reachable(w, p.at) {
 			r.applyEach(before, p.at, p.at, func(after world) {
 				if after.version > 0 {
-					yield(after)
+					r.share(after, after.applied&^before.applied, p.at, yield)
 				}
 			})
 		}
@@ -167,6 +168,22 @@ func (r *replay) step(w world, p point, yield func(world)) {
 			yield(world{after, w.applied})
 		}
 	}
+}
+
+// share yields w, in which one write in doubt has made a version. If that is a transaction's add, later ones may share it.
+func (r *replay) share(w world, last uint64, at int64, yield func(world)) {
+	adds := func(bit uint64) bool {
+		d := r.doubts[bits.TrailingZeros64(bit)]
+		return d.txn != nil && d.write.Mutation.Kind == seampb.Mutation_ADD
+	}
+	if yield(w); !adds(last) {
+		return
+	}
+	r.applyEach(w, at, at, func(after world) {
+		if next := after.applied &^ w.applied; next > last && adds(next) {
+			r.share(after, next, at, yield)
+		}
+	})
 }
 
 // stepBlindly is step for a transaction's write, which any write in doubt may have come before.
