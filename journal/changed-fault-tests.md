@@ -1201,6 +1201,7 @@ These changed with [locks in the ranges](locks-in-the-ranges.md), and await a se
 | `TestRefutedCommitIsCutFromBothHalvesOfALaterSplit` and its mutants are gone | A Commit writes no key, so no tail is cut. |
 | `TestRepeatsAfterASalvageAreAnsweredTruly` | It is stricter: no repeat may be told "done" while a leg is missing, listed or not. It is also looser: a repeat may get "outcome unknown" if it wrote in a span that is still in doubt, after the earliest `until` of such spans, since they may merge. |
 | The `salvage-*` scenarios | They are looser in the same way: an acknowledged transfer's repeat may get "outcome unknown" if it added to an account in a doubtful span after that span's `until`. In `salvage-reboot` that was 2 of 3,193 payments. |
+| The storms' oracle lets several adds in doubt make one version | Only those that their batch gave that very timestamp. Seed 8000002051 raised a false alarm: a rehearsal's salvage had applied a batch with two adds to one key. |
 | The storms' oracle takes a salvage's Unlocks as word that their batch has committed | It learns that from whoever passes on a part. |
 | `checkLegs` in `cmd/seam` checks only the legs that are listed as applied | A dropped lock may have been a repeat's, and a record no longer names its attempt. |
 

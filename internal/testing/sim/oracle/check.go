@@ -147,6 +147,7 @@ func (r *replay) step(w world, p point, yield func(world)) {
 					r.share(after, after.applied&^before.applied, p.at, yield)
 				}
 			})
+			r.applyShared(before, p.at, yield)
 		}
 	case p.write != nil && p.write.deletesSpan():
 		yield(world{applied: w.applied})
@@ -210,6 +211,17 @@ func (r *replay) applyEach(w world, by, at int64, yield func(world)) {
 			if after, _ := w.apply(d.write.Mutation, at); after != w.cell {
 				yield(world{after, w.applied | bit})
 			}
+		}
+	}
+}
+
+// applyShared yields w after each leading run of the adds in doubt that a batch has given one timestamp.
+func (r *replay) applyShared(w world, at int64, yield func(world)) {
+	for i, d := range r.doubts {
+		if bit := uint64(1) << i; w.applied&bit == 0 && d.addsAt == at && r.couldApply(d, at) {
+			after, _ := w.apply(d.write.Mutation, at)
+			w = world{after, w.applied | bit}
+			yield(w)
 		}
 	}
 }

@@ -198,6 +198,8 @@ type Write struct {
 	answered int64
 	// txn is set if it is a transaction's. Its answer then says nothing of what the key held.
 	txn *Txn
+	// addsAt is the timestamp of a transaction's add, which other such adds may share.
+	addsAt int64
 }
 
 // BeginWrite is called before a write's first attempt.

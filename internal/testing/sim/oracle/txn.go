@@ -93,6 +93,9 @@ func (t *Txn) writesOf(h *History, o *seampb.Outcome) (writes []*Write) {
 		}
 		w := h.BeginWrite(&seampb.Write{Key: s.Key, Mutation: m})
 		w.txn, writes = t, append(writes, w)
+		if m.Kind == seampb.Mutation_ADD {
+			w.addsAt = o.Timestamp
+		}
 		copy(w.floors, t.floors[w.first:])
 	}
 	return writes
