@@ -14,7 +14,15 @@ That is no quirk of the test. A paused process, or a sidecar whose far side is g
 
 Seam backs off. The test is unchanged. Lost SYNs are still repeated every 150 ms.
 
-**What it gained.** With the same seed on four cores, the files rose from 3,700 to 11,500 during that cut, and no proxy failed. That run still failed `sufficient`: with 27 nodes on four cores, one counted scan succeeded, of the 100 that it needs.
+**What it gained.** These are all the runs, with that seed, on a crowded machine.
+
+| | cores | the most open files | times that a proxy failed | current counts that succeeded, through Go and etcd's API |
+| --- | --- | --- | --- | --- |
+| with this fix | 4 | 11,500 | 0 | 0 and 1 |
+| with it, and transactions in batches | 8 | 13,000 | 0 | 3 and 4 |
+| 16a4e62d | 8 | not counted | 810 | 26 and 18 |
+
+**All three failed `sufficient`,** which demands 50 of each, as it [does on starved cores](bug-wide-counts.md). The newer code did worse at it than 16a4e62d. One run each cannot tell whether that is a regression.
 
 **The cost.** Behind a proxy that accepts connections and drops their bytes for good, a link can take 3 s to come back, where it took 0.6.
 
