@@ -3,15 +3,15 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The lanes are storms, replays, disks, scenarios, salvages, callers and wide. They run side by side, and each takes
-# about twelve minutes on four cores, but for wide. That takes three, and its 27 nodes need many idle cores.
-# Run it from the project's root. The lane disks needs root
-# and strace. OUT gets each run's log, and the evidence of those that fail.
+# The lanes are storms, replays, disks, scenarios, salvages, callers, fives, backups and wide. They run side by side, and each takes
+# up to twelve minutes on four cores, but for wide. That takes three, and its 27 nodes need many idle cores.
+# Run it from the project's root. The lanes disks and fives need root,
+# and disks needs strace. OUT gets each run's log, and the evidence of those that fail.
 set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios salvages callers wide
+(($# > 0)) || set -- storms replays disks scenarios salvages callers fives backups wide
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -57,6 +57,19 @@ scenarios() {
 	done
 }
 
+fives() {
+	replay five-mixed --nodes 6 --replicas 5 --duration 100s --faults hail,kill-majority,replace,forgetful,reboot-all,wipe,restore,long-pause,partition
+	for name in five five-ledger policies; do play "$name" scenario "$name"; done
+	replay five-power --nodes 5 --replicas 5 --duration 60s --faults power-one,power-most,power-all,hail
+}
+
+backups() {
+	replay restored --nodes 4 --duration 100s --backup --faults hail,long-pause,partition,reboot-all,restore,wipe
+	play backup scenario backup
+	replay restored-odd --nodes 3 --duration 80s --backup --odd-keys --largest-value 1400000 --certs "$out/certs" --faults kill,pause,hail,stop
+	replay restored-five --nodes 5 --replicas 5 --duration 60s --backup --faults hail,kill-majority,clock-one
+}
+
 wide() { play wide scenario wide; }
 
 salvages() {
@@ -69,7 +82,7 @@ salvages() {
 
 callers() {
 	replay pins --nodes 4 --duration 2m --pins --faults hail,restore,wipe,reboot-all,replace,clock-one,long-pause,partition
-	for name in access intruder forger swamped spilled-ids; do play "$name" scenario "$name"; done
+	for name in access intruder forger swamped spilled-ids held-scan bank-load; do play "$name" scenario "$name"; done
 }
 
 git rev-parse HEAD >"$out/verdicts.txt"

@@ -41,10 +41,13 @@ func main() {
 const stormRate, replayRate = 2000, 100
 
 // player holds the flags of the commands that play scripts.
-type player struct{ chaos.Config }
+type player struct {
+	chaos.Config
+	replicas int
+}
 
 func newPlayer(cmd *cobra.Command, rate int) *player {
-	p := &player{chaos.Config{Log: os.Stdout}}
+	p := &player{Config: chaos.Config{Log: os.Stdout}}
 	self, _ := os.Executable()
 	flags := cmd.Flags()
 	flags.StringVar(&p.Binary, "seam", filepath.Join(filepath.Dir(self), "seam"), "the seam `program`")
@@ -60,6 +63,9 @@ func newPlayer(cmd *cobra.Command, rate int) *player {
 func newLocalPlayer(cmd *cobra.Command, rate int) *player {
 	p := newPlayer(cmd, rate)
 	cmd.Flags().StringArrayVar(&p.Settings, "set", nil, "a `NAME=VALUE` for every node")
+	// --replicas is off by default, as most scripts have too few nodes for five. Give it after a change to quorums.
+	// No gain was measured (journal/promise-checks.md).
+	cmd.Flags().IntVar(&p.replicas, "replicas", 0, "first give every range so many replicas")
 	return p
 }
 
@@ -67,6 +73,9 @@ func (p *player) play(ctx context.Context, name string, script chaos.Script) (er
 	cfg := p.Config
 	if cfg.Rate <= 0 {
 		return errors.New("--rate must be positive")
+	}
+	if p.replicas != 0 {
+		script = script.WithReplicas(p.replicas)
 	}
 	if cfg.Seed == 0 {
 		cfg.Seed = 1 + rand.Uint64N(1e9)
@@ -132,6 +141,8 @@ func replayCommand() *cobra.Command {
 	flags.BoolVar(&plan.Salvage, "salvage", false, "lose two disks halfway, and go on in a cluster that is restored from the salvage")
 	// --strand also has writes under way during the salvage. It is off by default for the same reason (journal/promise-checks.md).
 	flags.BoolVar(&plan.Strand, "strand", false, "the same on three nodes, but lose one disk and reboot others while the callers go on")
+	// --backup has one record judged across a backup and a restore. It is off by default for the same reason (journal/promise-checks.md).
+	flags.BoolVar(&plan.Backup, "backup", false, "lose every disk halfway, and go on in a cluster that is restored from a following backup")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Replay(plan)
 		if err != nil {

@@ -41,6 +41,8 @@ type ReplayPlan struct {
 	Salvage bool
 	// Strand makes that one disk and a reboot, under full load.
 	Strand bool
+	// Backup has a backup follow the first half. The callers go on in a cluster that is restored from it.
+	Backup bool
 }
 
 // FurtherFaultNames lists the faults that only a replay has.
@@ -57,6 +59,9 @@ func Replay(p ReplayPlan) (Script, error) {
 	}
 	if p.Salvage = p.Salvage || p.Strand; p.Salvage && p.Nodes < 3 {
 		return Script{}, errors.New("a replay with a salvage needs three nodes or more")
+	}
+	if p.Backup && (p.Salvage || p.Pins) {
+		return Script{}, errors.New("a replay with a backup can have no salvage, and no pins")
 	}
 	var deck []fault
 	for _, name := range p.Faults {
@@ -101,10 +106,12 @@ func (p ReplayPlan) play(r *run, deck []fault, script Script) error {
 		return err
 	}
 	recorder := replay.Start(r.ctx, cfg)
-	if p.Salvage {
+	if p.Salvage || p.Backup {
 		halfway := p.salvageHalfway
 		if p.Strand {
 			halfway = p.strandHalfway
+		} else if p.Backup {
+			halfway = p.restoreHalfway
 		}
 		if err := halfway(r, deck, script, recorder); err != nil {
 			return err
@@ -179,6 +186,32 @@ func (p ReplayPlan) strandHalfway(r *run, deck []fault, script Script, recorder 
 	})
 }
 
+// restoreHalfway loses every disk once the callers have stopped and the backup has caught up, so nothing may be lost.
+func (p ReplayPlan) restoreHalfway(r *run, deck []fault, script Script, recorder *replay.Recorder) error {
+	dir := filepath.Join(r.cfg.Dir, "backup")
+	err := errors.Join(r.insistOn("backup", "--to", dir, "--follow", "--detach"), r.deal(deck, p.Duration/2), r.heal(), r.awaitWhole())
+	recorder.Stop()
+	sleep(r.ctx, 5*time.Second) // for the writes that were never answered
+	if err := errors.Join(err, r.insistOn("backup", "--to", dir)); err != nil {
+		return err
+	}
+	if alarms := r.alarms(p.has(damageName)); len(alarms) > 0 {
+		return errors.New(alarms[0].What)
+	}
+	r.kill(r.cluster.Nodes()...)
+	if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), r.foundSuccessor(script)); err != nil {
+		return err
+	}
+	if err := r.restoreRoughly("--from", dir); err != nil {
+		return err
+	}
+	cfg, err := p.config(r)
+	if err == nil {
+		recorder.Resume(cfg)
+	}
+	return err
+}
+
 func (p ReplayPlan) replaceCluster(r *run, script Script) (cfg replay.Config, _ error) {
 	if report, err := r.salvage(); err != nil {
 		return cfg, err
@@ -201,7 +234,7 @@ func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 	conns, meters := r.etcd, r.meters // those of this cluster, though the run may get another
 	cfg = replay.Config{
 		Endpoints: r.endpoints, TLS: r.secure, Admin: r.goClients[0].Client, Seed: r.cfg.Seed, Began: r.began,
-		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.Salvage || p.has("clock-most", "clock-all"),
+		OddKeys: p.OddKeys, LargestValue: p.LargestValue, TimeMayJump: p.Salvage || p.Backup || p.has("clock-most", "clock-all"),
 		Web: web,
 		Node: func(endpoint int, f func(grpc.ClientConnInterface, string)) {
 			if e := conns[endpoint]; e.withdrawn.TryRLock() {

@@ -21,6 +21,15 @@ func (r *run) setReplicas(n int) error {
 	return errors.Join(err, r.awaitWhole())
 }
 
+// WithReplicas returns a script that first gives every range so many replicas.
+func (s Script) WithReplicas(n int) Script {
+	play := s.play
+	s.play = func(r *run) error {
+		return inOrder(func() error { return r.setReplicas(n) }, func() error { return play(r) })
+	}
+	return s
+}
+
 // A doubleFault would stop a range of three. It begins on some nodes, and returns those that are away until the cluster is healed.
 type doubleFault struct {
 	name  string

@@ -199,6 +199,11 @@ func (r *Recorder) ReadBack(ctx context.Context, endpoint string) error {
 		r.keepRead(o, page.Timestamp)
 		return nil
 	}
+	posted, err := r.cfg().Admin.Scan(ctx, []byte(statementPrefix), []byte(statementsEnd))
+	if err != nil {
+		return err
+	}
+	r.posted = rowsOf(posted.Items)
 	last := r.newOp(read, "last")
 	last.current, last.complete = true, true
 	if err := scan(last); err != nil {

@@ -56,6 +56,7 @@ const (
 	checkOnce        checker.Check = "replay-once"
 	checkFirstAnswer checker.Check = "replay-first-answer"
 	checkStatus      checker.Check = "replay-status"
+	checkStatement   checker.Check = "replay-statement"
 	checkPin         checker.Check = "replay-pin"
 	checkFuture      checker.Check = "replay-future"
 	checkTooOld      checker.Check = "replay-too-old"
@@ -74,7 +75,7 @@ type Config struct {
 	Endpoints []string
 	// TLS is for the clients that are made for one call, and die during it.
 	TLS *tls.Config
-	// Clients may use every key under Prefix, and Admin may also split and merge.
+	// Clients may use every key under Prefix, and Admin may use any other, and split and merge.
 	Clients []*client.Client
 	Admin   *client.Client
 	// Intruder, if set, has a certificate for EntryPrefix alone.
@@ -114,9 +115,12 @@ type Recorder struct {
 	doubtful []*op // never answered: their receipts will tell
 	// undecided were never answered either, and have no receipts.
 	undecided []*op
-	lastSeen  map[string]row
-	counts    map[string]int
-	findings  []checker.Finding
+	postings  []*posting
+	// posted is what they had left when it was read back.
+	posted   []row
+	lastSeen map[string]row
+	counts   map[string]int
+	findings []checker.Finding
 }
 
 // A caller sends one request after another.
@@ -165,6 +169,7 @@ func (r *Recorder) Resume(cfg Config) {
 		{1, HistoryKeep / 2, caller.readAtAPin},
 		{1, 50 * time.Millisecond, caller.intrude},
 		{3, 250 * time.Millisecond, caller.reshape},
+		{2, 100 * time.Millisecond, caller.post},
 	} {
 		for range role.callers {
 			r.streams++
@@ -209,7 +214,7 @@ func (r *Recorder) Judge() []checker.Finding {
 		}
 	}
 	classes := []string{"write named", "commit named", "commit dated", "etcd txn", "repeat", "current scan", "at get", "recent get", "etcd range",
-		"public batch", "public get", "public scan", "request status"}
+		"public batch", "public get", "public scan", "request status", "statement"}
 	if r.cfg().Pin != nil {
 		classes = append(classes, pinnedRead)
 	}
@@ -218,7 +223,7 @@ func (r *Recorder) Judge() []checker.Finding {
 			r.fail(checkSufficient, "no %s succeeded", class)
 		}
 	}
-	return slices.Concat(r.findings, judge(r.done, r.undecided...))
+	return slices.Concat(r.findings, judge(r.done, r.undecided...), judgePostings(r.postings, r.posted))
 }
 
 // Summary counts the operations of each class that were judged.
