@@ -47,14 +47,22 @@ func replay(ops []*op) *model {
 	}
 	slices.Sort(m.keys)
 	m.keys = slices.Compact(m.keys)
-	slices.SortStableFunc(ops, func(a, b *op) int { return cmp.Compare(a.ts, b.ts) })
+	slices.SortStableFunc(ops, func(a, b *op) int { return cmp.Or(cmp.Compare(a.ts, b.ts), cmp.Compare(a.call, b.call)) })
+	var writes []*op
 	for _, o := range ops {
-		if o.reads = nil; o.kind == read {
-			continue
+		if o.reads = nil; o.kind != read {
+			writes = append(writes, o)
 		}
-		if want := m.run(o); o.answered && o.got != want {
-			m.failAnswer(checkWrite, o, want)
+	}
+	for len(writes) > 0 {
+		n := sort.Search(len(writes), func(i int) bool { return writes[i].ts > writes[0].ts })
+		m.arrange(writes[:n])
+		for _, o := range writes[:n] {
+			if want := m.run(o); o.answered && o.got != want {
+				m.failAnswer(checkWrite, o, want)
+			}
 		}
+		writes = writes[n:]
 	}
 	for _, o := range ops {
 		if o.kind == read {
@@ -125,7 +133,7 @@ func (m *model) run(o *op) string {
 		if s.Kind != seampb.Step_ADD {
 			continue
 		}
-		if total, isCounter := m.total(s.Key, o.ts-1); !isCounter || s.Floor != nil && total+s.Delta < *s.Floor {
+		if total, isCounter := m.total(s.Key, o.ts); !isCounter || s.Floor != nil && total+s.Delta < *s.Floor {
 			o.reads = append(o.reads, spanOf(s.Key, nil))
 			return declined(s.Key, isCounter, total)
 		}

@@ -110,6 +110,31 @@ func TestFlawedRecordsFail(t *testing.T) {
 	}
 }
 
+func TestAddsOfOneTimestampTakeTurns(t *testing.T) {
+	// move is a transfer at timestamp 20, which was called and answered at some times.
+	move := func(from, to string, amount int64, call, ret time.Duration) *op {
+		return &op{kind: commit, ts: 20, call: call, ret: ret, got: "then: ; ; ", answered: true, txn: &seampb.Txn{Then: []*seampb.Step{
+			{Kind: seampb.Step_ADD, Key: []byte(from), Delta: -amount, Floor: new(int64(0))},
+			{Kind: seampb.Step_ADD, Key: []byte(to), Delta: amount},
+		}}}
+	}
+	for _, c := range []struct {
+		name  string
+		sound bool
+		moves []*op
+	}{
+		{"a debit that spends a credit", true, []*op{move("b", "c", 60, 2, 9), move("a", "b", 60, 3, 9)}},
+		{"an order that is not the first to be tried", true, []*op{move("a", "z", 100, 2, 9), move("a", "b", 60, 3, 9), move("b", "a", 60, 4, 9)}},
+		{"a debit that is answered before its credit is sent", false, []*op{move("b", "c", 60, 2, 3), move("a", "b", 60, 4, 9)}},
+		{"two debits that each fit alone", false, []*op{move("a", "b", 60, 2, 9), move("a", "c", 60, 3, 9)}},
+		{"two debits that each need the other", false, []*op{move("b", "c", 60, 2, 9), move("c", "b", 60, 3, 9)}},
+	} {
+		if found := judge(append(c.moves, newStory().putA)); c.sound != (len(found) == 0) {
+			t.Errorf("%s gives %v", c.name, found)
+		}
+	}
+}
+
 func TestUndecidedWriteMayHaveHappenedOnceOrNotAtAll(t *testing.T) {
 	otherC := row{"c", "else", 50, 50, 1}
 	// forget takes writes out of the record, as if they had never been answered.
