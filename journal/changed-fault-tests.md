@@ -1222,3 +1222,12 @@ These changed with [batched transactions](batched-transactions.md), and await a 
 | `dead-coordinators`, `held-scan` and the storms' dying coordinator | It dies after up to nine writes in place of seven, since a session takes more. |
 | `forger`, `costly`, and the tests that keep a key held or fill memory with holds | They send the steps of sessions. `keepHeld` asks for its lock again every millisecond, since no two sessions share one. |
 | `TestSTMGoesOnWhileTheFirstRangeIsLost` | Its stand-in node passes on whole transactions, which no longer name a range's key. `txn_lost_home` has a coordinator whose first range is really lost. |
+
+## The replay, for batches
+
+These await a second reader.
+
+| change | why |
+| --- | --- |
+| The judge tried every floor against the balance before its timestamp. It now seeks one order of that timestamp's writes, within real time, and tries each floor against the balance that the others have left. | A batch lets a debit spend a credit of its own timestamp (R29, P33), so seed 380553796 failed for right answers. That case alone is looser. It is stricter for two debits that each fit and together overdraw. `TestAddsOfOneTimestampTakeTurns` has both. |
+| Every replay has two more callers, who post statements | P120 and P121 had no check from outside. The other callers and their limits are the same. |
