@@ -183,3 +183,11 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 
 // smallImportBytes is the most that an import may hold without a table of its own.
 func (e *Engine) smallImportBytes() int64 { return min(maxSmallImport, e.opts.MemTableBytes/8) }
+
+// ImportOverhead is about what an import of some size takes on disk beyond that, as its table has a page of parity.
+func (e *Engine) ImportOverhead(size int64) int64 {
+	if size <= e.smallImportBytes() {
+		return 0
+	}
+	return enginefs.SealBytes(size)
+}

@@ -86,6 +86,7 @@ func (a *Area) Begin(span keys.Span, estimate int64) (*Snapshot, error) {
 		return nil, ErrBacklog
 	}
 	estimate = min(max(estimate, 0), maxEstimate)
+	estimate += a.engine.ImportOverhead(estimate)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.owned) > 0 && a.reserved+estimate > a.budget {

@@ -206,3 +206,12 @@ func TestFileThatCannotBeRemovedFailsTheEngine(t *testing.T) {
 	s.Discard()
 	expect(t, e.Close(), errorfs.ErrInjected)
 }
+
+func TestBudgetCoversTheSealsOfTheFiles(t *testing.T) {
+	const size = 10_000
+	a := openArea(t, vfs.NewMem(), 3*size)
+	for _, want := range []error{nil, nil, ErrFull} {
+		_, err := a.Begin(everything, size)
+		expect(t, err, want)
+	}
+}
