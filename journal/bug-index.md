@@ -278,3 +278,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A salvage applied two attempts of one payment](bugs/bug-salvage-of-two-attempts.md) | |
 | [A full audit trail made a restore impossible](bugs/bug-restore-of-a-full-trail.md) | |
 | [A deposed leader's answer to a poll made a node refuse a pinned read](bugs/bug-poll-of-a-deposed-leader.md) | |
+| [A restore failed because a load was born ahead of the clock](bugs/bug-birth-of-a-load.md) | |

@@ -45,3 +45,14 @@ func TestNamedWriteHasAValidBirthBeforeItsNodeKnowsTheTime(t *testing.T) {
 		t.Errorf("its birth is %d", w.Born)
 	}
 }
+
+// The nodes of a cluster that is being restored take up the backup's time one by one. One that
+// refused a load's birth after a lost answer would end the restore.
+func TestLoadHasNoBirth(t *testing.T) {
+	var s State
+	request := &seampb.Request{Write: &seampb.Write{Load: new(seampb.Load), Born: 900}}
+	s.Unanswered(request)
+	if s.Prepare(request.Write, 900, 0); request.Write.Born != 0 {
+		t.Errorf("its birth is %d", request.Write.Born)
+	}
+}

@@ -38,10 +38,13 @@ type State struct {
 func (s *State) InDoubt() bool { return s.doubt }
 
 // Prepare readies a write for an attempt, at a time of the cluster's clock. Its birth
-// is fixed by the first attempt that may have been applied. A step of a session has none. With a request ID it is dated back by the age of the call, which
+// is fixed by the first attempt that may have been applied. With a request ID it is dated back by the age of the call, which
 // may be a repeat of another, and must not outlast that one's record unnoticed.
+//
+// A step of a session and a load are safe to repeat, so they have no birth that a range could refuse.
 func (s *State) Prepare(w *seampb.Write, now int64, age time.Duration) {
-	if w.Step != nil {
+	if w.Step != nil || w.Load != nil {
+		w.Born = 0
 		return
 	} else if w.Replay = s.doubt; s.doubt {
 		return
