@@ -174,25 +174,33 @@ func (c *Client) MergeStatus(ctx context.Context, s *Survey, ranges []*Range) []
 			answers[i], byLeader[r.Leader] = "unknown: its leader did not say", append(byLeader[r.Leader], i)
 		}
 	}
-	var wg sync.WaitGroup
-	for leader, led := range byLeader {
-		wg.Go(func() {
-			for batch := range slices.Chunk(led, describeAtOnce) {
-				var requests []*seampb.Request
-				for _, i := range batch {
-					requests = append(requests, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: ranges[i].Start}})
-				}
-				responses, _ := c.exchange(ctx, s.Addr(leader), requests)
-				for j, resp := range responses {
-					switch i, id := batch[j], resp.Replica.GetRoute().GetRange().GetId(); {
-					case id == ranges[i].Id:
-						answers[i] = resp.Replica.MergeStatus
-					case id != 0:
-						answers[i] = fmt.Sprintf("just absorbed by range %d", id)
-					}
+	var ask func(leader uint64, led []int)
+	ask = func(leader uint64, led []int) {
+		moved := map[uint64][]int{} // by the leader that each has had since the survey
+		for batch := range slices.Chunk(led, describeAtOnce) {
+			var requests []*seampb.Request
+			for _, i := range batch {
+				requests = append(requests, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: ranges[i].Start}})
+			}
+			responses, _ := c.exchange(ctx, s.Addr(leader), requests)
+			for j, resp := range responses {
+				switch i, id, next := batch[j], resp.Replica.GetRoute().GetRange().GetId(), resp.Error.GetRoute().GetLeader(); {
+				case id == ranges[i].Id:
+					answers[i] = resp.Replica.MergeStatus
+				case id != 0:
+					answers[i] = fmt.Sprintf("just absorbed by range %d", id)
+				case next != 0 && next != leader:
+					moved[next] = append(moved[next], i)
 				}
 			}
-		})
+		}
+		for next, led := range moved {
+			ask(next, led) // until ctx ends
+		}
+	}
+	var wg sync.WaitGroup
+	for leader, led := range byLeader {
+		wg.Go(func() { ask(leader, led) })
 	}
 	wg.Wait()
 	return answers
