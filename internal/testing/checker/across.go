@@ -16,8 +16,8 @@ import (
 type lineage struct {
 	versions []*step
 	reads    []placedRead
-	// commute frees the versions from following one another, as a balance's adds are.
-	commute bool
+	// shared is set if versions may share a timestamp, as a balance's adds do. Those that do are in no order.
+	shared bool
 }
 
 type placedRead struct {
@@ -63,7 +63,7 @@ func (v *Verdict) checkAcrossKeys(keys []*key) {
 		for i, s := range k.lineage.versions {
 			writes[i] = g.place(s.op, s.call, s.ret)
 		}
-		ends, starts := g.chain(writes, k.lineage.commute)
+		ends, starts := g.chain(writes, k.lineage)
 		for _, r := range k.lineage.reads {
 			read := g.place(r.op, r.op.Call, r.op.Return)
 			if r.saw > 0 {
@@ -97,9 +97,9 @@ func (g *order) place(op *Op, call, ret time.Duration) precedence.Op {
 
 // chain orders a key's versions. Whatever follows ends[i] follows version i and all
 // before it, and whatever precedes starts[i] precedes it and all after it.
-func (g *order) chain(writes []precedence.Op, commute bool) (ends, starts []precedence.Op) {
+func (g *order) chain(writes []precedence.Op, l lineage) (ends, starts []precedence.Op) {
 	ends, starts = writes, writes
-	if commute {
+	if l.shared {
 		ends, starts = nil, nil
 		for i, w := range writes {
 			ends, starts = append(ends, g.Add(nil, math.MinInt64, math.MaxInt64)), append(starts, g.Add(nil, math.MinInt64, math.MaxInt64))
@@ -110,6 +110,9 @@ func (g *order) chain(writes []precedence.Op, commute bool) (ends, starts []prec
 	for i := 1; i < len(writes); i++ {
 		g.Order(ends[i-1], ends[i])
 		g.Order(starts[i-1], starts[i])
+		if l.shared && l.versions[i-1].ts < l.versions[i].ts {
+			g.Order(ends[i-1], starts[i])
+		}
 	}
 	return ends, starts
 }

@@ -9,9 +9,8 @@ import (
 	"strconv"
 )
 
-// A balance is a counter to which transactions add. Such adds need not report a total,
-// and so need not follow real time among themselves: two may even share a timestamp.
-// But each has a known timestamp, so the balance is known at every moment.
+// A balance is a counter to which transactions add. Such adds need not report a total, and those that do not
+// may share a timestamp, in an order that nobody is told. But each has a known timestamp, so the balance is known at every moment.
 type balance struct {
 	*key
 	adds []*step // by timestamp
@@ -39,7 +38,7 @@ func (k *key) judgeBalance() {
 	for i, s := range b.adds {
 		b.sums = append(b.sums, b.sums[i]+s.op.Delta)
 	}
-	l := lineage{versions: b.adds, commute: true}
+	l := lineage{versions: b.adds, shared: true}
 	due := b.acknowledged()
 	for _, s := range k.steps {
 		switch {
@@ -49,7 +48,10 @@ func (k *key) judgeBalance() {
 				l.reads = append(l.reads, placedRead{s.op, b.upTo(at), b.upTo(cmp.Or(s.op.committed, at))})
 			}
 		case s.op.Outcome == Refused:
-			b.checkDecline(s)
+			if b.checkDecline(s); s.op.committed != 0 {
+				b.checkDeclineAt(s.op, s.op.committed)
+				l.reads = append(l.reads, placedRead{s.op, b.upTo(s.op.committed), b.upTo(s.op.committed)})
+			}
 		default:
 			if b.checkAdd(s); !s.op.noTotal {
 				l.reads = append(l.reads, placedRead{s.op, b.upTo(s.ts - 1), b.upTo(s.ts)})
@@ -108,20 +110,38 @@ func (b *balance) culprit(difference int64) *Op {
 	return nil
 }
 
-// checkAdd holds an add to its total and its floor. Others at its timestamp may come before or after it.
+// checkAdd holds an add to its total and its floor. Of the debits at its timestamp whose floors are
+// no lower, one ran last. At best that followed all the credits there, and no other debit.
 func (b *balance) checkAdd(s *step) {
 	first, end := b.upTo(s.ts-1), b.upTo(s.ts)
 	most := b.sums[first] + s.op.Delta
 	for _, other := range b.adds[first:end] {
-		if other != s {
-			most += max(other.op.Delta, 0)
+		switch o := other.op; {
+		case other == s:
+		case !s.op.noTotal:
+			b.fail(Timestamps, "an add that returned its total shares its timestamp", o, s.op)
+			return
+		case o.Delta > 0, s.op.Delta < 0 && s.op.Floor != nil && o.Floor != nil && *o.Floor >= *s.op.Floor:
+			most += o.Delta
 		}
 	}
-	if !s.op.noTotal && end == first+1 && s.op.Total != most {
+	if !s.op.noTotal && s.op.Total != most {
 		b.fail(Balanced, fmt.Sprintf("the adds up to %d come to %d, but the total is given as %d", s.ts, most, s.op.Total), b.culprit(s.op.Total-most), s.op)
 	}
 	if s.op.Floor != nil && most < *s.op.Floor {
 		b.fail(Floor, fmt.Sprintf("an add took the total to %d", most), s.op)
+	}
+}
+
+// checkDeclineAt holds a transaction's decline to the balance just before its timestamp, which it shares with no add.
+func (b *balance) checkDeclineAt(op *Op, ts int64) {
+	switch n := b.upTo(ts - 1); {
+	case n != b.upTo(ts):
+		b.fail(Timestamps, "a declined transaction has the timestamp of an add", b.adds[n].op, op)
+	case op.Floor == nil || b.sums[n]+op.Delta >= *op.Floor:
+		b.fail(Floor, fmt.Sprintf("an add was refused though the total was %d", b.sums[n]), op)
+	case !op.noTotal && op.Total != b.sums[n]:
+		b.fail(Floor, fmt.Sprintf("an add was refused at a total of %d, when it was %d", op.Total, b.sums[n]), op)
 	}
 }
 

@@ -201,6 +201,14 @@ func TestOrderOfTransactions(t *testing.T) {
 	transfer := func(call, ret time.Duration, ts int64, from, to string, amount int64) *Op {
 		return &Op{Kind: Txn, Call: call, Return: ret, Outcome: OK, TS: ts, Then: []Leg{{Kind: Add, Key: from, Delta: -amount}, {Kind: Add, Key: to, Delta: amount}}}
 	}
+	floored := func(floor int64, op *Op) *Op {
+		op.Then[0].Floor = &floor
+		return op
+	}
+	declined := func(op *Op) *Op {
+		op.Outcome, op.Then[0].Blamed = Refused, true
+		return op
+	}
 	get := func(call, ret time.Duration, key string, rows ...Row) *Op {
 		return &Op{Kind: Get, Key: key, Call: call, Return: ret, Outcome: OK, Rows: rows}
 	}
@@ -209,11 +217,31 @@ func TestOrderOfTransactions(t *testing.T) {
 		final []Row
 		want  Check
 	}{
-		"adds with no totals may be against real time": {
+		"a key's adds are against real time": {
 			[]*Op{transfer(0, 1, 20, "a", "h", 1), transfer(2, 3, 10, "b", "h", 2)},
-			[]Row{{"a", "-1", 20}, {"b", "-2", 10}, {"h", "3", 20}}, "",
+			[]Row{{"a", "-1", 20}, {"b", "-2", 10}, {"h", "3", 20}}, AcrossKeys,
 		},
-		"and may share a timestamp": {
+		"a debit may rely on a credit of its timestamp": {
+			[]*Op{floored(0, transfer(0, 5, 20, "h", "a", 2)), transfer(2, 3, 20, "b", "h", 2)},
+			[]Row{{"a", "2", 20}, {"b", "-2", 20}, {"h", "0", 20}}, "",
+		},
+		"and may come before one with a lower floor": {
+			[]*Op{floored(-4, transfer(0, 5, 20, "h", "a", 2)), floored(-2, transfer(2, 3, 20, "h", "b", 2))},
+			[]Row{{"a", "2", 20}, {"b", "2", 20}, {"h", "-4", 20}}, "",
+		},
+		"two debits of one timestamp overdraw together": {
+			[]*Op{floored(-3, transfer(0, 5, 20, "h", "a", 2)), floored(-3, transfer(2, 3, 20, "h", "b", 2))},
+			[]Row{{"a", "2", 20}, {"b", "2", 20}, {"h", "-4", 20}}, Floor,
+		},
+		"a decline misses a credit of an earlier timestamp": {
+			[]*Op{transfer(0, 5, 10, "b", "h", 2), declined(floored(0, transfer(0, 5, 20, "h", "a", 2)))},
+			[]Row{{"b", "-2", 10}, {"h", "2", 10}}, Floor,
+		},
+		"a total is returned at another add's timestamp": {
+			[]*Op{transfer(0, 5, 20, "a", "h", 1), {Kind: Txn, Return: 5, Outcome: OK, TS: 20, Then: []Leg{{Kind: Add, Key: "h", Delta: 2, Total: new(int64(2))}}}},
+			[]Row{{"a", "-1", 20}, {"h", "3", 20}}, Timestamps,
+		},
+		"adds with no totals may share a timestamp": {
 			[]*Op{transfer(0, 5, 20, "a", "h", 1), transfer(2, 3, 20, "b", "h", 2)},
 			[]Row{{"a", "-1", 20}, {"b", "-2", 20}, {"h", "3", 20}}, "",
 		},
