@@ -279,3 +279,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A full audit trail made a restore impossible](bugs/bug-restore-of-a-full-trail.md) | |
 | [A deposed leader's answer to a poll made a node refuse a pinned read](bugs/bug-poll-of-a-deposed-leader.md) | |
 | [A restore failed because a load was born ahead of the clock](bugs/bug-birth-of-a-load.md) | |
+| [A queue for one span held up every other span](bugs/bug-queue-for-one-span.md) | |

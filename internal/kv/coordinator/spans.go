@@ -33,23 +33,21 @@ func (t *Transaction) inSpans(e steps.Extent) bool {
 	return false
 }
 
-// mayJoin reports whether a transaction is clear of older ones' claims, and its spans of the session's locks.
-func (s *session) mayJoin(t *Transaction, claims []*Transaction) bool {
+// isBehind reports whether a transaction must wait for older ones' claims. It makes none meanwhile, or a queue for one span would leave no room for another.
+func (t *Transaction) isBehind(claims []*Transaction) bool {
 	for _, older := range claims {
 		for i := range t.plan.Legs {
 			if older.inSpans(extentOf(&t.plan.Legs[i])) {
-				t.since = s.now
-				return false
+				return true
 			}
 		}
 	}
-	if !t.hasSpans {
-		return true
-	} else if len(claims) == mostClaims {
-		t.since = s.now
-		return false
-	}
-	if !slices.ContainsFunc(s.slots, func(l *slot) bool { return (l.wanted || l.inUse()) && t.inSpans(l.Extent) }) {
+	return t.hasSpans && len(claims) == mostClaims
+}
+
+// mayJoin reports whether a transaction's spans are clear of the session's locks.
+func (s *session) mayJoin(t *Transaction) bool {
+	if !t.hasSpans || !slices.ContainsFunc(s.slots, func(l *slot) bool { return (l.wanted || l.inUse()) && t.inSpans(l.Extent) }) {
 		return true
 	}
 	if s.now-max(t.since, t.notBefore) > s.patience() { // it must not keep others out for a range that is away

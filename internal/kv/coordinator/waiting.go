@@ -81,7 +81,11 @@ func (s *session) markWanted() {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
 			continue
 		}
-		if !t.joined && s.mayJoin(t, claims) {
+		if !t.joined && t.isBehind(claims) {
+			t.since = s.now
+			continue
+		}
+		if !t.joined && s.mayJoin(t) {
 			s.join(t)
 		}
 		if t.hasSpans && len(claims) < mostClaims {
