@@ -11,8 +11,8 @@ import (
 )
 
 // An ordering says which of the writes and current reads must precede which: each follows the
-// versions that it saw, and precedes those that it did not. Adds that return nothing see no
-// version, and so may be in any order among themselves.
+// versions that it saw, and precedes those that it did not. Adds that return nothing follow the
+// versions of earlier timestamps, and are in no order among those of their own.
 type ordering struct {
 	precedence.Graph[*op]
 	places map[*op]precedence.Op
@@ -67,6 +67,7 @@ func (m *model) orderWriters(ops []*op) *ordering {
 	for key, versions := range m.versions {
 		g.after[key], g.until[key] = chain(len(versions)+1), chain(len(versions)+1)
 		for i, v := range versions {
+			g.Order(g.after[key][m.upTo(key, v.modified-1)], g.places[v.by])
 			g.Order(g.until[key][i], g.places[v.by])
 			g.Order(g.places[v.by], g.after[key][i+1])
 		}
@@ -114,7 +115,7 @@ func (m *model) checkAbsent(o *op) {
 
 // checkComplete requires that none of the versions that a read missed was acknowledged before it began.
 func (m *model) checkComplete(o *op, missed []version) {
-	// Only adds that return nothing are answered out of the order of their timestamps, and not far.
+	// Only the transactions of one batch are answered out of the order of their timestamps.
 	const nearby = 20
 	check := checkSnapshot
 	if o.continued {
