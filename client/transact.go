@@ -15,8 +15,7 @@ import (
 const MaxLegs = txn.MaxLegs
 
 const (
-	// A node that is cut off from its peers still answers pings. So it has only firstTurn for
-	// a transaction. Then another is given twice as long, in case it is the cluster that is slow.
+	// A node has firstTurn for a transaction, and then twice as long each time, in case the cluster is slow.
 	firstTurn     = 3 * time.Second
 	mostDoublings = 8
 	longestTurn   = firstTurn << mostDoublings
@@ -88,7 +87,7 @@ func generateID(t *seampb.Txn) []byte {
 
 var errNoCoordinator = &seampb.Error{}
 
-// pickCoordinator is pick for a transaction. One that a node has not got through goes to the next.
+// pickCoordinator is pick for a transaction. One that a node has left unanswered goes to the next.
 func (k *call) pickCoordinator() (*node, *seampb.Error) {
 	if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
 		return nil, errNoCoordinator
@@ -150,7 +149,10 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	case timedOut && left <= answerTime: // another attempt would only be left in doubt
 		pause = max(left, 0) + pastDeadline
 	case timedOut:
-		k.overdue, k.turn = min(k.overdue+1, mostDoublings), k.turn+1
+		// A node that says in time that it could not finish is busy, and a second coordinator would only get in its way.
+		if k.overdue = min(k.overdue+1, mostDoublings); now-k.sent > 2*time.Duration(req.Timeout) {
+			k.turn++
+		}
 	}
 	time.AfterFunc(pause, k.attempt)
 	return false, nil

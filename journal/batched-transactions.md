@@ -12,7 +12,33 @@ Now one node locks the keys of all its waiting transactions, runs them in memory
 
 ## Measured
 
-See [performance.md](../docs/performance.md#transfers).
+`bench/transfers.sh`, with a million accounts on three nodes of four cores. The old protocol is 16a4e62d, with 2,048 transfers under way, and the new has 8,192.
+They ran in turn, for 5 s each, with two clusters side by side on a quiet 32-core machine and no compiler profile. No answer was wrong.
+The new build also has that day's faster engine, frames and request path, so **the protocol's gain by itself was not measured**.
+
+| | old, a second | new, a second | CPU for a transfer, old and new |
+| --- | --- | --- | --- |
+| Zipf, 24 ranges | 21,800, 28,800, 29,600 | 68,000, 59,800, 61,100 | 354 to 472 µs, and 77 to 84 |
+| a house account, 24 ranges | 25,700, 27,700, 24,300 | 64,000, 52,200, 56,500 | 270 to 318, and 73 to 83 |
+| even, 24 ranges | 30,600, 32,800, 28,600 | 47,600, 44,300, 45,500 | 319 to 370, and 93 to 102 |
+| Zipf, 1,000 ranges, at first | 15,700, 20,000, 17,500 | **379, 292, 220** | 517 to 647 |
+| the same once that was mended, for 4 s | | 48,300, 51,000, 58,500 | 92 to 126 |
+| even, 3 nodes of 2 cores, 500,000 accounts in 96 ranges | 15,000, 10,200 †, 11,200 † | 26,600, 32,500, 32,100 | 341 to 463, and 100 to 120 |
+| the same on 12 nodes | 13,300, 25,700 †, 23,500 † | 39,500, 45,900, 47,000 | 691 to 1,307, and 143 to 239 |
+
+† The machine's CPUs waited over 20 s for their host in that run, against 3 s at most in the others.
+
+| offered, Zipf in 24 ranges | old | new |
+| --- | --- | --- |
+| p50 at 5,000 a second | 9.6, 8.5, 8.5 ms | 8.4, 10.0, 11.7 ms |
+| p99 there | 16.8, 17.5, 14.3 ms | 19.1, 19.4, 22.4 ms |
+| p99 at 50,000 a second | past its peak | 402, 1,686, 1,754 ms |
+
+So batches stay. They carry 1.5 to 3 times as much on a quarter of the CPU, and **cost about 2 ms at light load**, where a transaction waits for the round before it.
+
+The nodes use about five of their twelve cores at the peak. On a crowded machine the coordinator's one goroutine took 11 µs a transfer, spread thinly over cache misses,
+and the ranges wait for two thirds of that. Sorting and joining the next round during the Commit moved a fifth of it out of their way, and changed the rate there by less than its noise.
+The next steps are to run a batch while the last one's steps are in flight, and then to have several coordinators. The runs above had room for 8,192 in a round, which is now 4,096.
 
 ## Choices
 
@@ -40,6 +66,13 @@ Three changes cured that, and the simulator's tests were run after each.
 **A home that was lost while its session was idle trapped the next transaction's keys.** The Locks were granted, and the Commit was then in doubt for as long as the
 home was away. A transaction on sound ranges had never depended on another range before. Now an empty Commit goes with the Locks whenever the home has not answered for 50 ms.
 A current read was tried as that probe, and passed: it is confirmed between stores, and says nothing of the range's own log.
+
+**With a thousand ranges it fell to 300 a second.** A new coordinator learned of one range from each round's answers. Its transactions timed out, clients took them to a second node,
+and two sessions with thousands waiting did little but refuse each other. It now takes routes from the node's directory, and a node that is not the first sends back a transaction whose key is busy.
+
+**It did not get over the backlog of an outage.** A minute later it paid 700 a second, of 12,000 offered. Timeouts still spread the backlog over three coordinators. Reminders waited behind large
+batches, so leaders kept ending live sessions. And transactions that had lingered took no room, so ever more were let in. Now a client leaves a node only if that does not answer,
+a reminder is answered at once, a round is half the size, and what cannot finish in time is refused. Together those cleared the backlog in 10 s. They were not tried singly.
 
 **A commit's time was first averaged over every late step.** A range that returned with a hundred steps would have doubled it a hundred times. One step of each round counts.
 

@@ -252,6 +252,65 @@ in a node was about 0.3% at 150,000, 1.4% at 210,000, 4% at 270,000 and 15% at 3
 in no cache, and an op costs about twice what it does with 48. [The profile](#where-the-cpu-goes) has no peak left to cut.
 [The journal](sixty-million.md) has what was tried, and why the first run filled its disk.
 
+## Transfers
+
+These are of votes and decisions, before [batches](batched-transactions.md).
+
+A transfer is a debit with a floor, a credit and a journal entry, in three different ranges, under a request ID. There are a million accounts in
+1,000 ranges. PostgreSQL 15 has a primary and two standbys on the same cores, commits on a majority, and runs under the same driver
+([method](../bench/README.md#transfers)). No answer was wrong in any run. **Seam misses its targets for speed.** It carries several times what
+PostgreSQL does with a commit for each transfer, but PostgreSQL with a client that batches is faster, and costs a sixth of the CPU.
+In these runs the client coordinated. Nodes now do, which [lowers the peak](a-node-coordinates.md).
+
+| target | result | |
+| --- | --- | --- |
+| 45,000 a second on Zipf accounts, at a p99 of 20 ms | it saturates at 31,000 to 32,000; at 15,000 the p99 was 22 in one run, and 71 in another | **missed** |
+| 45,000 a second through a house account | it saturates at 30,500 to 32,300 | **missed** |
+| 12 servers do 3 times what 3 do | 1.4 to 2.4 times | **missed** |
+| a dead coordinator holds others up for under 0.5 s | 156 ms at most, in 240 deaths at every step | met |
+| transactions slow the main job by at most 3% | the medians of CPU for an op differ by 1%, but the runs by 15% either way | not shown |
+
+Each row below is one run of 8 s. Seam's began only 4 s after its ranges were made, which may not have been enough for their leaders to spread.
+
+| accounts | system | offered | paid a second | p50 | p99 | CPU for a transfer |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zipf 0.99 | Seam | 15,000 | 14,900 | 8.0 | 71 | 601 µs |
+| | | 30,000 | 21,500 | 323 | 6,521 | 425 µs |
+| | | 2,048 at a time | 32,100 | 60 | 155 | 299 µs |
+| | PostgreSQL | 3,000 | 3,000 | 1.9 | 5.5 | 783 µs |
+| | | 64 at a time † | 4,100 | 1.8 | 273 | 692 µs |
+| | PostgreSQL, batched | 20,000 | 19,900 | 6.9 | 14 | 66 µs |
+| | | 30,000 | 29,900 | 10 | 46 | 49 µs |
+| | | 45,000 † | 44,100 | 25 | 235 | 34 µs |
+| even, with a house account | Seam | 30,000 | 16,500, and 72,000 in all timed out | 963 | 10,027 | 381 µs |
+| | | 2,048 at a time | 20,600 | 71 | 318 | 326 µs |
+| | PostgreSQL | 16 at a time † | 590 | 19 | 124 | 2,349 µs |
+| | PostgreSQL, batched | 45,000 | 45,000 | 5.8 | 10 | 54 µs |
+| | | 70,000 | 70,200 | 8.3 | 18 | 43 µs |
+
+† An earlier run, in which PostgreSQL had too few log segments to recycle. That costs it latency, and may cost it throughput.
+
+Seam was run again after [its choice of a home was mended](transactions.md#what-failed), for 10 s each, with 8 s for the leaders to spread:
+
+| accounts | offered | paid a second | p50 | p99 | CPU for a transfer |
+| --- | --- | --- | --- | --- | --- |
+| Zipf 0.99 | 15,000 | 15,000 | 6.9 | 22 | 557 µs |
+| | 1,024 at a time | 31,000 | 31 | 71 | 284 µs |
+| even, with a house account | 1,024 at a time, twice | 30,500 and 32,300 | 27 and 30 | 112 and 60 | 298 and 264 µs |
+
+Seam's cost is that each of a transfer's steps goes to a different range, and with a thousand of them few steps share a log entry.
+Offered more than it can do, it does less than its peak.
+
+On separate machines of 4 cores, in a closed loop, before the last changes to how transactions wait:
+
+| | Zipf | even | CPU for a transfer |
+| --- | --- | --- | --- |
+| 3 servers, 1,024 at a time | 25,600 and 25,200 | 25,000 and 28,300 | 273 to 313 µs |
+| 12 servers, 4,096 or 8,192 at a time | 59,500 and 36,700 | 59,300 and 47,900 | 380 to 577 µs |
+
+The runs shared a cluster, so each had a thousand more ranges than the last. Two of the twelve machines were slow enough to be given no leaders.
+In both Zipf runs on twelve, about 300 transfers timed out.
+
 ## Data far larger than memory
 
 The ledger ran at 40,000 ops/s with request IDs, on three separate machines of 4 cores and a driver's. It had 18 million accounts in ranges of up to 64 MiB, archival that kept pace, and one node

@@ -151,7 +151,7 @@ func (c *Coordinator) expire() {
 	}
 	crowded := c.session != nil && c.session.crowded
 	c.queue.drop(func(t *Transaction) bool {
-		return done(t) || crowded && c.now-t.Arrived > c.stretch(longestQueue) && t.fail(errCrowded)
+		return done(t) || crowded && c.now-t.Arrived > longestQueue && t.fail(errCrowded)
 	})
 	for _, s := range c.sessions() {
 		for _, t := range s.active {
@@ -167,6 +167,14 @@ func (c *Coordinator) expire() {
 func (c *Coordinator) stretch(d time.Duration) time.Duration {
 	const stepsEach = 8
 	return max(d, stepsEach*c.usual)
+}
+
+// Nonces appends those of its sessions.
+func (c *Coordinator) Nonces(list []uint64) []uint64 {
+	for _, s := range c.sessions() {
+		list = append(list, s.id.Nonce)
+	}
+	return list
 }
 
 // Stop fails every transaction. The leaders will finish the session.

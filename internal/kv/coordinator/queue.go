@@ -7,8 +7,10 @@ import (
 
 const (
 	// A round takes in transactions until this many are under way, or they have this many bytes.
-	mostActive      = 8 << 10
+	mostActive      = 4 << 10
 	mostActiveBytes = 2 << 20
+	// One that has lingered takes a part of a place.
+	lingeringPerPlace = 4
 	// One that has been kept out for longestQueue is refused. Its caller would soon give up, and the work be wasted.
 	longestQueue = time.Second
 )

@@ -40,23 +40,29 @@ type waiting struct {
 	fencedAt time.Duration
 }
 
-// countActive finds what room the active transactions take. Those that have lingered take none, so they cannot keep out the rest.
+// countActive finds what room the active transactions take. Those that have lingered take little, and those that wait
+// for one key none, so they cannot keep out the rest.
 func (s *session) countActive() {
-	lingering := s.now - s.patience()
+	lately, lingering := s.now-s.patience(), 0
 	s.count, s.size, s.spans = 0, 0, false
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) bool {
-		if s.spans = s.spans || t.hasSpans; !t.done && t.since > lingering {
+		if s.spans = s.spans || t.hasSpans; !t.done && t.since > lately {
 			s.count, s.size = s.count+1, s.size+t.plan.Size
+		} else if !t.done && t.joined && !t.narrowed {
+			lingering++
 		}
 		return t.done
 	})
+	s.count += lingering / lingeringPerPlace
 	s.admin = s.admin && len(s.active) > 0
 }
 
 // admit takes transactions from the queue while there is room.
 func (s *session) admit() {
 	for s == s.session && !s.admin && s.queue.count > 0 && s.count < mostActive && s.size < mostActiveBytes {
-		if t := s.queue.pop(); !s.needsSilence(t) {
+		if t := s.queue.pop(); s.crowded && t.Deadline-s.now < s.patience() { // it would take the place of one that can finish
+			t.fail(errCrowded)
+		} else if !s.needsSilence(t) {
 			s.active, t.since = append(s.active, t), s.now
 			s.count, s.size = s.count+1, s.size+t.plan.Size
 		}

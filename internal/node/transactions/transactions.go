@@ -4,6 +4,7 @@ package transactions
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ type Service struct {
 	inbox   inbox
 	stopped bool
 	stats   coordinator.Stats
+	nonces  []uint64
 
 	// These belong to the goroutine.
 	logic *coordinator.Coordinator
@@ -93,17 +95,17 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	}
 }
 
+// remind answers at once, since a leader soon gives up, and the goroutine may be in the middle of a large batch.
+// If it then finds that it must give the session up, the next reminder is told so.
 func (s *Service) remind(r *seampb.Reminder, respond func(*seampb.Response)) {
-	answer := func(keep bool) {
-		reply := new(seampb.StepReply)
-		if !keep {
-			reply.Status = seampb.StepReply_ENDED
-		}
-		respond(&seampb.Response{Step: reply})
+	s.mu.Lock()
+	keep := slices.Contains(s.nonces, r.Session.GetNonce())
+	s.mu.Unlock()
+	reply := new(seampb.StepReply)
+	if !keep || !s.post(nil, func() { s.logic.Remind(r) }) {
+		reply.Status = seampb.StepReply_ENDED
 	}
-	if !s.post(nil, func() { answer(s.logic.Remind(r)) }) {
-		answer(false)
-	}
+	respond(&seampb.Response{Step: reply})
 }
 
 // post gives the goroutine a call or an event, unless it has stopped.
@@ -140,7 +142,7 @@ func (s *Service) Run(ctx context.Context) {
 			stopped = true
 		}
 		s.mu.Lock()
-		taken, s.inbox, s.stopped, s.stats = s.inbox, taken, stopped, s.logic.Stats
+		taken, s.inbox, s.stopped = s.inbox, taken, stopped
 		s.mu.Unlock()
 		for _, k := range taken.calls {
 			s.logic.Submit(&k.Transaction)
@@ -157,6 +159,9 @@ func (s *Service) Run(ctx context.Context) {
 			timer.Reset(s.logic.Advance() - time.Since(s.epoch))
 		}
 		s.answer()
+		s.mu.Lock()
+		s.stats, s.nonces = s.logic.Stats, s.logic.Nonces(s.nonces[:0])
+		s.mu.Unlock()
 	}
 }
 
