@@ -34,6 +34,7 @@ var Scenarios = []Scenario{
 	{"grow", Manual, oneSize(growScript()), "3 nodes grow to 12, stay still, and are removed down to 3"},
 	{"elastic", Quick, elasticScript, "one node grows to seven, shrinks to three and grows again, while disks are restored"},
 	{"unheard", System, oneSize(unheardScript()), "a removal through a node that is cut off waits, or reaches the others"},
+	{"gatherers", Manual, oneSize(gatherersScript()), "among 14 nodes, those that gather the high-water marks are killed, cut off and paused under current reads"},
 	{"heat", Manual, oneSize(heatScript()), "ranges split by load, survive a dip, and merge only once idle"},
 
 	// Five replicas.
