@@ -1231,3 +1231,7 @@ These await a second reader.
 | --- | --- |
 | The judge tried every floor against the balance before its timestamp. It now seeks one order of that timestamp's writes, within real time, and tries each floor against the balance that the others have left. | A batch lets a debit spend a credit of its own timestamp (R29, P33), so seed 380553796 failed for right answers. That case alone is looser. It is stricter for two debits that each fit and together overdraw. `TestAddsOfOneTimestampTakeTurns` has both. |
 | Every replay has two more callers, who post statements | P120 and P121 had no check from outside. The other callers and their limits are the same. |
+## An interrupted restore
+
+This awaits a second reader. `TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn` is `TestInterruptedRestoreGoesOnOnlyAtItsOwnTime`. It required that a run without `--at` finish the earlier time,
+[which was the bug](bugs/bug-restore-of-another-time.md). It now requires that three other times are refused with the right `--at`, and then the same contents as before.

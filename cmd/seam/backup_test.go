@@ -229,13 +229,14 @@ type unloadable struct{ *backup.Image }
 
 func (unloadable) Load(context.Context, keys.Span) error { return io.ErrClosedPipe }
 
-func TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn(t *testing.T) {
+func TestInterruptedRestoreGoesOnOnlyAtItsOwnTime(t *testing.T) {
 	t.Parallel()
 	_, old := startCluster(t, local.Config{Nodes: 1})
 	c, s := startCluster(t, local.Config{Nodes: 1})
 	dir := t.TempDir()
+	earlier := old.backup(dir).Timestamp
 	old.ok("put", "a", "first")
-	old.backup(dir)
+	begun := old.backup(dir).Timestamp
 	bucket, err := backup.Open(dir)
 	must(t, err)
 	image, err := backup.Find(t.Context(), bucket, 0)
@@ -247,8 +248,10 @@ func TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn(t *testing.T) {
 		t.Fatal(err)
 	}
 	old.ok("put", "a", "second")
-	s.fails(1, "another backup", "restore", "--from", dir, "--at", old.backup(dir).Timestamp)
-	s.restore(dir)
+	s.fails(1, "--at "+begun, "restore", "--from", dir, "--at", old.backup(dir).Timestamp)
+	s.fails(1, "--at "+begun, "restore", "--from", dir, "--at", earlier)
+	s.fails(1, "--at "+begun, "restore", "--from", dir)
+	s.restore(dir, "--at", begun)
 	s.prints("first\n", "get", "a")
 }
 

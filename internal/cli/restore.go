@@ -146,13 +146,11 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, at
 	if err != nil {
 		return err
 	}
-	// A place that is still being written has a later time by now than the one that an interrupted run chose.
+	// The same words can mean another time by now, and other words a change of mind. Only the user knows which.
 	if begun, err := send.Begun(ctx, loaders.Manifest); err != nil {
 		return err
-	} else if at == 0 && begun != 0 {
-		if loaders, err = s.admin.FindLoaders(ctx, from, begun); err != nil {
-			return err
-		}
+	} else if begun != 0 {
+		return fmt.Errorf("the cluster has begun to restore another time, %s: give --at %d to go on with that, or use a new cluster", clockTime(begun), begun)
 	}
 	if err := restore.CheckApart(loaders.Manifest.Salvage, loaders.Addresses, loaders.Authorities); err != nil && !oldIsGone {
 		return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
@@ -164,6 +162,9 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, at
 	})
 	steps.bar.clear()
 	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
+		if m.Salvage == nil {
+			return fmt.Errorf("%w; run the command again with --at %d to go on", err, m.Timestamp)
+		}
 		return fmt.Errorf("%w; run the command again to go on", err)
 	} else if err != nil {
 		return err

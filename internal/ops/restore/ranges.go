@@ -66,14 +66,14 @@ func (send Send) Look(ctx context.Context, span keys.Span) ([]*seampb.RestoreSta
 	return send.walk(ctx, span, seampb.RangeOp_RESTORE, nil, nil)
 }
 
-// Begun returns the time that an unfinished restore is loading, if that is an earlier one of an outline's cluster, or else 0.
+// Begun returns the time that an unfinished restore is loading, if that is another one of an outline's cluster, or else 0.
 func (send Send) Begun(ctx context.Context, outline *backup.Manifest) (int64, error) {
 	ranges, err := send.Look(ctx, keys.Span{})
 	if err != nil || ranges[0].Phase() < seampb.Restoration_LOADING || !slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase().Closed() }) {
 		return 0, err
 	}
 	const longestOutage = int64(30 * 24 * time.Hour) // another cluster's ID gives a random time
-	if at := backup.TimeIn(ranges[0].Restoration.Backup, outline.Cluster); max(outline.Timestamp-longestOutage, 0) < at && at < outline.Timestamp {
+	if at := backup.TimeIn(ranges[0].Restoration.Backup, outline.Cluster); at != outline.Timestamp && max(outline.Timestamp-longestOutage, 0) < at && at < outline.Timestamp+longestOutage {
 		return at, nil
 	}
 	return 0, nil
