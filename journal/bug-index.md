@@ -280,3 +280,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A deposed leader's answer to a poll made a node refuse a pinned read](bugs/bug-poll-of-a-deposed-leader.md) | |
 | [A restore failed because a load was born ahead of the clock](bugs/bug-birth-of-a-load.md) | |
 | [A queue for one span held up every other span](bugs/bug-queue-for-one-span.md) | |
+| [A backup claimed success after its files were removed](bugs/bug-backup-of-missing-files.md) | |
+| [A restore opened a cluster at another time than it was asked for](bugs/bug-restore-of-another-time.md) | |

@@ -115,7 +115,7 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	for _, recorded := range j.Rounds() {
 		name := nameOf(j, recorded)
 		if named[name] = o.rounds[name]; named[name] == nil {
-			named[name] = o.start(ctx, name, j.Parent)
+			named[name] = o.start(ctx, name, []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent})
 		}
 	}
 	for name, r := range o.rounds {
@@ -126,9 +126,9 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	o.rounds = named
 }
 
-func (o *owner) start(ctx context.Context, name backup.Name, parent string) *round {
+func (o *owner) start(ctx context.Context, name backup.Name, restsOn []string) *round {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round{Service: o.Service, to: o.to, name: name, parent: parent, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{}}
+	r := &round{Service: o.Service, to: o.to, name: name, restsOn: restsOn, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{}}
 	go func() { // nothing waits for it, as its place may hang
 		defer cancel()
 		err := classify(r.run(ctx))

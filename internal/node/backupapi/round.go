@@ -38,12 +38,13 @@ const (
 // A round writes one manifest. The files in the place are its checkpoint.
 type round struct {
 	*Service
-	to     string
-	name   backup.Name
-	parent string
-	audit  *auditTrail
-	cancel func()
-	bucket backup.Bucket
+	to   string
+	name backup.Name
+	// restsOn has the first and the last of the manifests that changes are added to.
+	restsOn []string
+	audit   *auditTrail
+	cancel  func()
+	bucket  backup.Bucket
 
 	mu    sync.Mutex
 	state report
@@ -114,17 +115,28 @@ func (r *round) run(ctx context.Context) (err error) {
 	return r.finish(ctx)
 }
 
-// checkPlace requires the manifest that changes are added to, and claims the place for a full backup.
+// checkPlace requires the manifests that changes are added to, and claims the place for a full backup.
 func (r *round) checkPlace(ctx context.Context) error {
 	if r.name.Full() {
 		return backup.Claim(ctx, r.bucket, r.cfg.ClusterID())
 	}
-	_, err := r.bucket.Size(ctx, r.parent)
-	if errors.Is(err, fs.ErrNotExist) {
-		r.cfg.Logger.Warn("a backup's last manifest is missing, so the next backup is a full one", "to", r.to)
-		return status.Error(codes.OutOfRange, err.Error())
+	for _, manifest := range r.restsOn {
+		if _, err := r.bucket.Size(ctx, manifest); errors.Is(err, fs.ErrNotExist) {
+			return r.checkTimeline(ctx)
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// checkTimeline tells files that are lost from those that were pruned, as a later full backup had replaced them.
+func (r *round) checkTimeline(ctx context.Context) error {
+	if intact, err := restores(ctx, r.bucket, r.name.Since); intact || err != nil {
+		return err
+	}
+	r.cfg.Logger.Warn("a backup's earlier files are missing, so the next backup is a full one", "to", r.to)
+	return status.Error(codes.OutOfRange, "the earlier files are missing")
 }
 
 // divide cuts spans at the bounds of ranges, as far as the node has heard of them. A full backup's task has ranges of one copyset.
@@ -243,6 +255,9 @@ func (r *round) release(addr string) {
 
 // finish writes the manifest, with the system records as they are now.
 func (r *round) finish(ctx context.Context) error {
+	if err := r.checkPlace(ctx); err != nil { // it may have been emptied meanwhile
+		return err
+	}
 	c, err := r.cfg.System.Read(ctx, "")
 	if err != nil {
 		return err

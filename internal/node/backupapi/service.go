@@ -177,8 +177,13 @@ func (s *Service) claim(ctx context.Context, to string, since int64) (intact boo
 	if err := backup.Claim(ctx, bucket, s.cfg.ClusterID()); err != nil || since == 0 {
 		return true, err
 	}
+	return restores(ctx, bucket, since)
+}
+
+// restores reports whether a place has all the manifests for a time at which one ends.
+func restores(ctx context.Context, bucket backup.Bucket, at int64) (intact bool, _ error) {
 	timeline, err := backup.ReadTimeline(ctx, bucket)
-	if _, intact = timeline.Ending(since); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, intact = timeline.Ending(at); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, fmt.Errorf("listing it: %w", err)
 	}
 	return intact, nil

@@ -26,6 +26,9 @@ func WriteManifest(ctx context.Context, b Bucket, m *Manifest) error {
 	if err := m.validate(); err != nil {
 		return err
 	}
+	if err := m.requireFiles(ctx, b); err != nil {
+		return err
+	}
 	encoded, err := encode(manifestMagic, m)
 	if err != nil {
 		return err
@@ -34,6 +37,24 @@ func WriteManifest(ctx context.Context, b Bucket, m *Manifest) error {
 		_, err := w.Write(encoded)
 		return err
 	})
+}
+
+// requireFiles finds any that was removed while the rest were written.
+func (m *Manifest) requireFiles(ctx context.Context, b Bucket) error {
+	var files []string
+	for _, s := range m.Spans {
+		if s.File != "" {
+			files = append(files, s.File)
+		}
+	}
+	slices.Sort(files)
+	return inGroups(slices.Compact(files), func(file string) (int64, error) {
+		size, err := b.Size(ctx, file)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("the file %s was written, and is missing", file)
+		}
+		return size, err
+	}, func(int64) error { return nil })
 }
 
 // ReadManifest returns a place's latest. If there is none, the error wraps fs.ErrNotExist.
