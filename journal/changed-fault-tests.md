@@ -1235,3 +1235,8 @@ These await a second reader.
 
 This awaits a second reader. `TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn` is `TestInterruptedRestoreGoesOnOnlyAtItsOwnTime`. It required that a run without `--at` finish the earlier time,
 [which was the bug](bugs/bug-restore-of-another-time.md). It now requires that three other times are refused with the right `--at`, and then the same contents as before.
+
+## A table that ends soon after the value
+
+`TestStaleSectorsGiveNoWrongAnswer` panicked in its set-up when the value's table ended less than 43 KiB after the value began, so that 64 KiB did not fit.
+The stale piece then ends with the value. It still covers all of it, and the judgement is unchanged.

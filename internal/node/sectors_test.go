@@ -75,11 +75,14 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	}
 	path, newer, middle := write(3)
 	from := (middle - piece/3) &^ 4095
+	if from+piece > len(newer)-size { // the table ends soon after the value, so the piece ends with the value
+		from = max(middle+size-piece+4095, 0) &^ 4095
+	}
 	stale := from
 	if stale >= len(older) { // only the newer has been compacted with the rounds before it
 		stale = len(older) / 2 &^ 4095
 	}
-	copy(newer[from:from+piece], older[stale:])
+	copy(newer[from:min(from+piece, len(newer))], older[stale:])
 	must(t, os.WriteFile(path, newer, 0o600))
 	c.Restart(0)
 	c.WaitHealthy()
