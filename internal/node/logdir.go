@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ func (n *Node) placeLog() (lock io.Closer, err error) {
 	case err != nil && n.cfg.LogDir == "":
 		return nil, nil
 	case errors.Is(absent, fs.ErrNotExist):
+		if _, err := os.Stat(filepath.Join(filepath.Dir(link), store.StateFolder)); err == nil {
+			return nil, fmt.Errorf("the link to its log is missing: find that folder in --log-dir, and run \"ln -s FOLDER %s\"; if it is lost and the other nodes are well, start this one with an empty data folder", link)
+		}
 		if target, err = n.linkNewLog(link); err != nil {
 			return nil, fmt.Errorf("--log-dir: %w", err)
 		}
@@ -60,7 +64,10 @@ func (n *Node) linkNewLog(link string) (target string, err error) {
 		return "", err
 	}
 	n.syncParents(target) // first, or a power cut could leave a link to nothing
-	return target, os.Symlink(target, link)
+	if err := os.Symlink(target, link); err != nil {
+		return "", err
+	}
+	return target, n.syncDir(filepath.Dir(link)) // or one could leave a state with no link
 }
 
 func (n *Node) inLogDir(path string) bool {
@@ -79,10 +86,19 @@ func (n *Node) withItsLog(storeDir string, remove func() error) error {
 	return os.RemoveAll(target)
 }
 
+// logDisk returns a folder on the log's disk, or "" if the log is in the store. The link counts without --log-dir too.
+func (n *Node) logDisk() string {
+	link := logLink(n.path(storeFolder))
+	if info, err := os.Lstat(link); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		return cmp.Or(n.cfg.LogDir, link)
+	}
+	return n.cfg.LogDir
+}
+
 // logDiskUsage returns zeros unless the log has a folder of its own.
 func (n *Node) logDiskUsage() (usage vfs.DiskUsage) {
-	if n.cfg.LogDir != "" {
-		usage, _ = n.cfg.FS.GetDiskUsage(n.cfg.LogDir)
+	if dir := n.logDisk(); dir != "" {
+		usage, _ = n.cfg.FS.GetDiskUsage(dir)
 	}
 	return usage
 }

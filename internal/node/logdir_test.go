@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -56,10 +60,47 @@ func TestLogThatIsAwayIsRefusedAndNothingIsLost(t *testing.T) {
 	other := cfg
 	other.LogDir = t.TempDir()
 	refused(other, "not in --log-dir")
+	log, link := logOf(t, cfg), filepath.Join(cfg.Dir, "store", "log")
+	must(t, os.Remove(link)) // as a copy that skips links does
+	refused(cfg, "the link to its log is missing")
+	must(t, os.Symlink(log, link))
 
 	cluster.Restart(0)
 	if item, err := connect(t, cluster.Endpoints(), nil).Get(t.Context(), []byte("k")); err != nil || string(item.Value) != "v" {
 		t.Fatalf("got %v, %v", item, err)
+	}
+}
+
+// fullLogDisk has no room wherever a path leads into a folder.
+type fullLogDisk struct {
+	vfs.FS
+	dir string
+}
+
+func (d fullLogDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if real, _ := filepath.EvalSymlinks(path); strings.HasPrefix(real, d.dir) {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 900 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
+}
+
+func TestLogsDiskIsWatchedWithoutTheFlag(t *testing.T) {
+	t.Parallel()
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	must(t, err)
+	restarted := false
+	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) {
+		if cfg.LogDir = dir; restarted {
+			cfg.LogDir, cfg.FS = "", fullLogDisk{vfs.Default, dir}
+		}
+	}})
+	cluster.Stop(0)
+	restarted = true
+	cluster.Restart(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := connect(t, cluster.Endpoints(), nil).Put(ctx, []byte("k"), []byte("v")); err == nil || !strings.Contains(err.Error(), "full") {
+		t.Fatalf("a write with the log's disk full: %v", err)
 	}
 }
 

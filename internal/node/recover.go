@@ -37,7 +37,7 @@ var (
 )
 
 func (n *Node) folder() quarantine.Folder {
-	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder), LogDir: n.cfg.LogDir, Counted: n.countedSyncs}
+	return quarantine.Folder{FS: n.cfg.FS, Store: n.path(storeFolder), LogDir: n.logDisk(), Counted: n.countedSyncs}
 }
 
 // condemn returns nil unless an error shows that the store must never run again.

@@ -166,7 +166,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		}
 		return err
 	}
-	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, stateFolder), mvcc.Options{
+	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
 		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail, Damaged: s.noteDamage,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
@@ -205,7 +205,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 }
 
 // DropBallast gives up the room that the store in dir, which must not be open, holds back for its compactions.
-func DropBallast(disk vfs.FS, dir string) { mvcc.DropBallast(disk, disk.PathJoin(dir, stateFolder)) }
+func DropBallast(disk vfs.FS, dir string) { mvcc.DropBallast(disk, disk.PathJoin(dir, StateFolder)) }
 
 func syncDir(fs vfs.FS, path string) error {
 	dir, err := fs.OpenDir(path)

@@ -21,8 +21,9 @@ import (
 const (
 	stagingFolder = "staging"
 	// LogFolder may be a link to another disk.
-	LogFolder   = "log"
-	stateFolder = "state"
+	LogFolder = "log"
+	// StateFolder is the engine's.
+	StateFolder = "state"
 	// markFile says how far the log was synced while some range had no other voter.
 	markFile = "SYNCED"
 )
@@ -70,7 +71,7 @@ func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
 	if err != nil {
 		return classify(err)
 	}
-	synced, err := mvcc.Prove(disk, disk.PathJoin(dir, stateFolder), stamp.Step)
+	synced, err := mvcc.Prove(disk, disk.PathJoin(dir, StateFolder), stamp.Step)
 	if err != nil {
 		return classify(err)
 	}
@@ -80,7 +81,7 @@ func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
 // Replayed returns the paths of the files that Open reads from end to end: the logs, the
 // mark and the manifests. Only these can end in a write that failed.
 func Replayed(disk vfs.FS, dir string) (paths []string, err error) {
-	for _, folder := range []string{"", LogFolder, stateFolder} {
+	for _, folder := range []string{"", LogFolder, StateFolder} {
 		names, err := disk.List(disk.PathJoin(dir, folder))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, &ReadError{Path: disk.PathJoin(dir, folder), Err: err}
