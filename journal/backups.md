@@ -96,7 +96,7 @@ Two things were wrong at first, on 1,000 small ranges and four busy cores. Each 
 The simulator's first failures were its own: its nodes did not poll for pins in the new band, and it took a restored backup's open cluster for a salvage's closed one. Neither it nor the scenario has found a wrong file.
 
 Seed 17000000016 once broke R13, with no backup involved but for the long history that pins keep. Three staged files took 38,222 bytes of a budget of 32,768, while the 29,179 that had been received were within it.
-Each staged table has a seal of over 4 KiB, which the budget left out, and three of those cover the excess. It now counts them. The seed tells another story since, so that cause is by arithmetic alone.
+Pins were [not the cause](bugs/bug-staged-tables-outgrew-the-budget.md), and it is fixed.
 
 Two mutants survived at first. The runner mutated the test, but not the `seam` that the test builds, so no mutant in a node's code could be caught by real processes. It now passes its overlay on.
 

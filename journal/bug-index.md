@@ -276,6 +276,8 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A salvage took a settled split for a deposed leader's](bugs/bug-salvage-of-a-settled-split.md) | |
 | [A salvage cut a Commit from only one half of a split](bugs/bug-salvage-cut-one-half.md) | |
 | [A salvage applied two attempts of one payment](bugs/bug-salvage-of-two-attempts.md) | |
+| [Staged tables outgrew the budget](bugs/bug-staged-tables-outgrew-the-budget.md) | |
+| [A log on another disk: a lost link, and a forgotten flag](bugs/bug-log-link-lost-or-unwatched.md) | |
 | [A full audit trail made a restore impossible](bugs/bug-restore-of-a-full-trail.md) | |
 | [A deposed leader's answer to a poll made a node refuse a pinned read](bugs/bug-poll-of-a-deposed-leader.md) | |
 | [A restore failed because a load was born ahead of the clock](bugs/bug-birth-of-a-load.md) | |

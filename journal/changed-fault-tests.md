@@ -1166,7 +1166,7 @@ These changed with [frames](frames.md), and await a second reader.
 
 ## Straight to tables
 
-These changed with [straight-to-tables](straight-to-tables.md), and await a second reader. Most are in `storage/mvcc`.
+These changed with [straight-to-tables](straight-to-tables.md). Most are in `storage/mvcc`.
 
 | change | why |
 | --- | --- |
@@ -1184,6 +1184,15 @@ These changed with [straight-to-tables](straight-to-tables.md), and await a seco
 | `TestMergeIsNotMisledByALowerTableThatIsNotListed` and the mutant `shortcut sides` give way to `TestMergeDoesNotUseAListingThatWasReplaced` and `shortcut relisted` | A scan no longer reads some tables itself and others through Pebble. |
 | `TestPacksAreBounded`, the test of the record of changed keys, and the mutants `R16 sync-first`, `pack through`, `pack delete`, `R31 fleeting-packed`, `shortcut swept` and `shortcut cleared` are gone | So are their mechanisms. |
 | `bug_range_id_given_twice` | The random range ID in its transcript is another. |
+
+A second reader went through their diffs. No seed, count or limit was lowered, and they are as strict, but for these:
+
+| test | verdict |
+| --- | --- |
+| `TestLookupsFindWhatHasChangedSinceTheListing` | Was weaker: it compared only the answer's first character. It takes the whole timestamp again. |
+| `TestPacksAreBounded` | Its mechanism is gone, but packs must still go once their buffer is flushed, and nothing showed that. `TestPacksGoWithTheirBuffer` does. |
+| `TestBufferIsBoundedThoughNothingRunsInTheBackground` | It no longer bounds Pebble's log or the tasks asked for. `TestOnlyQuietOrOverdueTracksAreLogged` has the first. |
+| `TestMergeIsNotMisledByALowerTableThatIsNotListed` | Not listed above. A scan no longer mixes listed tables with others, so `TestMergeDoesNotUseAListingThatWasReplaced` rightly takes its place. |
 
 ## Locks in the ranges
 

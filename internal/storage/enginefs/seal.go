@@ -39,9 +39,6 @@ func pagesOf(size int64) int64 { return (size + pageBytes - 1) / pageBytes }
 func parityAt(size int64) int64 { return size + sumBytes*pagesOf(size) }
 func footerAt(size int64) int64 { return parityAt(size) + pageBytes }
 
-// SealBytes is what the seal adds to a table of that size.
-func SealBytes(size int64) int64 { return footerAt(size) + footerBytes - size }
-
 func unsealedSize(file int64) int64 {
 	const withSum = pageBytes + sumBytes
 	size := max(file-pageBytes-footerBytes, 0)

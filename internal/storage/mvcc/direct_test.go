@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,7 +72,7 @@ func TestLookupsFindWhatHasChangedSinceTheListing(t *testing.T) {
 			}
 			equal(t, u.read(5, 1)+","+u.read(5, 3)+","+u.read(5, never), "0,2,4")
 			c.change(u)
-			equal(t, u.read(5, never)[:1], fmt.Sprint(c.want))
+			equal(t, strings.TrimSuffix(u.read(5, never), " from Pebble"), fmt.Sprint(c.want))
 			equal(t, u.read(2900, never), "4")
 			for _, step := range []func(){u.Tidy, u.settle} {
 				step()

@@ -16,8 +16,13 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// newTablePrefix begins the names of the tables of a flush, until Pebble has taken them in.
+// newTablePrefix begins the names of the tables that the engine writes for an ingest, until Pebble has taken them in.
 const newTablePrefix = "NEW-"
+
+// newTablePath is for whoever holds the flusher's lock.
+func (e *Engine) newTablePath(n int) string {
+	return e.disk.PathJoin(e.dir, fmt.Sprint(newTablePrefix, n, ".sst"))
+}
 
 // flusher turns sealed buffers into tables, oldest first. Pebble takes in a buffer's tables in one step.
 type flusher struct {
@@ -233,7 +238,7 @@ func (f *flushJob) begin(from []byte) (err error) {
 	if len(f.paths) == 0 {
 		f.aimBeyond(nil)
 	}
-	path := f.e.disk.PathJoin(f.e.dir, fmt.Sprint(newTablePrefix, len(f.paths), ".sst"))
+	path := f.e.newTablePath(len(f.paths))
 	f.paths, f.from, f.size = append(f.paths, path), from, 0
 	f.table, err = f.e.createTable(path)
 	return err
@@ -260,7 +265,7 @@ func (f *flushJob) discard() {
 	}
 }
 
-// dropNewTables removes what a flush has left that was cut short.
+// dropNewTables removes what an ingest has left that was cut short.
 func (e *Engine) dropNewTables() {
 	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, newTablePrefix) }) {

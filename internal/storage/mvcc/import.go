@@ -18,6 +18,9 @@ import (
 // commits wait. An ingest makes them wait less, but may force a flush.
 const maxSmallImport = 1 << 20
 
+// emptyTableBytes is the most that a table takes beside what grows with it. A page of that is its parity.
+const emptyTableBytes = 6 << 10
+
 var errImportClosed = errors.New("mvcc: the import takes no more chunks")
 
 type importState int
@@ -47,8 +50,8 @@ type Import struct {
 	table   *sstable.Writer
 }
 
-// NewImport prepares to receive a span. The names of all the files that the
-// import makes begin with path. It must be installed or discarded.
+// NewImport prepares to receive a span. The name of the one file that the
+// import may make begins with path. It must be installed or discarded.
 func (e *Engine) NewImport(span keys.Span, path string) *Import {
 	i := &Import{e: e, span: cloneSpan(span), path: strings.TrimSuffix(path, ".sst") + ".sst"}
 	i.lower, i.upper = storedSpan(span)
@@ -153,12 +156,17 @@ func (i *Import) Discard() {
 	_ = i.closeTable() // the table is not wanted
 	if i.spilled {
 		i.e.remove(i.path)
-		i.e.remove(i.metaPath())
 	}
 	i.state, i.small, i.spilled = importEnded, nil, false
 }
 
-func (i *Import) metaPath() string { return i.path + ".meta.sst" }
+// ImportBytes is the most room that an import takes, for a payload of so many bytes. Its table has an index, a filter and a seal.
+func (e *Engine) ImportBytes(payload int64) int64 {
+	if payload <= e.smallImportBytes() {
+		return payload
+	}
+	return payload + payload/8 + emptyTableBytes
+}
 
 // remove fails the engine if it cannot, since only a start deletes what is left (R13).
 func (e *Engine) remove(path string) {
@@ -183,11 +191,3 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 
 // smallImportBytes is the most that an import may hold without a table of its own.
 func (e *Engine) smallImportBytes() int64 { return min(maxSmallImport, e.opts.MemTableBytes/8) }
-
-// ImportOverhead is about what an import of some size takes on disk beyond that, as its table has a page of parity.
-func (e *Engine) ImportOverhead(size int64) int64 {
-	if size <= e.smallImportBytes() {
-		return 0
-	}
-	return enginefs.SealBytes(size)
-}

@@ -78,7 +78,9 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := e.SyncUndeferred(); err != nil {
 		return err
 	}
-	if err := e.writeMetaTable(i.metaPath(), meta); err != nil {
+	metaPath := e.newTablePath(0) // not beside the import, whose budget cannot know its size (R13)
+	defer e.remove(metaPath)
+	if err := e.writeMetaTable(metaPath, meta); err != nil {
 		return err
 	}
 	for _, m := range meta {
@@ -87,7 +89,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 	}
 	defer e.tables.Deleting()()
-	return e.ingest([]string{i.path, i.metaPath()}, keys.Span{Start: lower, End: upper}, e.receipts.unflushed)
+	return e.ingest([]string{i.path, metaPath}, keys.Span{Start: lower, End: upper}, e.receipts.unflushed)
 }
 
 // buffersTouch reports whether they change anything between two stored keys, or any of some metadata. It ends those tracks.

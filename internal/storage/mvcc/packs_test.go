@@ -60,6 +60,21 @@ func testKeptLikeAnyOther(t *testing.T, prefix string) {
 	}
 }
 
+func TestPacksGoWithTheirBuffer(t *testing.T) {
+	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 32 << 10}))
+	defer e.Close()
+	b := e.NewBatch()
+	for n := range 2000 {
+		b.SetMeta(numbered(string(Progress), n%100), make([]byte, 200))
+		check(t, b.Commit())
+		if check(t, e.SyncUndeferred()); n%50 == 0 {
+			packed := 0
+			check(t, e.eachPacked(0, func(_ uint64, _ op, key, value []byte) { packed += len(key) + len(value) }))
+			equal(t, packed > 0 && packed <= e.opts.maxBuffered(), true)
+		}
+	}
+}
+
 func TestFleetingMetadataIsDeletedAfterARestart(t *testing.T) {
 	fs, key := vfs.NewMem(), []byte{Fleeting, 'k'}
 	for _, change := range []func(*Batch){func(b *Batch) { b.SetMeta(key, key) }, func(b *Batch) { b.DeleteMeta(key) }} {

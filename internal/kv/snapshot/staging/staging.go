@@ -46,7 +46,7 @@ type Area struct {
 	begun    uint64
 	owned    map[string]struct{} // the names of the snapshots that have not ended
 	received int64
-	reserved int64 // for each snapshot, the larger of its estimate and what it received
+	reserved int64 // for each snapshot, the room for the larger of its estimate and what it received
 	// free is what the disk will have left when all that is reserved has come.
 	free, diskReserve int64
 }
@@ -79,14 +79,17 @@ func (a *Area) DiskHasRoom(bytes int64, share float64) bool {
 	return bytes <= tinyBytes || bytes <= a.free-keep
 }
 
+func (a *Area) roomFor(bytes int64) int64 {
+	return a.engine.ImportBytes(min(max(bytes, 0), maxEstimate))
+}
+
 // Begin reserves room for a snapshot of at most estimate bytes, or returns ErrFull or
 // ErrBacklog. The caller owns the snapshot, and must install or discard it.
 func (a *Area) Begin(span keys.Span, estimate int64) (*Snapshot, error) {
 	if a.engine.Backlogged(estimate) {
 		return nil, ErrBacklog
 	}
-	estimate = min(max(estimate, 0), maxEstimate)
-	estimate += a.engine.ImportOverhead(estimate)
+	estimate = a.roomFor(estimate)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.owned) > 0 && a.reserved+estimate > a.budget {
@@ -152,7 +155,7 @@ func (s *Snapshot) grow(size int64) error {
 	a := s.area
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if extra := s.received + size - s.reserved; extra > 0 {
+	if extra := a.roomFor(s.received+size) - s.reserved; extra > 0 {
 		if len(a.owned) > 1 && a.reserved+extra > a.budget {
 			return ErrFull
 		}

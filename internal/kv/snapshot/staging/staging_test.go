@@ -3,6 +3,7 @@ package staging
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
 var everything keys.Span
@@ -79,6 +81,9 @@ func receive(a *Area, chunks [][]byte) (*Snapshot, error) {
 func expectEmpty(t testing.TB, a *Area) {
 	t.Helper()
 	files, err := a.fs.List(a.dir)
+	if _, absent := a.fs.Stat("db/NEW-0.sst"); absent == nil {
+		files = append(files, "the engine's table of records")
+	}
 	if err != nil || len(files) > 0 || a.Bytes() != 0 || a.reserved != 0 {
 		t.Fatalf("%d bytes are staged and %d reserved, in %v (%v)", a.Bytes(), a.reserved, files, err)
 	}
@@ -122,11 +127,55 @@ func TestBudget(t *testing.T) {
 	expectEmpty(t, a)
 }
 
+// Values that do not compress fill the budget as far as it lets them. One snapshot then brings many records.
+func TestFilesStayWithinTheBudget(t *testing.T) {
+	const budget = 1 << 20
+	for _, c := range []struct{ keys, valueBytes int }{{2, 5000}, {600, 1}, {30, 10_000}, {10_000, 1}} {
+		from, noise := openEngine(t, vfs.NewMem()), rand.NewChaCha8([32]byte{})
+		random := func(n int) []byte { b := make([]byte, n); _, _ = noise.Read(b); return b }
+		b := from.NewBatch()
+		for range c.keys {
+			check(t, b.Put(random(8), mvcc.Version{Timestamp: 1 + int64(noise.Uint64()>>2), Created: 1, Count: 1, Nonce: noise.Uint64(), Value: random(c.valueBytes)}))
+		}
+		check(t, b.Commit())
+		v, err := from.Pin(everything, mvcc.Tombstones{})
+		check(t, err)
+		chunk, _, err := v.Export(budget)
+		v.Close()
+		check(t, err)
+
+		d, peak := disk.New(), int64(0)
+		a := openArea(t, errorfs.Wrap(d, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpLink {
+				_, staged := d.Usage("staging")
+				peak = max(peak, staged)
+			}
+			return nil
+		})), budget)
+		var staged []*Snapshot
+		for err == nil {
+			var s *Snapshot
+			if s, err = receive(a, [][]byte{chunk}); s != nil {
+				staged = append(staged, s)
+			}
+		}
+		expect(t, err, ErrFull)
+		check(t, staged[0].Install(everything, []mvcc.MetaWrite{{Key: []byte("k"), Value: random(budget / 2)}}))
+		if peak > budget || peak < budget/2 {
+			t.Errorf("%+v: the files took %d bytes", c, peak)
+		}
+		for _, s := range staged {
+			s.Discard()
+		}
+		expectEmpty(t, a)
+	}
+}
+
 func TestEveryExitLeavesNothing(t *testing.T) {
 	var failAfter atomic.Int32
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		changes := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSyncData
-		if changes && strings.HasPrefix(op.Path, "staging/") && failAfter.Add(-1) == 0 {
+		if changes && (strings.HasPrefix(op.Path, "staging/") || strings.HasPrefix(op.Path, "db/NEW-")) && failAfter.Add(-1) == 0 {
 			return errorfs.ErrInjected
 		}
 		return nil
@@ -205,13 +254,4 @@ func TestFileThatCannotBeRemovedFailsTheEngine(t *testing.T) {
 	check(t, err)
 	s.Discard()
 	expect(t, e.Close(), errorfs.ErrInjected)
-}
-
-func TestBudgetCoversTheSealsOfTheFiles(t *testing.T) {
-	const size = 10_000
-	a := openArea(t, vfs.NewMem(), 3*size)
-	for _, want := range []error{nil, nil, ErrFull} {
-		_, err := a.Begin(everything, size)
-		expect(t, err, want)
-	}
 }
