@@ -284,3 +284,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A queue for one span held up every other span](bugs/bug-queue-for-one-span.md) | |
 | [A backup claimed success after its files were removed](bugs/bug-backup-of-missing-files.md) | |
 | [A restore opened a cluster at another time than it was asked for](bugs/bug-restore-of-another-time.md) | |
+| [Repeats of a large record filled the coordinator's memory](bugs/bug-repeats-of-a-large-record.md) | |

@@ -82,11 +82,11 @@ func (s *session) isNew(t *Transaction) bool {
 	if call.Asked != 0 {
 		request.Asked = min(request.Asked, call.Asked)
 	}
-	record := l.record
+	record := &l.record
 	if call.Generated {
-		record = l.generated
+		record = &l.generated
 	}
-	switch finding := request.Find(record, l.memory.RequestMemory); {
+	switch finding := request.Find(record.encoded, l.memory.RequestMemory); {
 	case finding == steps.Recorded:
 		s.repeat(t, record)
 	case finding == steps.Late, finding == steps.Forgotten && call.Generated:
@@ -107,17 +107,16 @@ func (s *session) isNew(t *Transaction) bool {
 
 // repeat answers from a record, with no Commit. The first call had each of its keys locked from before its timestamp
 // until its part applied. So a later grant than that shows that the part has.
-func (s *session) repeat(t *Transaction, record []byte) {
-	first := new(seampb.Outcome)
-	fingerprint, answer, ok := steps.OpenRecord(record)
-	if !ok || first.UnmarshalVT(answer) != nil {
+func (s *session) repeat(t *Transaction, r *record) {
+	if !r.open() {
 		t.fail(&seampb.Error{Code: seampb.Error_FORGOTTEN, Message: "the request ID's record cannot be read"})
 		return
-	} else if fingerprint != t.plan.Fingerprint {
+	} else if r.fingerprint != t.plan.Fingerprint {
 		t.doubt = false // no attempt at this call can have committed
 		t.fail(errReused)
 		return
 	}
+	first := r.first
 	for l := range t.slots {
 		dropped := steps.Grant{Modified: l.cell.Modified, Dropped: l.dropped}
 		switch {

@@ -245,7 +245,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 	case s.heldBytes+size > mostHeldBytes && !s.oldestNeeds(l):
 		s.putOff(l)
 	default:
-		l.has, l.bytes, l.record, l.generated = l.asked, size, g.Record, g.Generated
+		l.has, l.bytes, l.record, l.generated = l.asked, size, record{encoded: g.Record}, record{encoded: g.Generated}
 		l.cell = txn.Cell{Value: g.Value, Modified: g.Modified, Created: g.Created, Version: g.Version}
 		s.heldBytes += size
 	}

@@ -50,7 +50,7 @@ type lock struct {
 	bytes int
 	cell  txn.Cell
 	// record and generated are those of request IDs that are spelled like the key.
-	record, generated []byte
+	record, generated record
 	dropped           steps.Periods
 	memory            *memory
 
@@ -62,6 +62,25 @@ type lock struct {
 	changes   []byte
 	// recorded is set if changes has a record.
 	recorded bool
+}
+
+// A record is decoded once. Its repeats share that, since they take no room in a batch, and thousands may be answered at once.
+type record struct {
+	encoded     []byte
+	fingerprint uint64
+	first       *seampb.Outcome
+}
+
+// open reports whether it can be read.
+func (r *record) open() bool {
+	if r.first != nil {
+		return true
+	}
+	first := new(seampb.Outcome)
+	if fingerprint, answer, ok := steps.OpenRecord(r.encoded); ok && first.UnmarshalVT(answer) == nil {
+		r.fingerprint, r.first = fingerprint, first
+	}
+	return r.first != nil
 }
 
 // memory is what a range said of its records, and the timestamp at which it did, less the time at which that was heard.
