@@ -12,6 +12,9 @@ import (
 // Applied is the last entry taken.
 func (g *Group) Applied() rangestate.Position { return g.applied }
 
+// Backlog counts the entries in the log after that one.
+func (g *Group) Backlog() uint64 { return g.log.LastIndex() - min(g.applied.Index, g.log.LastIndex()) }
+
 // maxTakenBytes is how much of its log one replica may apply before the others get a turn.
 const maxTakenBytes = 1 << 20
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -103,7 +104,7 @@ func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
 		for more && len(group) < len(room) {
 			m := &room[len(group)]
 			if more = appends.Next(m); more && w.store.workerOf(m.Range) == w {
-				group = append(group, delivery{Message: m, from: p.process})
+				group = append(group, delivery{Message: m, from: p.process, within: len(f.Appends)})
 			}
 		}
 		w.stepAll(group)
@@ -111,5 +112,19 @@ func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
 			clear(d.Entries[:cap(d.Entries)]) // or they would keep the frame
 		}
 		clear(group)
+	}
+}
+
+// pinnedBytes is about the most of frames that a replica's unapplied entries keep in memory, besides their own size.
+const pinnedBytes = 64 << 10
+
+// leaveFrame copies an append's entries, if they are little of a frame that is too large to wait with them.
+// An entry keeps its frame until it is applied, and only its own bytes are counted meanwhile.
+func (d *delivery) leaveFrame() {
+	if d.within == 0 || d.to == nil || (d.to.Raft().Backlog()+1)*uint64(d.within) <= pinnedBytes || 2*entryBytes(d.Message) >= d.within {
+		return
+	}
+	for i, e := range d.Entries {
+		d.Entries[i] = bytes.Clone(e)
 	}
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -91,5 +93,35 @@ func TestWhatWaitedWhileItsBootEndedIsDropped(t *testing.T) {
 	w.wake()
 	if c.run(5 * time.Millisecond); s.index.get(1).View().Term != v.Term {
 		t.Error("it was taken")
+	}
+}
+
+// A range whose entries stay uncommitted shares its frames with one that applies its own at once.
+func TestEntriesThatWaitKeepLittleOfTheirFrames(t *testing.T) {
+	const frames, allowed = 200, 1 << 20
+	for _, others := range []int{16 << 10, 512 << 10} {
+		c := newStepped(t)
+		c.run(2 * time.Second)
+		leader, s := c.stores[0], c.stores[1]
+		v, loop := s.index.get(1).View(), uint32(s.workerOf(1).loop)
+		last := c.info(s, 1).LastIndex
+		leader.paused = true
+		var sent []weak.Pointer[byte]
+		for i := range uint64(frames) {
+			f := &wire.Frame{FromWorker: loop, ToWorker: loop}
+			f.Add(&wire.Message{
+				Range: 1, From: v.Latest.OnStore(leader.ID()).Replica, To: v.Latest.OnStore(s.ID()).Replica, Term: v.Term,
+				Index: last + i, LogTerm: v.Term, EntriesTerm: v.Term, Entries: [][]byte{wire.EncodeWrites(1, &wire.Writes{})},
+			})
+			f.Add(&wire.Message{Range: 99, Entries: [][]byte{make([]byte, others)}})
+			sent = append(sent, weak.Make(&f.Appends[0]))
+			s.Receive(leader.env.Peers.Address(&wire.Batch{To: s.ID(), Frames: []*wire.Frame{f}}))
+			c.run(time.Millisecond)
+		}
+		runtime.GC()
+		kept := len(slices.DeleteFunc(sent, func(p weak.Pointer[byte]) bool { return p.Value() == nil }))
+		if logged := c.info(s, 1).LastIndex - last; logged != frames || kept*others > allowed {
+			t.Errorf("%d entries, which count as %d bytes, keep %d frames of %d", logged, s.env.Log.Unreleased(), kept, others)
+		}
 	}
 }

@@ -21,6 +21,8 @@ type delivery struct {
 	*wire.Message
 	frame *wire.Frame
 	from  raftgroup.Sender
+	// within is the size of the frame that a message's entries lie in, or 0.
+	within int
 	// to is filled in by the worker, and is nil if it had no such replica.
 	to *replica.Replica
 }
@@ -159,7 +161,7 @@ func (w *worker) stepAll(messages []delivery) {
 	}
 	w.store.index.addressees(messages)
 	prefetch.Each(messages, replica.PrefetchDepth, func(d *delivery, depth int) { d.to.PrefetchForAppend(depth) }, func(d *delivery) {
-		if d.WellFormed() {
+		if d.leaveFrame(); d.WellFormed() {
 			w.step(d.from, d.to, d.Message)
 		}
 	})

@@ -75,8 +75,9 @@ func (b outgoing) takes(boot uint64) bool {
 }
 
 // weight is roughly a message's size.
-func weight(m *wire.Message) int {
-	bytes := 64
+func weight(m *wire.Message) int { return 64 + entryBytes(m) }
+
+func entryBytes(m *wire.Message) (bytes int) {
 	for _, e := range m.Entries {
 		bytes += len(e)
 	}
