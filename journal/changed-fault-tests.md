@@ -1150,7 +1150,7 @@ The test now requires that every load is refused, that there is one, and that th
 
 ## Frames
 
-These changed with [frames](frames.md), and await a second reader.
+These changed with [frames](frames.md). A second reader's verdict follows the table.
 
 | change | why |
 | --- | --- |
@@ -1163,6 +1163,17 @@ These changed with [frames](frames.md), and await a second reader.
 | The mutant `R19 queued` | `returning_disks` is unchanged, but no longer catches it: its acknowledgement is now a number, which means nothing on the link to the next boot. `TestWhatWaitedWhileItsBootEndedIsDropped` does. |
 | `txn_one_decision` asks the leader once for the reads that a dead caller holds up | The limit of 300 ms is the same. The store answered after 155 ms, but the simulated client had by chance given up on that attempt, and was pausing before the next. |
 | `five_replicas` asks the leader once for the merge that a policy forbids | It requires the same refusal. It used to retry, and show whichever answer its last attempt happened to get. With fewer attempts the merged range ends with another leader. |
+
+A tester who wrote none of them compared them with 16a4e62d, and `five_replicas` with its first version.
+
+| change | verdict |
+| --- | --- |
+| `txn_one_decision` | Weaker: the 300 ms no longer covered a reader's routing and retries. The reads are routed again, and it passes. |
+| `five_replicas` | Weaker: a merge that was asked for had 15 s in which to go wrongly ahead, and then had only one answer. The script now waits as long, and shows that the ranges are still apart. After that wait the merged range ends on another three nodes. |
+| `bug_range_id_given_twice` | As strict. Only the digits of a random ID differ. |
+| `stepped.restart` | As strict. A first restart has the seed that it had, and real starts draw theirs at random. |
+| `FuzzReceive` | Stricter. The batch is addressed as before, and the receiver now meets malformed frames too. |
+| Frames as messages, and uneven workers | Stricter in the simulator, which fails if a number is given twice or answered unsent. The store's tests pass such a batch on. |
 
 ## Straight to tables
 
