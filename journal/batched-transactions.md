@@ -72,7 +72,8 @@ and two sessions with thousands waiting did little but refuse each other. It now
 
 **It did not get over the backlog of an outage.** A minute later it paid 700 a second, of 12,000 offered. Timeouts still spread the backlog over three coordinators. Reminders waited behind large
 batches, so leaders kept ending live sessions. And transactions that had lingered took no room, so ever more were let in. Now a client leaves a node only if that does not answer,
-a reminder is answered at once, a round is half the size, and what cannot finish in time is refused. Together those cleared the backlog in 10 s. They were not tried singly.
+a reminder is answered at once, a round is half the size, and what cannot finish in time is refused. Together those cleared the backlog in 10 s, and were not tried singly. On a busier machine the next run failed as before:
+round trips took 300 ms, a reminder had 150, and a session was ended every second. A reminder now waits for as long as its node answers pings, up to 5 s.
 
 **A commit's time was first averaged over every late step.** A range that returned with a hundred steps would have doubled it a hundred times. One step of each round counts.
 

@@ -9,6 +9,10 @@ import (
 	"github.com/seamkv/seam/internal/clientlogic/recovery"
 )
 
+// busyPatience is how much longer a reminder waits for a node that is only busy. The client gives up
+// at once on one that refuses the connection, and within a second on one that answers no ping.
+const busyPatience = 5 * time.Second
+
 // Recoverer returns one for the node's store.
 func (s *Service) Recoverer() *recovery.Recoverer { return recovery.New(recovering{s}) }
 
@@ -27,7 +31,7 @@ func (r recovering) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 
 func (r recovering) Remind(reminder *seampb.Reminder, timeout time.Duration, then func(keep bool)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout+busyPatience)
 		defer cancel()
 		addr := r.cfg.AddressOf(reminder.Session.Coordinator)
 		then(addr != "" && r.cfg.Client.Remind(ctx, addr, reminder))
