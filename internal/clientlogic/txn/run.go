@@ -64,6 +64,9 @@ type legRun struct {
 	// version is the key's before the transaction.
 	version          int64
 	live, notCounter bool
+	// weight is that of its sightings, and told is set once a step that runs has returned them whole.
+	weight int
+	told   bool
 	// effect is the last step that changes the leg.
 	effect *seampb.Step
 }
@@ -129,14 +132,30 @@ func (r *Run) See(leg int, key []byte, c *Cell) {
 		seen.Item.Value = c.Value
 	}
 	r.Outcome.Sightings = append(r.Outcome.Sightings, seen)
+	found.weight += seen.Weight()
 	r.count(seen.Weight())
 }
 
 // count takes bytes that the transaction has read, and that its batch will carry. Too many decline it.
 func (r *Run) count(bytes int) {
 	if r.seen += bytes; r.Outcome.SawTooMuch || r.seen > min(seampb.MaxSeen, maxCommitBytes-r.plan.Size) {
-		r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen = nil, true, 0
+		r.seeTooMuch()
 	}
+}
+
+func (r *Run) seeTooMuch() { r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen = nil, true, 0 }
+
+// retold returns what a step that runs adds to the answer by returning whole what another already has.
+func (r *Run) retold(s step) (weight int) {
+	if s.leg == noLeg || r.plan.reportOf(s.Step) != reportWhole {
+		return 0
+	}
+	l := &r.legs[s.leg]
+	if l.told {
+		weight = l.weight
+	}
+	l.told = true
+	return weight
 }
 
 // Seen is about what the outcome takes.
@@ -159,9 +178,13 @@ func (r *Run) Decide() bool {
 			r.try(l.checks, new(Cell))
 		}
 	}
+	again := 0
 	for number, s := range p.steps {
 		if !o.Takes(s.guard) {
 			continue
+		}
+		if again += r.retold(s); again > seampb.MaxSeen {
+			r.seeTooMuch()
 		}
 		if reason, counter := r.take(s); reason != seampb.Decline_UNSPECIFIED {
 			o.Obstacles = []*seampb.Obstacle{{Step: uint32(number), Reason: reason, Counter: counter}}
