@@ -1260,3 +1260,12 @@ This awaits a second reader. `TestInterruptedRestoreKeepsItsTimeThoughTheBackupH
 
 `TestStaleSectorsGiveNoWrongAnswer` panicked in its set-up when the value's table ended less than 43 KiB after the value began, so that 64 KiB did not fit.
 The stale piece then ends with the value. It still covers all of it, and the judgement is unchanged.
+## Backups, gathered marks and the placement model
+
+A tester who wrote none of them read these diffs since 16a4e62d.
+
+| test | verdict |
+| --- | --- |
+| `cmd/seam/restore_test.go` | As strict. It loads through an image, with the same demands. |
+| `client/highwater_test.go` | As strict. A helper takes its client as an argument. |
+| `placement/{model,next,resize}_test.go` | As strict. The model counts more facts, and no bound has changed. |

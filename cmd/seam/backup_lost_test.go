@@ -50,3 +50,15 @@ func TestBackupFailsIfItsFilesAreRemovedMeanwhile(t *testing.T) {
 	s.backup(dir)
 	s.mentions("Nothing is damaged", "backup", "verify", dir)
 }
+
+func TestBackupIsFullOnceAManifestWithinItsChainIsGone(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	first, second := s.backup(dir), s.backup(dir)
+	s.backup(dir)
+	must(t, os.Remove(filepath.Join(dir, "manifest-"+second.Timestamp+"-since-"+first.Timestamp)))
+	if next := s.backup(dir); !next.Full {
+		t.Errorf("the backup was %+v", next)
+	}
+}

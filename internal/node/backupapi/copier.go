@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/backup"
-	"github.com/seamkv/seam/internal/storage/place"
 )
 
 const (
@@ -45,7 +44,7 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 	if err != nil || s.cfg.ClusterID() != req.Cluster {
 		return nil, status.Errorf(codes.Unavailable, "the node is not running in cluster %s", req.Cluster)
 	}
-	bucket, err := place.Open(req.To)
+	bucket, err := s.open(req.To)
 	if err != nil {
 		return nil, classify(err)
 	}

@@ -22,7 +22,6 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
-	"github.com/seamkv/seam/internal/storage/place"
 )
 
 const (
@@ -84,7 +83,7 @@ func (r *round) add(spans []*backup.Span, done, total int) {
 }
 
 func (r *round) run(ctx context.Context) (err error) {
-	if r.bucket, err = place.Open(r.to); err != nil {
+	if r.bucket, err = r.open(r.to); err != nil {
 		return err
 	}
 	if err := r.checkPlace(ctx); err != nil {

@@ -62,6 +62,8 @@ type Service struct {
 	copied atomic.Uint64
 	// owned has the places whose jobs the node owns, or is trying to.
 	owned sync.Map
+	// calls has a channel for each place, with an element for each call that is under way there.
+	calls sync.Map
 }
 
 // New returns a service, whose Run must be called.
@@ -170,14 +172,25 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 func (s *Service) claim(ctx context.Context, to string, since int64) (intact bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, placeWithin)
 	defer cancel()
-	bucket, err := place.Open(to)
+	bucket, err := s.open(to)
 	if err != nil {
 		return false, err
 	}
-	if err := backup.Claim(ctx, bucket, s.cfg.ClusterID()); err != nil || since == 0 {
-		return true, err
+	var found bool
+	done := make(chan error, 1)
+	go func() { // a folder may hang for good
+		err := backup.Claim(ctx, bucket, s.cfg.ClusterID())
+		if err == nil && since != 0 {
+			found, err = restores(ctx, bucket, since)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return found || since == 0, err
+	case <-ctx.Done():
+		return false, fmt.Errorf("it does not answer %s", s.cfg.Addr)
 	}
-	return restores(ctx, bucket, since)
 }
 
 // restores reports whether a place has all the manifests for a time at which one ends.
