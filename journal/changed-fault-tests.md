@@ -1269,3 +1269,11 @@ A tester who wrote none of them read these diffs since 16a4e62d.
 | `cmd/seam/restore_test.go` | As strict. It loads through an image, with the same demands. |
 | `client/highwater_test.go` | As strict. A helper takes its client as an argument. |
 | `placement/{model,next,resize}_test.go` | As strict. The model counts more facts, and no bound has changed. |
+## Repeats after a salvage, and power cuts
+
+These await a second reader.
+
+| change | why |
+| --- | --- |
+| In the `salvage-*` scenarios, the repeat of an acknowledged transfer that lacks a receipt must get "outcome unknown". It used to have to get its first answer, unless the first receipt or an account was in doubt. | The guide now says that no repeat is told of a write that is missing. Seed 64559217 of `salvage-three-of-five` lost the span up to `k/31/1`, which had a third receipt and not its account. A transfer with all its receipts is judged as before. |
+| A power cut waits until the disk's loop device is free, before it mounts it again | The kernel's log of seed 677263670 shows no unmount, so the node was given the file system that had been shut down. |

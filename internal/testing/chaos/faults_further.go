@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"time"
 
 	"github.com/seamkv/seam/internal/ops/local"
@@ -129,6 +130,15 @@ func (s strike) replace() error {
 	return errors.Join(err, s.start(n))
 }
 
+// detached is the condition that nothing, such as another mount namespace, keeps a node's file system alive.
+// A mount would otherwise bring back the one that was shut down.
+func detached(n *local.Node) func(context.Context) error {
+	return func(ctx context.Context) error {
+		devices, err := exec.CommandContext(ctx, "losetup", "--associated", diskImage(n)).Output()
+		return errors.Join(err, expect(len(devices) == 0, "the disk of %v is still in use: %s", n, devices))
+	}
+}
+
 // cutPower makes nodes lose whatever they have not synced. It needs root, since each node's
 // folder becomes a file system of its own, which is then shut down without a flush.
 func (s strike) cutPower(victims int) error {
@@ -152,7 +162,7 @@ func (s strike) cutPower(victims int) error {
 		n := nodes[i]
 		err := shutDownDisk(n)
 		n.Kill()
-		return errors.Join(err, command(s.ctx, "umount", n.Dir), command(s.ctx, "mount", "-o", "loop", diskImage(n), n.Dir))
+		return errors.Join(err, command(s.ctx, "umount", n.Dir), await(s.ctx, settleLimit, detached(n)), command(s.ctx, "mount", "-o", "loop", diskImage(n), n.Dir))
 	})
 	if s.IntN(3) > 0 {
 		err = errors.Join(err, s.reboot(nodes...))

@@ -219,7 +219,7 @@ func (b *books) audit(values map[string]int64) (lost int) {
 }
 
 // repeat sends a payment again under its request ID, and says what came of that.
-func (b *books) repeat(p *payment, caller int) (outcome string) {
+func (b *books) repeat(p *payment, caller int, values map[string]int64) (outcome string) {
 	ctx, cancel := context.WithTimeout(b.ctx, settleLimit)
 	defer cancel()
 	c, key := b.goClients[0], []byte(p.receipts[0])
@@ -237,10 +237,12 @@ func (b *books) repeat(p *payment, caller int) (outcome string) {
 			}
 		}()
 	}
+	// The audit has failed any such loss that no salvage has announced.
+	torn := p.kind < etcdPuts && p.at != 0 && slices.ContainsFunc(p.receipts, func(key string) bool { return values[key] == 0 })
 	switch at, err := b.send(ctx, p, caller); {
-	case errors.Is(err, client.ErrForgotten) && b.mayBeUnknown(p):
+	case errors.Is(err, client.ErrForgotten) && (torn || b.mayBeUnknown(p)):
 		return "unknown"
-	case err != nil, p.at != 0 && at != p.at && !b.mayLose(p, p.receipts[0]): // a deposed leader's tail may have an earlier attempt
+	case err != nil, torn && at == p.at, p.at != 0 && at != p.at && !b.mayLose(p, p.receipts[0]): // a deposed leader's tail may have an earlier attempt
 		b.fail("a repeat of %+v was answered at %d: %v", *p, at, err)
 		return "wrong"
 	case p.at == 0:
@@ -259,7 +261,7 @@ func (b *books) judge() error {
 	lost, outcomes := b.audit(values), map[string]int{}
 	inParallel(len(b.payments), payers, func(i int) error {
 		if p := b.payments[i]; p.kind != etcdPuts {
-			outcome := b.repeat(p, i)
+			outcome := b.repeat(p, i, values)
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			outcomes[outcome]++

@@ -157,6 +157,10 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 	if unmet != nil {
 		r.note("the script stops: %v", unmet)
 	}
+	if len(r.goClients) == 0 { // a successor could not be founded
+		finish()
+		return nil, unmet
+	}
 	if r.cluster != nil {
 		unmet = errors.Join(unmet, r.heal())
 	}

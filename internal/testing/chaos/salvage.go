@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -100,7 +101,7 @@ func (r *run) foundSuccessor(next Script) error {
 	r.cluster, r.goClients, r.etcd, r.meters, r.lost = nil, nil, nil, nil, nil
 	r.cfg.Dir = filepath.Join(r.cfg.Dir, "successor")
 	r.note("found a new cluster of %d nodes", next.nodes)
-	if err := r.connect(next); err != nil {
+	if err := errors.Join(os.MkdirAll(r.cfg.Dir, 0o755), r.connect(next)); err != nil {
 		return fmt.Errorf("the new cluster: %w", err)
 	}
 	return nil
