@@ -1275,5 +1275,5 @@ These await a second reader.
 
 | change | why |
 | --- | --- |
-| In the `salvage-*` scenarios, the repeat of an acknowledged transfer that lacks a receipt must get "outcome unknown". It used to have to get its first answer, unless the first receipt or an account was in doubt. | The guide now says that no repeat is told of a write that is missing. Seed 64559217 of `salvage-three-of-five` lost the span up to `k/31/1`, which had a third receipt and not its account. A transfer with all its receipts is judged as before. |
+| In the `salvage-*` scenarios, the repeat of a transfer that lacks a receipt must get "outcome unknown". It used to have to get its first answer, unless the first receipt or an account was in doubt. | The guide now says that no repeat is told of a write that is missing. Seed 64559217 of `salvage-three-of-five` lost the span up to `k/31/1`, which had a third receipt and not its account. A transfer with all its receipts is judged as before. One that applied and was never answered is judged by the timestamp of its first receipt, as if it had been. |
 | A power cut waits until the disk's loop device is free, before it mounts it again | The kernel's log of seed 677263670 shows no unmount, so the node was given the file system that had been shut down. |

@@ -237,12 +237,19 @@ func (b *books) repeat(p *payment, caller int, values map[string]int64) (outcome
 			}
 		}()
 	}
+	applied := *p
+	if p.at == 0 && p.kind < etcdPuts && values[p.receipts[0]] != 0 { // it was never answered, but its receipt says when
+		got, err := c.Get(ctx, key)
+		if applied.at = got.Modified; err != nil {
+			b.fail("reading the receipt of %+v: %v", *p, err)
+		}
+	}
 	// The audit has failed any such loss that no salvage has announced.
-	torn := p.kind < etcdPuts && p.at != 0 && slices.ContainsFunc(p.receipts, func(key string) bool { return values[key] == 0 })
+	torn := p.kind < etcdPuts && applied.at != 0 && slices.ContainsFunc(p.receipts, func(key string) bool { return values[key] == 0 })
 	switch at, err := b.send(ctx, p, caller); {
-	case errors.Is(err, client.ErrForgotten) && (torn || b.mayBeUnknown(p)):
+	case errors.Is(err, client.ErrForgotten) && (torn || b.mayBeUnknown(p) || b.mayBeUnknown(&applied)):
 		return "unknown"
-	case err != nil, torn && at == p.at, p.at != 0 && at != p.at && !b.mayLose(p, p.receipts[0]): // a deposed leader's tail may have an earlier attempt
+	case err != nil, torn && at == applied.at, p.at != 0 && at != p.at && !b.mayLose(p, p.receipts[0]): // a deposed leader's tail may have an earlier attempt
 		b.fail("a repeat of %+v was answered at %d: %v", *p, at, err)
 		return "wrong"
 	case p.at == 0:
