@@ -3,7 +3,7 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The lanes are storms, replays, disks, scenarios, salvages, callers, fives, backups and wide. They run side by side, and each takes
+# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups and wide. They run side by side, and each takes
 # up to twelve minutes on four cores, but for wide. That takes three, and its 27 nodes need many idle cores.
 # Run it from the project's root. The lanes disks and fives need root,
 # and disks needs strace. OUT gets each run's log, and the evidence of those that fail.
@@ -11,7 +11,7 @@ set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios salvages callers fives backups wide
+(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups wide
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -82,7 +82,11 @@ salvages() {
 
 callers() {
 	replay pins --nodes 4 --duration 2m --pins --faults hail,restore,wipe,reboot-all,replace,clock-one,long-pause,partition
-	for name in access intruder forger swamped spilled-ids held-scan bank-load; do play "$name" scenario "$name"; done
+	for name in access intruder forger; do play "$name" scenario "$name"; done
+}
+
+loads() {
+	for name in overload overload-etcd-crowd overload-large swamped spilled-ids held-scan bank-load; do play "$name" scenario "$name"; done
 }
 
 git rev-parse HEAD >"$out/verdicts.txt"
