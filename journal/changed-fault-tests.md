@@ -1207,7 +1207,7 @@ A second reader went through their diffs. No seed, count or limit was lowered, a
 
 ## Locks in the ranges
 
-These changed with [locks in the ranges](locks-in-the-ranges.md), and await a second reader.
+These changed with [locks in the ranges](locks-in-the-ranges.md). [A second reader](#a-second-reader-on-the-tests-of-batches) has read most of them.
 
 | change | why |
 | --- | --- |
@@ -1227,7 +1227,7 @@ These changed with [locks in the ranges](locks-in-the-ranges.md), and await a se
 
 ## The coordinator of batches
 
-These changed with [batched transactions](batched-transactions.md), and await a second reader.
+These changed with [batched transactions](batched-transactions.md). [A second reader](#a-second-reader-on-the-tests-of-batches) has read them.
 
 | change | why |
 | --- | --- |
@@ -1245,7 +1245,7 @@ These changed with [batched transactions](batched-transactions.md), and await a 
 
 ## The replay, for batches
 
-These await a second reader.
+[A second reader](#a-second-reader-on-the-tests-of-batches) has read the first of these.
 
 | change | why |
 | --- | --- |
@@ -1277,3 +1277,22 @@ These await a second reader.
 | --- | --- |
 | In the `salvage-*` scenarios, the repeat of a transfer that lacks a receipt must get "outcome unknown". It used to have to get its first answer, unless the first receipt or an account was in doubt. | The guide now says that no repeat is told of a write that is missing. Seed 64559217 of `salvage-three-of-five` lost the span up to `k/31/1`, which had a third receipt and not its account. A transfer with all its receipts is judged as before. One that applied and was never answered is judged by the timestamp of its first receipt, as if it had been. |
 | A power cut waits until the disk's loop device is free, before it mounts it again | The kernel's log of seed 677263670 shows no unmount, so the node was given the file system that had been shut down. |
+
+## A second reader on the tests of batches
+
+A second reader, who wrote neither the protocol nor its tests, compared them with `16a4e62d`.
+
+| test | verdict |
+| --- | --- |
+| The simulator's oracle | **Stricter.** A write may show only once its batch is seen to commit, a key's adds are in one order, and each floor is tried against the version just before. It allows for a shared version only among adds in doubt. The storms send no placeholder and no generated ID. |
+| The outside checker | It was unchanged, and so had become **weaker**, since a shared timestamp is now usual. Two debits of one timestamp could overdraw together, a key's adds could be against real time, and a decline was held only to the extremes of what overlapped it. All three now fail, as does a total at a shared timestamp. `TestOrderOfTransactions` has the four histories, which had passed. `bank` and `dead-coordinators` pass with it. |
+| The replay's search for an order | The old judge was wrong, and the new one is **stricter** about floors. A search that gives up fails. It still left a key's adds of different timestamps in no order, so a debit could spend a credit that was sent after its answer. `TestAddsOfOneKeyFollowRealTime` now holds that. |
+| The ledger's check | **As strict** for what it is told. It puts a timestamp's credits first, account by account, so it would not see two transfers that each need the other. The replay does. |
+| The `txn_*` scripts | Each block of the old ones has a counterpart or has lost its mechanism. Only their headings were compared. |
+| The tests of queues for two keys, and `TestTransactionGetsPastRivalSessions` | **Weaker** as tests of many sessions: the queues have three where they had ten or 300, and the repeats keep one session. Their limits are the same, and a cluster has no more sessions than nodes. Only the second still has forty. |
+| `TestRepeatsAfterASalvageAreAnsweredTruly`, and the payments of `chaos` | **Stricter** about a torn transfer, which may never get its first answer. **Looser** about "outcome unknown" in a doubtful span, which is what the system now says there. |
+| `checkLegs` in `cmd/seam` | **Weaker.** Nothing there holds a leg that the report calls dropped to being absent, since a record no longer names its attempt. The legs' values are still judged. |
+| `TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers` | It was removed with the client's coordinator, and is not listed above. Only the queue's own test holds the shares now. No test floods a coordinator under one certificate and times another. |
+| The tests of repeats' times and ages, of disputes and of slow disks | **As strict**, or stricter (read). |
+
+Not read: `eval/steps_test.go`, `store/locks_test.go`, `store/restore_test.go`, `salvage/settle_test.go` and the model.
