@@ -1259,7 +1259,11 @@ This awaits a second reader. `TestInterruptedRestoreKeepsItsTimeThoughTheBackupH
 ## A table that ends soon after the value
 
 `TestStaleSectorsGiveNoWrongAnswer` panicked in its set-up when the value's table ended less than 43 KiB after the value began, so that 64 KiB did not fit.
-The stale piece then ends with the value. It still covers all of it, and the judgement is unchanged.
+The stale piece was then made to end with the value.
+
+A second reader found that the test **proved nothing**, with or without that change: it passed with the pages' sums taken out. Since [straight-to-tables](straight-to-tables.md) a value is in a table of packs too, which
+nothing reads after the flush, and `tableWith` picked that one. It now passes over packs, for all the tests that use it. The piece is as it was at first, and must cover the value.
+Without the sums the test now fails with three wrong answers.
 ## Backups, gathered marks and the placement model
 
 A tester who wrote none of them read these diffs since 16a4e62d.

@@ -5,6 +5,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -37,12 +38,24 @@ func tableWith(t *testing.T, dir string, value []byte) (path string, content []b
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		must(t, err)
-		if offset := bytes.Index(content, value); offset >= 0 {
+		if offset := bytes.Index(content, value); offset >= 0 && !inPack(content[:offset], len(value)) {
 			return path, content, offset
 		}
 	}
 	t.Fatal("no table holds the value")
 	return "", nil, 0
+}
+
+// inPack reports whether a value that follows some bytes is in one of the engine's packs, which nothing
+// reads once their buffer is flushed. Only there does a version come straight after its length.
+func inPack(before []byte, size int) bool {
+	const longestHeader = 40
+	for header := range min(longestHeader, len(before)) {
+		if bytes.HasSuffix(before[:len(before)-header], binary.AppendUvarint(nil, uint64(header+size))) {
+			return true
+		}
+	}
+	return false
 }
 
 // stopFlushed leaves a node stopped, with all that it has applied in tables.
@@ -75,14 +88,14 @@ func TestStaleSectorsGiveNoWrongAnswer(t *testing.T) {
 	}
 	path, newer, middle := write(3)
 	from := (middle - piece/3) &^ 4095
-	if from+piece > len(newer)-size { // the table ends soon after the value, so the piece ends with the value
-		from = max(middle+size-piece+4095, 0) &^ 4095
-	}
 	stale := from
 	if stale >= len(older) { // only the newer has been compacted with the rounds before it
 		stale = len(older) / 2 &^ 4095
 	}
-	copy(newer[from:min(from+piece, len(newer))], older[stale:])
+	copy(newer[from:from+piece], older[stale:])
+	if bytes.Contains(newer, blobOf(keys/2, 3, size)) {
+		t.Fatalf("the piece from %d of %d bytes spared the value at %d of %d", stale, len(older), middle, len(newer))
+	}
 	must(t, os.WriteFile(path, newer, 0o600))
 	c.Restart(0)
 	c.WaitHealthy()
