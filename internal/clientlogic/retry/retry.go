@@ -77,6 +77,10 @@ func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
 	case seampb.Error_INVALID_ARGUMENT, seampb.Error_TOO_OLD, seampb.Error_FUTURE:
 		// An invalid write is final even after a doubtful attempt: a replay is
 		// evaluated only if no earlier attempt was applied, and then fences them.
+		// Nothing fences a transaction, and the values that make it too large now may shrink.
+		if s.doubt && request.Txn != nil && e.Code == seampb.Error_INVALID_ARGUMENT && !e.Reused {
+			return Unknown
+		}
 		return Refused
 	case seampb.Error_SPILL:
 		s.doubt = false // the key will send any copy away too
