@@ -289,3 +289,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [One small transaction could ask a node for an answer of a gigabyte](bugs/bug-one-value-read-many-times.md) | |
 | [A backup to a dead mount never ended](bugs/bug-backup-to-a-dead-mount.md) | |
 | [A transaction in doubt could be called invalid](bugs/bug-too-large-in-doubt.md) | |
+| [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | |

@@ -16,8 +16,8 @@ import (
 const (
 	// One that has been passed over by so many batches keeps its keys from younger transactions.
 	mostPasses = 3
-	// One that fences have kept out for insistAfter passes them.
-	insistAfter = 250 * time.Millisecond
+	// One that fences have kept out for insistAfter passes them, and spoils their scans. So that is as long as a fence may hold.
+	insistAfter = time.Second
 )
 
 // waiting is how far an active transaction has got.

@@ -81,6 +81,29 @@ func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
 	}
 }
 
+// A transaction that passed fences sooner than a write does would spoil every attempt.
+func TestSlowScanGetsThroughTransactions(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Unlimited = true
+	paid := keepTransacting(c.NewCoordinator("X"), "a", "m")
+	c.RunFor(100 * time.Millisecond)
+	done := false
+	c.runScanner(20*time.Second, func(via scan.Cluster) {
+		if _, err := scan.Fix(slowToSeal{via, 600 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
+			t.Error(err)
+		}
+		done = true
+	})
+	if !c.RunUntil(time.Minute, func() bool { return done }) {
+		t.Fatal("the scan did not end: ", c.Err())
+	}
+	if before := *paid; !c.RunUntil(time.Second, func() bool { return *paid > before }) {
+		t.Error("no transaction followed it: ", c.Err())
+	}
+}
+
 // Each fault stalls some narrow scan. Were those to make their ranges' fences brief, some range's always would be.
 func TestSlowWideScansGetThroughThoughNarrowOnesKeepStalling(t *testing.T) {
 	t.Parallel()

@@ -21,7 +21,7 @@ const (
 
 	// That rest is only asked for. Writers are owed as long as they waited, which is enforced once it comes to maxOwed.
 	maxOwed = maxHold / 2
-	// Beyond longWait, transactions insist on their locks. After such a wait there is no other for longFactor
+	// After a wait of over longWait there is no other for longFactor
 	// times the excess. Fences are still taken meanwhile, or one scan that a fault had stalled would stop all that
 	// follow; but the first to reach longWait bars them for the rest of that time.
 	longWait, longFactor = 250 * time.Millisecond, 4
