@@ -15,7 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
-// stepBytes is the size at which a step takes no more parts. Its range may have few of them.
+// stepBytes is the size at which a step takes no more of a batch's parts. Its range may have few of them.
 const stepBytes = 64 << 10
 
 // Cluster is a recoverer's world. Each method calls then once, from anywhere.
@@ -89,7 +89,8 @@ func (r *Recoverer) end(s *seampb.Session, bare []byte, done func()) {
 			done()
 			return
 		}
-		r.unlock(s, resp.Step.GetDecision(), pending(nil, resp.Step.GetParts()), func(bool) { done() })
+		parts := resp.Step.GetParts() // they are one record's, and go in one step
+		r.unlock(s, resp.Step.GetDecision(), pending(nil, parts), len(parts), func(bool) { done() })
 	})
 }
 
@@ -104,7 +105,7 @@ func (r *Recoverer) Finish(s *seampb.Session, batches []*seampb.SessionStep) {
 	for _, b := range batches {
 		parts, decision = pending(parts, b.Parts), b.Decision
 	}
-	r.unlock(s, decision, parts, func(ok bool) {
+	r.unlock(s, decision, parts, stepBytes, func(ok bool) {
 		if ok {
 			r.cluster.Send(atHome(seampb.SessionStep_FORGET, s, nil), func(*seampb.Response, error) { done() })
 		} else {
@@ -134,14 +135,14 @@ func pending(parts []owed, list []byte) []owed {
 	return parts
 }
 
-// unlock goes from range to range, and tells then whether every one has answered.
-func (r *Recoverer) unlock(s *seampb.Session, decision []byte, parts []owed, then func(ok bool)) {
+// unlock goes from range to range in steps of some size, and tells then whether every one has answered.
+func (r *Recoverer) unlock(s *seampb.Session, decision []byte, parts []owed, size int, then func(ok bool)) {
 	if len(parts) == 0 {
 		then(true)
 		return
 	}
 	step, sent := &seampb.SessionStep{Session: s, Decision: decision}, 0
-	for ; sent < len(parts) && len(step.Parts) < stepBytes; sent++ {
+	for ; sent < len(parts) && len(step.Parts) < size; sent++ {
 		step.Parts = steps.AppendPart(step.Parts, parts[sent].Part)
 	}
 	r.cluster.Send(&seampb.Write{Key: parts[0].from, Step: step}, func(resp *seampb.Response, err error) {
@@ -162,6 +163,6 @@ func (r *Recoverer) unlock(s *seampb.Session, decision []byte, parts []owed, the
 		if parts = parts[left:]; cut {
 			slices.SortFunc(parts, byFrom)
 		}
-		r.unlock(s, decision, parts, then)
+		r.unlock(s, decision, parts, size, then)
 	})
 }

@@ -83,6 +83,8 @@ func (a *attempt) applyChange(c *steps.Change) error {
 type locker struct {
 	*attempt
 	session locks.Session
+	// near has the range's locks that the step's may meet.
+	near *locks.Table
 	// grant is that of the locks in taken, which are new.
 	grant int64
 	taken []byte
@@ -91,7 +93,7 @@ type locker struct {
 // lock takes a step's locks. Only the leader reads for them, so what they find cannot count in State.Handled.
 func (a *attempt) lock(session locks.Session, reply *seampb.StepReply) error {
 	list := a.w.Step.Locks
-	k := locker{attempt: a, session: session, grant: seampb.CommitFrom(max(a.proposed.At, a.s.Closed+1))}
+	k := locker{attempt: a, session: session, near: a.s.Locks.Near(list), grant: seampb.CommitFrom(max(a.proposed.At, a.s.Closed+1))}
 	all := true // while every lock is new, and taken as it was asked for, taken is the step's own list
 	if reply != nil {
 		reply.Memory, reply.Grants = a.memory(new(seampb.RequestMemory)), make([]byte, 0, min(2*len(list)+16, maxGrantBytes))
@@ -149,7 +151,7 @@ func (k *locker) decide(l *steps.Lock) (_ steps.Grant, fresh bool) {
 // The order of the records decides only between refusals, which change nothing.
 func (k *locker) meet(l *steps.Lock) (g steps.Grant, met bool) {
 	asked := l.Extent
-	for r := range k.s.Locks.Each(locks.Held) {
+	for r := range k.near.Each(locks.Held) {
 		held, meets := r.First(asked)
 		switch {
 		case !meets:

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"sort"
 	"time"
 
@@ -168,6 +169,8 @@ func (r *Record) First(e steps.Extent) (l steps.Lock, ok bool) {
 
 // Bare returns a bare part for each of the record's locks.
 func (r *Record) Bare() (parts []byte) {
+	const added = 12 // the most by which a bare part is longer than its lock
+	parts = slices.Grow(parts, len(r.List)+added*r.Len())
 	for l := range steps.Locks(r.List) {
 		parts = steps.AppendPart(parts, steps.Part{Extent: l.Extent, Grant: r.Number})
 	}

@@ -1,7 +1,7 @@
 // Package locks is what one range remembers of the sessions that are under way: the locks on its
 // keys, and for those whose home it has, whether they are open and which batches they have committed.
 //
-// It is replicated state, kept in memory. A step costs one record, however many keys it locks. Package
+// It is replicated state, kept in memory. A coordinator's step costs one record, however many keys it locks. Package
 // eval says what each step does to it.
 package locks
 
@@ -72,13 +72,44 @@ func (t *Table) Without(match func(*Record) bool) *Table {
 	return NewTable(kept...)
 }
 
+// recordBytes is the size at which a record takes no more locks. It is saved whole
+// each time that it loses some, and is recovered in one piece.
+const recordBytes = 256 << 10
+
 // Grant returns the table with a list of locks, which must meet none that it has.
 func (t *Table) Grant(s Session, grant int64, list []byte, at time.Duration) *Table {
-	r := New(Held, s, grant, list, nil, at)
-	if r.since = grant; t.Locked() {
-		r.since = t.Since()
+	since := grant
+	if t.Locked() {
+		since = t.Since()
 	}
-	return t.With(r)
+	for len(list) > 0 {
+		var rest []byte
+		if len(list) > recordBytes {
+			for rest = list; len(list)-len(rest) < recordBytes; {
+				_, rest = steps.FirstLock(rest)
+			}
+		}
+		r := New(Held, s, grant, list[:len(list)-len(rest)], nil, at)
+		r.since = since
+		t, list = t.With(r), rest
+	}
+	return t
+}
+
+// Near returns a table that has all the locks which a list's may meet, and few others. The list must be in order.
+func (t *Table) Near(list []byte) *Table {
+	const worthSifting = 8
+	if len(t.Records()) < worthSifting {
+		return t
+	}
+	first, _ := steps.FirstLock(list)
+	last := first
+	for last = range steps.Locks(list) {
+	}
+	return t.Without(func(r *Record) bool {
+		i := r.from(first.Key)
+		return i == r.Len() || last.Before(r.lock(i).Key)
+	})
 }
 
 // Locked reports whether the table may have any lock.
@@ -129,7 +160,7 @@ func (t *Table) Release(s Session, parts []byte, apply func(steps.Part, steps.Ex
 			if words > len(room) {
 				room = make([]uint64, words)
 			}
-			own, room = append(own, release{Record: r, gone: room[:words]}), room[words:]
+			own, room = append(own, release{Record: r, gone: room[:words], first: r.lock(0).Key, last: r.lock(r.Len() - 1).Extent}), room[words:]
 		}
 	}
 	for p := range steps.Parts(parts) {
@@ -159,6 +190,9 @@ type release struct {
 	count int
 	// next is the lock after the last that was taken. Parts mostly come in order.
 	next int
+	// first and last spare most parts a search, if their grant has several records.
+	first []byte
+	last  steps.Extent
 }
 
 func (r *release) has(i int) bool { return r.gone[i/64]>>(i%64)&1 == 0 }
@@ -166,6 +200,9 @@ func (r *release) has(i int) bool { return r.gone[i/64]>>(i%64)&1 == 0 }
 func (r *release) take(p steps.Part, apply func(steps.Part, steps.Extent) error) error {
 	i := r.next
 	if i == r.Len() || string(r.lock(i).Key) != string(p.Key) {
+		if p.Before(r.first) || r.last.Before(p.Key) {
+			return nil
+		}
 		i = r.from(p.Key)
 	}
 	for ; i < r.Len(); i++ {

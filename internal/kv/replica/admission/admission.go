@@ -75,6 +75,8 @@ type Shared struct {
 	Recoverer Recoverer
 	// lockBytes is what the locks and batches of all the replicas take.
 	lockBytes atomic.Int64
+	// recovering is how much of recoveryWindow is taken.
+	recovering atomic.Int64
 }
 
 // Config is what a Queue works with.

@@ -55,6 +55,8 @@ type Queue struct {
 	shared *Shared
 	// countedLocks is its part of Shared.lockBytes.
 	countedLocks int64
+	// recovering is its part of Shared.recovering.
+	recovering int64
 }
 
 // Awaited reports whether any caller waits for entries to be applied.

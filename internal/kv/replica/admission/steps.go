@@ -25,7 +25,7 @@ func (q *Queue) handleStep(c Call) {
 		c.Respond(&seampb.Response{Step: &seampb.StepReply{Status: seampb.StepReply_REBOOTED}, Incarnation: q.env.Incarnation})
 	case len(q.writes) >= 2*maxWaiting, begins && (len(q.writes) >= maxWaiting || q.env.Engine.Overloaded()):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case begins && q.locksAreFull():
+	case begins && (q.locksAreFull() || q.leading.sweeper.behind): // locks are quicker to take than to recover
 		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
 	case step.Unlocks() && steps.Latest(step.Parts) > max(q.env.Peers.Limit(), q.machine.Data.Closed):
 		q.clock.WakeIn(followerTimeout)
@@ -130,6 +130,9 @@ func (q *Queue) CountLocks() {
 	var size int64
 	if q.gate.State() < lifecycle.Destroyed {
 		size = q.machine.Data.Locks.Bytes()
+	}
+	if size == 0 || q.leading == nil {
+		q.countRecovering(0)
 	}
 	if size != q.countedLocks {
 		q.shared.lockBytes.Add(size - q.countedLocks)

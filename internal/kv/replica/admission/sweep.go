@@ -20,6 +20,9 @@ const (
 	askAgain = 350 * time.Millisecond
 	// After maxReminders, a coordinator that still has the lock is no longer asked.
 	maxReminders = 12
+	// While a store's recoveries take recoveryWindow, a range that has one begins no other. All at once they could be more than
+	// a node admits, and would be refused and sent again. After windowAsks one no longer counts, since its home may be away.
+	recoveryWindow, windowAsks = 4 << 20, 6
 )
 
 // Recoverer finishes sessions in place of their coordinators, as a client of the cluster.
@@ -37,6 +40,8 @@ type sweeper struct {
 	asked map[*locks.Record]recovery
 	// late is set while some lock is still there though its recovery has had its time.
 	late bool
+	// behind is set while some recovery waits for room in the window.
+	behind bool
 	// entryTakes is how long the disks may take over an entry, as of the last sweep that met an old lock.
 	entryTakes time.Duration
 }
@@ -68,7 +73,9 @@ func (q *Queue) SweepLocks() {
 	q.settleFences()
 	s, table, now := &q.leading.sweeper, q.machine.Data.Locks, q.host.Now()
 	before := s.asked
-	if s.asked, s.late = nil, false; table == nil || q.doubted() {
+	var recovering int64
+	defer func() { q.countRecovering(recovering) }()
+	if s.asked, s.late, s.behind = nil, false, false; table == nil || q.doubted() {
 		return
 	}
 	if slices.ContainsFunc(table.Records(), func(r *locks.Record) bool { return now >= r.At+usualPatience }) {
@@ -93,8 +100,16 @@ func (q *Queue) SweepLocks() {
 		}
 		return ok, last.times
 	}
-	for r := range table.Each(locks.Held) {
+	room := recoveryWindow - q.shared.recovering.Load() + q.recovering
+	for r := range table.Each(locks.Held) { // the oldest come first
+		if recovering > 0 && recovering >= room && before[r].times == 0 {
+			s.behind = s.behind || q.clock.Due(r.At+q.patience())
+			continue
+		}
 		ok, times := due(r, q.patience(), q.patience()+askAgain)
+		if times > 0 && times <= windowAsks {
+			recovering += recoveryBytes(r)
+		}
 		if s.late = s.late || times > 1; !ok {
 			continue
 		}
@@ -105,6 +120,9 @@ func (q *Queue) SweepLocks() {
 		q.env.Counters.Recoveries.Add(1)
 		q.shared.Recoverer.End(r.Session.Message(), r.Bare(), patience)
 	}
+	if s.behind {
+		q.clock.WakeIn(grace)
+	}
 	for _, h := range homesIn(table) {
 		switch ok, _ := due(h.latest, idlePatience, idlePatience); {
 		case !ok:
@@ -114,6 +132,17 @@ func (q *Queue) SweepLocks() {
 			q.env.Counters.Recoveries.Add(1)
 			q.shared.Recoverer.Finish(h.latest.Session.Message(), h.unlocks())
 		}
+	}
+}
+
+// recoveryBytes is about the memory that the recovery of a record takes.
+func recoveryBytes(r *locks.Record) int64 { return int64(2<<10 + len(r.List) + 128*r.Len()) }
+
+// countRecovering sets the replica's part of the store's window.
+func (q *Queue) countRecovering(size int64) {
+	if size != q.recovering {
+		q.shared.recovering.Add(size - q.recovering)
+		q.recovering = size
 	}
 }
 
