@@ -856,3 +856,123 @@ The nodes' own files were not counted, so that is inferred. It resembles [what w
 
 The list of promises lacked five of the README's known issues, and P77's exception for clusters that were once recovered in place. It has them now.
 Not checked: the scenarios that the script leaves out, what the list marks "nothing yet", and what the twelfth check names as not checked under faults.
+
+## The fourteenth check
+
+This follows frames, the engine without a log for plain writes, batched transactions, five replicas and backups. Its reader wrote none of them.
+Two to four runs shared each four cores, and the machine's load average was 60 to 175. The lanes `scenarios` and `callers` took thirteen minutes so, and `callers` has since lost four runs to `loads`.
+
+The list had no check from outside for P120 and P121, and one scenario for backups. So every replay now posts statements, `--backup` carries a replay's record across a backup and a restore,
+and `--replicas 5` gives any script five replicas. The lanes `fives`, `backups` and `loads` are new.
+
+Of the 90 runs, 76 passed. None showed a wrong answer, or a lost write that no salvage had announced. The runs of N36 and N37 say nothing either way.
+A commit with * was played a few commits apart from it, with the same harness. "Interim" had only the first half of the change for N39.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 57ec2578 | `mixed` | 380553796 | 18,484 + 30,373 | **failed**: N35 |
+| 57ec2578 | `every-fault` | 124568068 | 173,176 | passed |
+| 57ec2578 | `limited` | 814472983 | 14,156 + 27,149 | **failed**: N35 |
+| 57ec2578 | `every-fault-tls` | 296969756 | 180,811 | passed |
+| 57ec2578 | `copies` | 795790020 | 68,489 | passed |
+| 57ec2578 | `tangle` | 752106131 | 30,380 | passed |
+| a450d2e8* | `five-mixed` | 945037354 | 13,828 + 13,909 | passed |
+| a450d2e8* | `restored` | 124061651 | 7,113 + 17,477 | passed |
+| a450d2e8* | `five` | 174499351 | 44,940 | passed |
+| a450d2e8* | `five-ledger` | 273259344 | 55 | passed |
+| a450d2e8* | `backup` | 246608377 | 37 | passed |
+| a450d2e8* | `policies` | 980224971 | 30,543 | passed |
+| a450d2e8* | `restored-odd` | 678002257 | 7,618 + 16,966 | passed |
+| a450d2e8* | `restored-five` | 200693504 |  | **failed**: N36 |
+| a450d2e8* | `five-power` | 677263670 | 16,098 + 6,787 | **failed**: N37 |
+| 4d4009e8 | `salvage` | 300366660 | 6,888 + 21,574 | passed |
+| 4d4009e8 | `power` | 398628586 | 16,805 + 24,175 | passed |
+| 4d4009e8 | `mixed` | 374978107 | 17,085 + 27,233 | passed |
+| 4d4009e8 | `stranded-1` | 977286175 | 11,902 + 18,907 | **failed**: N38 |
+| 4d4009e8 | `slow-syncs` | 355162850 | 9,974 + 10,188 | passed |
+| 4d4009e8 | `fsync` | 30870209 | 440 | passed |
+| 4d4009e8 | `limited` | 725680132 | 13,640 + 20,137 | passed |
+| 4d4009e8 | `stranded-2` | 578462184 | 5,648 + 20,319 | passed |
+| 4d4009e8 | `salvage-reboot` | 407689042 | 28 | passed |
+| 4d4009e8 | `corrupt` | 998325652 | 4,038 | passed |
+| 4d4009e8 | `disk-needed` | 886785835 | 278 | passed |
+| 4d4009e8 | `salvage-two-of-five` | 729755966 | 28 | passed |
+| 4d4009e8 | `salvage-two-of-three` | 672797643 | 28 | passed |
+| 4d4009e8 | `disk-all-full` | 202358208 | 780 | passed |
+| 4d4009e8 | `salvage-three-of-five` | 64559217 | 28 | **failed**: N39 |
+| 4d4009e8 | `salvage-old-disk` | 326460444 | 28 | passed |
+| 4d4009e8 | `clocks` | 350264615 | 12,398 + 17,243 | passed |
+| 4d4009e8 | `salvage-old-disks` | 698742824 | 28 | passed |
+| 4d4009e8 | `space` | 308219141 | 69,425 | passed |
+| 4d4009e8 | `salvage-clock` | 416818202 | 28 | passed |
+| 4d4009e8 | `salvage-twice` | 223323307 | 46 | **failed**: N39 |
+| 4d4009e8 | `kept` | 699762542 | 25,948 | passed |
+| 4d4009e8 | `large-values` | 886577864 | 14,585 + 21,547 | passed |
+| 4d4009e8 | `unmended` | 863658371 | 101,980 | passed |
+| 4d4009e8 | `disputed` | 360420016 | 128 | passed |
+| 2a64656e | `alone` | 159281291 | 10,386 | passed |
+| 2a64656e | `bank` | 90226024 | 19,206 | passed |
+| 2a64656e | `dated-ids` | 194131975 | 6,110 | passed |
+| 2a64656e | `dead-coordinators` | 423298957 | 2,181 | passed |
+| 2a64656e | `deposed` | 185660014 | 17,379 | passed |
+| 2a64656e | `elastic` | 246221519 | 222,235 | passed |
+| 2a64656e | `fold-one-down` | 447609136 | 33,613 | passed |
+| 2a64656e | `forgetful-reboot` | 174025772 | 18,851 | passed |
+| 2a64656e | `reboot-in-turn` | 598608626 | 41,840 | passed |
+| 2a64656e | `undecided` | 206925444 | 832 | passed |
+| 2a64656e | `upgrade` | 570221111 | 79,234 | passed |
+| 2a64656e | `pins` | 617225794 | 21,004 + 42,199 | passed |
+| 2a64656e | `access` | 977794606 | 25,539 | passed |
+| 2a64656e | `intruder` | 945612525 | 169,356 | **failed**: N41 |
+| 2a64656e | `forger` | 876549278 | 59,271 | passed |
+| 2a64656e | `swamped` | 942925478 | 228 | passed |
+| 2a64656e | `spilled-ids` | 121869528 | 24,091 | passed |
+| 2a64656e | `held-scan` | 683463505 | 101 | passed |
+| 2a64656e | `bank-load` | 650125524 | 37 | passed |
+| interim | `salvage-three-of-five` | 64559217 | 28 | **failed**: N39 |
+| interim | `salvage-twice` | 364151652 | 28 | passed |
+| interim | `five-power` | 677263670 | 10,113 + 12,822 | passed |
+| interim | `salvage-two-of-five` | 373692539 | 28 | passed |
+| interim | `restored-five` | 200693504 | 5,582 + 17,620 | passed |
+| interim | `salvage-two-of-three` | 963680569 | 28 | passed |
+| interim | `salvage-old-disk` | 626447653 | 28 | **failed**: N39 |
+| interim | `salvage-old-disks` | 417397039 | 28 | passed |
+| interim | `salvage-reboot` | 828608817 | 28 | passed |
+| interim | `salvage-clock` | 163894854 | 28 | passed |
+| 27deaac6* | `salvage-three-of-five` | 64559217 | 28 | passed |
+| 27deaac6* | `salvage-twice` | 223323307 | 28 | **failed**: N40 |
+| 27deaac6* | `salvage-two-of-five` | 738569329 | 28 | passed |
+| 27deaac6* | `salvage-two-of-three` | 219323271 | 28 | passed |
+| 27deaac6* | `salvage-old-disk` | 550196804 | 28 | passed |
+| 27deaac6* | `salvage-old-disks` | 359034132 | 28 | passed |
+| 27deaac6* | `salvage-reboot` | 393149023 | 28 | passed |
+| 27deaac6* | `salvage-clock` | 987199288 | 28 | passed |
+| 27deaac6* | `backup` | 983675805 | 37 | passed |
+| 27deaac6* | `wide` | 878089635 | 40,165 | **failed**: N42 |
+| 27deaac6* | `mixed` | 380553796 | 17,230 + 29,651 | passed |
+| 27deaac6 | `overload` | 116437335 | 28 | **failed**: N43 |
+| 27deaac6 | `overload-etcd-crowd` | 462056641 | 28 | passed |
+| 27deaac6 | `overload-large` | 446171135 | 28 | passed |
+| 27deaac6 | `swamped` | 763735476 | 228 | passed |
+| 27deaac6 | `spilled-ids` | 10034003 | 27,327 | passed |
+| 27deaac6 | `held-scan` | 488170259 | 97 | passed |
+| 27deaac6 | `bank-load` | 157908226 | 37 | passed |
+| e6d79a5e* | `limited` | 814472983 | 13,627 + 20,624 | passed |
+| e6d79a5e* | `every-fault` | 415451578 | 161,470 | passed |
+| e6d79a5e* | `wide` | 878089635 | 67,783 | **failed**: N42 |
+
+A third replay on the first commit was stopped once N35 was understood.
+
+| | failure | cause |
+| --- | --- | --- |
+| N35 | Two replays failed `replay-write`, `replay-read` and `replay-timestamps`. | The judge was wrong. A batch lets a debit spend a credit of its own timestamp. It [now seeks an order](changed-fault-tests.md#the-replay-for-batches), and both seeds then passed. |
+| N36 | The driver panicked. | The new replay built a skewed program into a folder that it had not made. With that fixed, the seed passed. |
+| N37 | A node could not open its folder after a power cut, so nothing was read back, and most checks failed. | The kernel's log shows no unmount, so the file system that had been shut down was mounted again. What held it is not known. The driver now waits for that, and the seed passed. The failures of other checks were not traced. |
+| N38 | One named span delete got "outcome unknown" for 70 s after the doubt was cleared. | Its ID is in both survivors' logs, and it was sent after the third had died. A salvage [masks such a record on purpose](salvage.md), which the guide did not say, and now does. The test is unchanged, so it can fail so again. |
+| N39 | Repeats of transfers got "outcome unknown" after a salvage. | That is right, as each had a later receipt in a doubtful span. The test looked only at the first, and at accounts. [It was replaced](changed-fault-tests.md#repeats-after-a-salvage-and-power-cuts). |
+| N40 | So did 42 repeats after the second salvage of `salvage-twice`. | Two doubtful spans had merged, and taken the earlier `until`. The 13 that were read all fit that. It errs on the safe side, and the guide now says it. **Open:** the test is unchanged. Refusing such merges would satisfy it. |
+| N41 | In `intruder`, four transactions waited over 20 s during "slow scans among large writes". | It matches the known issue `flood-of-large-writes`, as N26 and N33 did. |
+| N42 | `wide` had 6 current counts, and then 13, of the 100 that it demands. Every other check held. | Starved cores, and **a regression**. [One cause is fixed](bugs/bug-transactions-spoiled-wide-scans.md), and the rest is **open**. |
+| N43 | In `overload` the driver could not offer 308,000 operations a second. | Its three cores were shared with other runs. The nodes served 100% of their peak, and nothing was wrong. It was not repeated. |
+
+Not checked: `costly`, the other `overload` and `threads` scenarios, `wide` on idle cores, pruning, S3, and import and export under faults. No run can say whether a read met a late follower or a gathered mark.

@@ -19,3 +19,6 @@ All four failed `sufficient`, which asks for 50 of each in two minutes.
 **The cost.** Behind a scan that has stalled, a transaction waits for a second, as a write does.
 
 **The test** is `TestSlowScanGetsThroughTransactions`, whose scan failed all 16 attempts without the fix. The mutant is `insists-early`.
+
+**What is left.** Wide current scans still do worse than before batches. Side by side on eight shared cores, that shorter `wide` had 22 counts of 59 with this fix, and 62 of 80 at 16a4e62d.
+The full one had 13 of 127. The cause was not found. Two guesses are that a transaction's second is not counted afresh for each fence, and that a fence no longer has a dead coordinator's locks recovered at once.
