@@ -1038,7 +1038,7 @@ A tester who did not write [these changes](upgrades.md#changed-fault-tests) comp
 
 ## Request IDs, etcd's responses, and nodes that coordinate
 
-A tester who wrote none of them compared with 9dd52c34 the changes for [redated IDs](bugs/bug-redated-id.md#changed-fault-tests), [drained values](bugs/bug-drain.md#changed-fault-tests),
+A second reader who wrote none of them compared with 9dd52c34 the changes for [redated IDs](bugs/bug-redated-id.md#changed-fault-tests), [drained values](bugs/bug-drain.md#changed-fault-tests),
 [etcd3](bugs/bug-etcd3-paid-twice.md#changed-fault-tests) and [coordination](a-node-coordinates.md#changed-fault-tests).
 
 | change | verdict |
@@ -1056,7 +1056,7 @@ The deleted tests of gaps and traces are [below](#what-the-others-left-unread).
 
 ## Recovery in place, and salvage
 
-A tester who wrote none of it compared [the deleted tests](lost-majority.md#deleted-with-what-they-tested) at 9dd52c34 with their successors in [salvage.md](salvage.md) and [restore.md](restore.md).
+A second reader who wrote none of it compared [the deleted tests](lost-majority.md#deleted-with-what-they-tested) at 9dd52c34 with their successors in [salvage.md](salvage.md) and [restore.md](restore.md).
 It did not read those of span deletes, the replay, or the table "Changed".
 
 | fault | verdict |
@@ -1097,7 +1097,7 @@ That tester changed one: the scenario `disputed` declares the wiped store gone b
 
 ## What the others left unread
 
-A tester who wrote none of these compared them with 9dd52c34. The verdicts come from reading, but where a run is named.
+A second reader who wrote none of these compared them with 9dd52c34. The verdicts come from reading, but where a run is named.
 
 ### Gaps, traces and the judges
 
@@ -1164,7 +1164,7 @@ These changed with [frames](frames.md). A second reader's verdict follows the ta
 | `txn_one_decision` asks the leader once for the reads that a dead caller holds up | The limit of 300 ms is the same. The store answered after 155 ms, but the simulated client had by chance given up on that attempt, and was pausing before the next. |
 | `five_replicas` asks the leader once for the merge that a policy forbids | It requires the same refusal. It used to retry, and show whichever answer its last attempt happened to get. With fewer attempts the merged range ends with another leader. |
 
-A tester who wrote none of them compared them with 16a4e62d, and `five_replicas` with its first version.
+A second reader who wrote none of them compared them with 16a4e62d, and `five_replicas` with its first version.
 
 | change | verdict |
 | --- | --- |
@@ -1207,7 +1207,7 @@ A second reader went through their diffs. No seed, count or limit was lowered, a
 
 ## Locks in the ranges
 
-These changed with [locks in the ranges](locks-in-the-ranges.md). [A second reader](#a-second-reader-on-the-tests-of-batches) has read most of them.
+These changed with [locks in the ranges](locks-in-the-ranges.md). Second readers have read them, [here](#a-second-reader-on-the-tests-of-batches) and [here](#what-was-left-of-the-tests-of-locks).
 
 | change | why |
 | --- | --- |
@@ -1251,10 +1251,13 @@ These changed with [batched transactions](batched-transactions.md). [A second re
 | --- | --- |
 | The judge tried every floor against the balance before its timestamp. It now seeks one order of that timestamp's writes, within real time, and tries each floor against the balance that the others have left. | A batch lets a debit spend a credit of its own timestamp (R29, P33), so seed 380553796 failed for right answers. That case alone is looser. It is stricter for two debits that each fit and together overdraw. `TestAddsOfOneTimestampTakeTurns` has both. |
 | Every replay has two more callers, who post statements | P120 and P121 had no check from outside. The other callers and their limits are the same. |
+
 ## An interrupted restore
 
-This awaits a second reader. `TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn` is `TestInterruptedRestoreGoesOnOnlyAtItsOwnTime`. It required that a run without `--at` finish the earlier time,
+`TestInterruptedRestoreKeepsItsTimeThoughTheBackupHasGoneOn` is `TestInterruptedRestoreGoesOnOnlyAtItsOwnTime`. It required that a run without `--at` finish the earlier time,
 [which was the bug](bugs/bug-restore-of-another-time.md). It now requires that three other times are refused with the right `--at`, and then the same contents as before.
+
+A second reader found it **stricter**: three refusals in place of one, each of which must name the time, and the same value at the end.
 
 ## A table that ends soon after the value
 
@@ -1264,18 +1267,20 @@ The stale piece was then made to end with the value.
 A second reader found that the test **proved nothing**, with or without that change: it passed with the pages' sums taken out. Since [straight-to-tables](straight-to-tables.md) a value is in a table of packs too, which
 nothing reads after the flush, and `tableWith` picked that one. It now passes over packs, for all the tests that use it. The piece is as it was at first, and must cover the value.
 Without the sums the test now fails with three wrong answers.
+
 ## Backups, gathered marks and the placement model
 
-A tester who wrote none of them read these diffs since 16a4e62d.
+A second reader who wrote none of them read these diffs since 16a4e62d.
 
 | test | verdict |
 | --- | --- |
 | `cmd/seam/restore_test.go` | As strict. It loads through an image, with the same demands. |
 | `client/highwater_test.go` | As strict. A helper takes its client as an argument. |
 | `placement/{model,next,resize}_test.go` | As strict. The model counts more facts, and no bound has changed. |
+
 ## Repeats after a salvage, and power cuts
 
-These await a second reader.
+[A second reader](#what-was-left-of-the-tests-of-locks) has read these.
 
 | change | why |
 | --- | --- |
@@ -1299,4 +1304,41 @@ A second reader, who wrote neither the protocol nor its tests, compared them wit
 | `TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers` | It was removed with the client's coordinator, and is not listed above. Only the queue's own test holds the shares now. No test floods a coordinator under one certificate and times another. |
 | The tests of repeats' times and ages, of disputes and of slow disks | **As strict**, or stricter (read). |
 
-Not read: `eval/steps_test.go`, `store/locks_test.go`, `store/restore_test.go`, `salvage/settle_test.go` and the model.
+The next section has the rest, but for the model.
+
+## What was left of the tests of locks
+
+Another reader, who wrote none of them, compared these with `16a4e62d`. It was by reading, unless a run is named. No mutant was run.
+
+| test | verdict |
+| --- | --- |
+| Repeats in the `salvage-*` scenarios | **Stricter:** a torn transfer may not get its first timestamp. **Looser**, rightly, in that it may get "outcome unknown", since the audit has already failed any loss that no salvage announced. A repeat that applies afresh also passes here, and the second audit then fails any receipt that was paid twice. |
+| A power cut waits for its loop device | **As strict.** The disk is shut down at the same moment, and a wait that runs out fails the run. |
+| The mutants `raft replaced`, `fsync leader`, `fsync follower` and both `gc-threshold` | **As strict.** Each takes out the same guard and names the same test. `fsync follower-by-message` is one more. |
+| The mutant `R17 durable` | **As strict.** It takes out two lines, since the guard now has two. |
+| The mutant `R19 queued` | **Weaker** in reach: one store's test holds the guard, where a whole cluster's script did. |
+| `eval/steps_test.go` | **As strict** for what a range still does: a step that is repeated, late or malformed, and splits and merges. The test of late span deletes is kept. |
+| `store/locks_test.go` | **As strict** about answers, and it adds recovery across splits. **Weaker** about callers: the rations, and the allowance for lost homes, are gone with their tests. Only the store's total is bounded. |
+| `store/restore_test.go` | **Stricter** about restores, with 15 pairs of steps, each with and without a request ID, and exact balances. **Weaker** about power cuts: the transfer now has an ID, and one without is only tried across a restore. The Go client always gives one. The Commit that outlives a restore has one case where the Close had four. |
+| `salvage/settle_test.go` | **Stricter** in its judge: nothing excuses paying twice. **Weaker** in its cases. A deposed leader's Commit was always tried beside a lost request ID, which was [a bug](bugs/bug-salvage-of-two-attempts.md), and now only `-lossy-ranges 2` does that. That run passed, in 110 s on one core. An ID in a third range with both homes in the first is no longer tried, and homes in a range with no leg are new. |
+| `txn_answer_awaits_unlock`, `txn_request_ids`, `txn_reshaping`, `txn_batch_outlasts_history` | **Stricter**, or the same. Every old block keeps its answers and times, and there are new ones. |
+| `txn_one_decision`, `txn_repeated_steps`, `txn_locks_keep_order` | **As strict.** A coordinator that is ended needs a request ID to run again, and the case without one is new. The blocks that are gone had a Commit that wrote keys, or two readers of one key. |
+| `txn_waiting` | **Weaker** in two times: crossed transactions have 100 ms where one had 60, though both are now bound, and a span delete waits 20 ms for its claim, not 5. Waiting writes must go before the next Commit, in place of within 8 ms. |
+| `txn_reads` | **Weaker** in one promise. A current scan had to be answered in 60 ms beside a slow coordinator, and now waits for one that answers its reminders. The rest is as strict. |
+| `txn_batches` | **As strict** as `txn_reserved_adds` about floors and overflow. No add can now count on one that aborts alone. |
+| The scenario `costly` | Its limits and callers are the same. **Harder** in its locks, which are 60,000 keys where a hold had one. **Weaker** in its listings: a lock with no coordinator is ended after 150 ms, where a hold asked to stay, so fewer pile up. Its Commits name no open session, so they test only decoding, as the closes did. |
+
+These were not listed above.
+
+| test | verdict |
+| --- | --- |
+| `TestCoordinatorCannotFillMemoryWithLocks` | **Weaker** for the same reason as `costly`. `TestLocksAreBoundedInAllRangesTogether` stops recovery, and so holds the bound itself. |
+| `FuzzSteps` is gone | **Weaker.** Nothing fuzzes steps in `eval` alone. `FuzzRequests`, `FuzzSubmit` and the two tests of arbitrary steps remain. |
+| `holds_test.go` in `kv/holds` is gone, and `kv/locks` has no test | **Weaker.** No test compares the saved records with the table. `TestArbitraryStepsLeaveUnlikeReplicasAlike` now restarts by a snapshot's encoding, so only whole stores load the records. |
+| `TestWhateverIsDecidedFitsInAResolve` is gone | **Weaker.** A batch must still fit in a request (`mostBatchBytes`), and no test was found that goes to that edge. |
+| `TestRestartAfterAMergeLeavesHoldsInTheSameOrder`, `TestSplitSearchSharesNoHoldsWithItsWorker`, `vote_spans_test.go`, and four tests of `store/hostile_test.go` | Gone with their mechanisms. Locks never overlap, a table never changes, and a range reads no span for a step. |
+| `TestNoWriteCommitsAtOrNextToAProvisionalTimestamp` | **As strict.** Its half for transactions is now a step that must be refused. |
+| `TestScansOfOneCallerDoNotKeepAnotherWaiting` | It bounds views, not bytes, since a view no longer copies. The number of views was bounded before too. |
+| `TestGatheredBatchesStayCharged` | Gone with gathering. Its mutant names `TestReaderWaitsWithNothingDecodedInHand`. |
+| `TestOnlyANodeMaySendSteps`, `TestStepNamesTheIncarnationThatWasHeardBeforeItsSession`, `FuzzLink`, the staging tests, the simulator's audit of answers and its test of a whole cluster | **As strict**, or stricter. The audit now covers every step. |
+| The mutant `R26 in-order` | It now takes out a step's check. `Batch.Put` keeps its own guard and test, with no mutant. |

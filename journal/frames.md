@@ -3,7 +3,7 @@
 A worker sends each peer one frame of numbered appends. The answer and the notice of the commit are runs of those numbers (R40).
 A write sets no timer and makes no new view, and a worker is woken only when somebody waits for it.
 
-With 8,000 ranges an op costs about a tenth less for it. **That is far from the probe**, whose Raft and sockets took 3 µs an op.
+With 8,000 ranges an op costs about a tenth less for it. **That is far from a throwaway prototype**, whose Raft and sockets took 3 µs an op.
 
 ## The problem
 
@@ -13,7 +13,7 @@ In a profile of 4,000 ranges at saturation, the workers and the peers' sockets t
 
 ## The protocol
 
-1. **One cumulative number each way**, as in the probe. It is safe only over a connection that loses nothing, and needs lists of exceptions for refusals
+1. **One cumulative number each way**, as in the prototype. It is safe only over a connection that loses nothing, and needs lists of exceptions for refusals
    and for ranges that commit late. In the model it counts an entry that the follower never had. Not built.
 2. **Packed messages with no numbers.** They need no state, but each still costs a lookup, and each range keeps its timers. Not built.
 3. **Numbered appends, and runs of numbers.** A run is as short as a cumulative number while all is well, and an exception is only a gap.
@@ -55,7 +55,7 @@ The parts were told apart only on a shared machine, whose speed drifted by a thi
 
 At a light load three fifths of the time is the kernel's, and most of the rest follows a wake-up.
 
-1. **Workers that poll their own sockets**, as in the probe. Go's poller wakes a thread for every socket that it knows, and TLS and relays need it. A worker that is
+1. **Workers that poll their own sockets**, as in the prototype. Go's poller wakes a thread for every socket that it knows, and TLS and relays need it. A worker that is
    stuck would also stop reading heartbeats. Not built.
 2. **The reader runs the round** of a worker that is idle and whose rounds are short. It is the same hand-off saved, with no polling. A round can hang, so only one
    reader does it at a time, and the session's timer gives the socket a new one. Seam does this for peers.

@@ -1,6 +1,6 @@
 # A backup claimed success after its files were removed
 
-**How it showed.** A tester removed files from a place, as a clean-up script or a bucket's lifecycle rule would.
+**How it showed.** Files were removed from a place, as a clean-up script or a bucket's lifecycle rule would.
 
 - With one data file removed during a full backup, `seam backup` succeeded. Its manifest named the missing file.
 - With the full backup's manifest removed, a following backup went on adding changes, though nothing could be restored. It would have until its next full backup, hours later.

@@ -1,6 +1,6 @@
 # A backup to a dead mount never ended
 
-**How it showed.** A tester made a folder hang, by a named pipe in the place of its file `cluster`. `seam backup` said nothing for 75 s, until it was stopped, though its wait for the place is bounded at a minute. The nodes served, and stopped when told to.
+**How it showed.** A folder was made to hang, by a named pipe in the place of its file `cluster`. `seam backup` said nothing for 75 s, until it was stopped, though its wait for the place is bounded at a minute. The nodes served, and stopped when told to.
 
 **The cause.** The bound was a context, which ends no call to a file system. Reading found more of the kind. An owner gives way when its round stalls, and leaves the round's calls hanging. The next one makes new calls.
 So a mount that stayed dead would hold ever more threads and buffers on every node. That was not played with a real mount.
