@@ -4,7 +4,7 @@ TOOLS := bin/tools
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
 .PHONY: build release demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate
-.PHONY: test-simulated test-rest test-race-simulated test-race-store test-race-rest
+.PHONY: test-simulated test-salvages test-rest test-race-simulated test-race-store test-race-rest
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -36,6 +36,9 @@ RACE := -race -short
 SIMULATED := $(addprefix ./internal/,testing/sim/... testing/model/... kv/placement kv/eval kv/peers kv/raftgroup)
 test-simulated:
 	nice -n 19 $(GOTEST) $(SIMULATED)
+# The search of a payment's salvages in which two ranges lose entries. It is too long for "make test".
+test-salvages:
+	nice -n 19 $(GOTEST) -run '^TestEveryStateOfAPaymentIsSettledSafely$$' ./internal/kv/salvage -lossy-ranges 2
 test-race-simulated:
 	nice -n 19 $(GOTEST) $(RACE) $(SIMULATED)
 

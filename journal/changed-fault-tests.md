@@ -1342,3 +1342,5 @@ These were not listed above.
 | `TestGatheredBatchesStayCharged` | Gone with gathering. Its mutant names `TestReaderWaitsWithNothingDecodedInHand`. |
 | `TestOnlyANodeMaySendSteps`, `TestStepNamesTheIncarnationThatWasHeardBeforeItsSession`, `FuzzLink`, the staging tests, the simulator's audit of answers and its test of a whole cluster | **As strict**, or stricter. The audit now covers every step. |
 | The mutant `R26 in-order` | It now takes out a step's check. `Batch.Put` keeps its own guard and test, with no mutant. |
+
+CI now runs the search of `settle_test.go` with `-lossy-ranges 2` too (`make test-salvages`), which has the deposed leader's Commit beside a lost request ID.
