@@ -20,5 +20,27 @@ All four failed `sufficient`, which asks for 50 of each in two minutes.
 
 **The test** is `TestSlowScanGetsThroughTransactions`, whose scan failed all 16 attempts without the fix. The mutant is `insists-early`.
 
-**What is left.** Wide current scans still do worse than before batches. Side by side on eight shared cores, that shorter `wide` had 22 counts of 59 with this fix, and 62 of 80 at 16a4e62d.
-The full one had 13 of 127. The cause was not found. Two guesses are that a transaction's second is not counted afresh for each fence, and that a fence no longer has a dead coordinator's locks recovered at once.
+## Two more causes
+
+Wide current scans still did worse than before batches. Side by side on eight shared cores, that shorter `wide` had 22 counts of 59 with this fix, and 62 of 80 at 16a4e62d. The full one had 13 of 127.
+Two more causes were found by reading, and then shown in the simulator.
+
+| cause | fix | test, and how it failed without the fix | mutant |
+| --- | --- | --- | --- |
+| A session's Open passes every fence and raises its home's closed timestamp, which a seal took for a write. A node opens one after two idle seconds, and after losing one. | A range remembers its last writes across an Open, as it does across an empty entry. | `TestScanIsNotSpoiledBySessionsThatOpen`: all 16 attempts failed, on keys that nobody wrote | `open-spoils-seals` |
+| A transaction's second ran from the first fence that it met. After waiting for a fault it passed all others at once. | Only the time for which fences keep it out counts. | `TestTransactionThatWaitedForAFaultStillWaitsForAFence`: it passed a new fence | `insists-after-a-fault` |
+
+The first fix is within the seal's proof (R23). An Open touches no key, and any write before or after it still raises the closed timestamp, which empties that memory.
+The second is not counted afresh for each fence, or fences on two ranges in turn could keep a transaction out for ever.
+
+This is one pair of runs of `wide`, with 9 nodes for 45 s and the same seed, at the same time on the same four cores. The two fixes were not measured apart.
+
+| | counts that succeeded | Go transfers |
+| --- | --- | --- |
+| before | 19 of 59 | 257 |
+| after | 45 of 71 | 271 |
+
+Both failed only `sufficient`, whose demand was left as it is for two minutes.
+
+**What is left.** The full `wide` was not played with these fixes, nor was 16a4e62d beside them, so some of the gap may remain.
+A fence still does not have a dead coordinator's locks recovered at once. They go after about 300 ms, and spoil the attempts before that. What that costs was not measured.

@@ -35,9 +35,10 @@ type waiting struct {
 
 	// timeouts counts the times that it has run out of patience.
 	timeouts int
-	// refusal is the last that it met, and fencedAt when a fence first refused it.
-	refusal  steps.Status
-	fencedAt time.Duration
+	// refusal is the last that it met.
+	refusal steps.Status
+	// fencedFor is how long fences have kept it out, until they were last seen to at fencedAt.
+	fencedFor, fencedAt time.Duration
 }
 
 // countActive finds what room the active transactions take. Those that have lingered take little, and those that wait
@@ -98,7 +99,7 @@ func (s *session) markWanted() {
 			claims = append(claims, t)
 		}
 		var insists steps.Flags
-		if t.fencedAt != 0 && s.now-t.fencedAt > s.stretch(insistAfter) {
+		if t.fencedFor > s.stretch(insistAfter) {
 			insists = steps.Insists
 		}
 		for l, wants := range t.slots {
@@ -224,7 +225,10 @@ func (s *session) noteRefusal(t *Transaction, l *slot, wants steps.Flags) bool {
 		for i := range t.uses {
 			t.uses[i].wants &^= needsRoom
 		}
-	case l.refusal == steps.Fenced && t.fencedAt == 0:
+	case l.refusal == steps.Fenced && l.flight == nil:
+		if t.fencedAt != 0 { // it asks again within its patience, so a longer gap was a wait for something else
+			t.fencedFor += min(s.now-t.fencedAt, s.patience())
+		}
 		t.fencedAt = max(s.now, 1)
 	}
 	if l.refusal != steps.Busy && l.refusal != steps.Fenced || l.flight != nil && l.flight.sent >= t.since {

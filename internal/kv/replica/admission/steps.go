@@ -108,7 +108,7 @@ func (q *Queue) proposeSteps() {
 // disturbs reports whether a write in the log is likely to spoil a scan's seal.
 func disturbs(w *seampb.Write) bool {
 	s := w.Step
-	return s == nil || s.Unlocks() || s.Kind == seampb.SessionStep_OPEN || len(s.Locks) > 0 && !bytes.Equal(s.Fenced, fenceAll)
+	return s == nil || s.Unlocks() || len(s.Locks) > 0 && !bytes.Equal(s.Fenced, fenceAll)
 }
 
 // stepApplied completes the response to a step.

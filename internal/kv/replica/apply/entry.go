@@ -115,7 +115,7 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 			if e.Responses != nil {
 				response, proposed.Item = &e.Responses[done], &e.Items[done]
 			}
-			switch blocked, err := eval.Write(b, &m.Data, m.span, proposed, w, response); {
+			switch blocked, err := m.write(b, proposed, w, response); {
 			case err != nil:
 				return Result{}, err
 			case !blocked:
@@ -128,6 +128,15 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 	}
 	s.fates = result.Fates
 	return result, nil
+}
+
+// write evaluates one write. An Open raises the closed timestamp and touches no key. No fence keeps it out, so it must not spoil a seal.
+func (m *Machine) write(b *mvcc.Batch, proposed eval.Proposal, w *seampb.Write, out *seampb.Response) (blocked bool, err error) {
+	if w.Step != nil && w.Step.Kind == seampb.SessionStep_OPEN {
+		parts := m.lastWrites()
+		defer m.keepLastWrites(parts)
+	}
+	return eval.Write(b, &m.Data, m.span, proposed, w, out)
 }
 
 // advance applies an entry that only raises the closed timestamp.
