@@ -1344,3 +1344,8 @@ These were not listed above.
 | The mutant `R26 in-order` | It now takes out a step's check. `Batch.Put` keeps its own guard and test, with no mutant. |
 
 CI now runs the search of `settle_test.go` with `-lossy-ranges 2` too (`make test-salvages`), which has the deposed leader's Commit beside a lost request ID.
+
+## An Open and a seal
+
+A second reader checked `Machine.write`, which is inside the proof of R23. An Open keeps the range's memory of its last writes, which is safe only if every later write ends that memory.
+An Unlock writes beneath the closed timestamp, so it was the case to fear. It raises that timestamp by at least one, and so does end it.
