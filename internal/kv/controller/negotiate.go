@@ -113,7 +113,7 @@ func (ctl *Controller) terms(byHand bool) *wire.MergeTerms {
 	return &wire.MergeTerms{
 		Route:     ctl.replica.Route(),
 		LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, RecordBytes: size.Records, ByHand: byHand,
-		InDoubt: ctl.data().InDoubt(),
+		InDoubt: ctl.data().InDoubt(), Intact: ctl.data().Intact,
 	}
 }
 
@@ -128,6 +128,8 @@ func (ctl *Controller) unfitToMerge(left, right *wire.MergeTerms, mover placemen
 	switch why := placement.TooLarge(s, a, b); {
 	case left.InDoubt != right.InDoubt: // the sound one would refuse new request IDs too
 		return "cannot be merged while only one of the two is doubtful"
+	case left.InDoubt && left.Intact != right.Intact && !left.ByHand: // the one that is whole for longer would refuse more repeats
+		return "cannot be merged while the two are doubtful from different times"
 	case left.ByHand && a.Stored+b.Stored > s.SnapshotBudget:
 		return "is too large: together they hold more than snapshot.max-staged-bytes"
 	case left.ByHand:

@@ -1459,7 +1459,9 @@ type MergeTerms struct {
 	DeletedBytes int64 `protobuf:"varint,41,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	RecordBytes  int64 `protobuf:"varint,42,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	// The range may have lost records of request IDs that it should still have.
-	InDoubt       bool `protobuf:"varint,100,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,100,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// While it is in doubt, the time up to which it has lost no write.
+	Intact        int64 `protobuf:"fixed64,101,opt,name=intact,proto3" json:"intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,6 +1557,13 @@ func (x *MergeTerms) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *MergeTerms) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
+	}
+	return 0
 }
 
 // Survey asks a store for the newest descriptor that it knows of a key (R19).
@@ -2300,7 +2309,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
-	"\asources\x18< \x03(\x04R\asourcesJ\x04\b\x04\x10\x05\"\xa4\x02\n" +
+	"\asources\x18< \x03(\x04R\asourcesJ\x04\b\x04\x10\x05\"\xbc\x02\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
@@ -2312,7 +2321,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\fstored_bytes\x18( \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rdeleted_bytes\x18) \x01(\x03R\fdeletedBytes\x12!\n" +
 	"\frecord_bytes\x18* \x01(\x03R\vrecordBytes\x12\x19\n" +
-	"\bin_doubt\x18d \x01(\bR\ainDoubt\"w\n" +
+	"\bin_doubt\x18d \x01(\bR\ainDoubt\x12\x16\n" +
+	"\x06intact\x18e \x01(\x10R\x06intact\"w\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12)\n" +

@@ -345,6 +345,7 @@ func (m *MergeTerms) CloneVT() *MergeTerms {
 	r.DeletedBytes = m.DeletedBytes
 	r.RecordBytes = m.RecordBytes
 	r.InDoubt = m.InDoubt
+	r.Intact = m.Intact
 	if rhs := m.Route; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Route }); ok {
 			r.Route = vtpb.CloneVT()
@@ -1139,6 +1140,9 @@ func (this *MergeTerms) EqualVT(that *MergeTerms) bool {
 		return false
 	}
 	if this.InDoubt != that.InDoubt {
+		return false
+	}
+	if this.Intact != that.Intact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2695,6 +2699,14 @@ func (m *MergeTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.InDoubt {
 		i--
 		if m.InDoubt {
@@ -3880,6 +3892,9 @@ func (m *MergeTerms) SizeVT() (n int) {
 	}
 	if m.InDoubt {
 		n += 3
+	}
+	if m.Intact != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7629,6 +7644,16 @@ func (m *MergeTerms) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InDoubt = bool(v != 0)
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12611,6 +12636,16 @@ func (m *MergeTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InDoubt = bool(v != 0)
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
