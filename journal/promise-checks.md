@@ -976,3 +976,76 @@ A third replay on the first commit was stopped once N35 was understood.
 | N43 | In `overload` the driver could not offer 308,000 operations a second. | Its three cores were shared with other runs. The nodes served 100% of their peak, and nothing was wrong. It was not repeated. |
 
 Not checked: `costly`, the other `overload` and `threads` scenarios, `wide` on idle cores, pruning, S3, and import and export under faults. No run can say whether a read met a late follower or a gathered mark.
+
+## The fifteenth check
+
+This repeats the lanes of the fourteenth at 32268bc5, with new seeds and three to six cores each. Of the 60 runs, 58 passed. None showed a wrong answer, or a lost write that no salvage had announced.
+Two small changes to the product came later: the fix of wide scans, and that of N40.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `restored` | 395807103 | 37,286 + 9,038 | passed |
+| `backup` | 393823580 | 37 | passed |
+| `restored-odd` | 258630454 | 29,897 + 8,301 | passed |
+| `restored-five` | 646570702 | 21,725 + 5,733 | passed |
+| `pins` | 769247135 | 48,518 + 20,600 | passed |
+| `access` | 167860154 | 45,804 | passed |
+| `intruder` | 814669477 | 217,543 | **failed**: N44 |
+| `forger` | 705940688 | 96,941 | passed |
+| `power` | 651170298 | 39,260 + 17,783 | passed |
+| `slow-syncs` | 914923152 | 12,510 + 10,428 | passed |
+| `fsync` | 659966654 | 441 | passed |
+| `corrupt` | 683874322 | 4,038 | passed |
+| `disk-needed` | 230789157 | 278 | passed |
+| `disk-all-full` | 406982845 | 780 | passed |
+| `space` | 891826101 | 80,791 | passed |
+| `kept` | 459844329 | 19,084 | passed |
+| `unmended` | 585379050 | 132,124 | passed |
+| `disputed` | 519933528 | 128 | passed |
+| `five-mixed` | 880584266 | 27,128 + 16,397 | passed |
+| `five` | 264525489 | 43,203 | passed |
+| `five-ledger` | 385362696 | 55 | passed |
+| `policies` | 370567235 | 62,373 | passed |
+| `five-power` | 788501327 | 14,158 + 9,710 | passed |
+| `overload` | 189842293 | 28 | passed |
+| `overload-etcd-crowd` | 381176502 | 28 | passed |
+| `overload-large` | 733367833 | 28 | passed |
+| `swamped` | 277407546 | 228 | passed |
+| `spilled-ids` | 930079979 | 43,021 | passed |
+| `held-scan` | 519819273 | 95 | passed |
+| `bank-load` | 539631300 | 37 | passed |
+| `mixed` | 853042278 | 37,456 + 18,804 | passed |
+| `limited` | 573745318 | 29,821 + 14,271 | passed |
+| `clocks` | 364103588 | 27,488 + 12,836 | passed |
+| `large-values` | 951945065 | 26,699 + 15,059 | passed |
+| `salvage` | 307784982 | 27,675 + 7,931 | passed |
+| `stranded-1` | 966338494 | 33,518 + 6,713 | passed |
+| `stranded-2` | 239828094 | 29,966 + 6,241 | passed |
+| `salvage-reboot` | 853505635 | 28 | passed |
+| `salvage-two-of-five` | 749751908 | 28 | passed |
+| `salvage-two-of-three` | 371138858 | 28 | passed |
+| `salvage-three-of-five` | 464330928 | 28 | passed |
+| `salvage-old-disk` | 263156798 | 28 | passed |
+| `salvage-old-disks` | 641334531 | 28 | passed |
+| `salvage-clock` | 49675713 | 28 | passed |
+| `salvage-twice` | 149037530 | 28 | **failed**: N40 |
+| `alone` | 271126269 | 9,882 | passed |
+| `bank` | 635863179 | 30,627 | passed |
+| `dated-ids` | 823708883 | 6,540 | passed |
+| `dead-coordinators` | 336127683 | 2,199 | passed |
+| `deposed` | 76805721 | 14,677 | passed |
+| `elastic` | 135281419 | 204,599 | passed |
+| `fold-one-down` | 300447259 | 45,761 | passed |
+| `forgetful-reboot` | 257633359 | 21,109 | passed |
+| `reboot-in-turn` | 375055769 | 49,356 | passed |
+| `undecided` | 967832771 | 2,326 | passed |
+| `upgrade` | 189513170 | 104,513 | passed |
+| `every-fault` | 842891983 | 201,305 | passed |
+| `every-fault-tls` | 842545654 | 204,486 | passed |
+| `copies` | 242305540 | 153,265 | passed |
+| `tangle` | 422314045 | 52,440 | passed |
+
+| | failure | cause |
+| --- | --- | --- |
+| N40 | `salvage-twice` again refused repeats that it could have answered. | Ranges that are doubtful from different times no longer merge by themselves. This seed and the earlier one then passed, once each, with the scenario unchanged. |
+| N44 | In `intruder`, three puts of other callers got a retryable `ResourceExhausted` during "transactions that read the past". | Not traced. The node's pool of large requests and responses was full. No answer was wrong. **Open.** |
