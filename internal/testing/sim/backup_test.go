@@ -33,3 +33,7 @@ func TestChangesBehindTheGCThresholdAreRefused(t *testing.T) {
 		t.Errorf("once they are collected the changes are%s", fields(r))
 	}
 }
+
+func mutate(key string, m *seampb.Mutation) *seampb.Request {
+	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: m}}
+}
