@@ -1349,3 +1349,11 @@ CI now runs the search of `settle_test.go` with `-lossy-ranges 2` too (`make tes
 
 A second reader checked `Machine.write`, which is inside the proof of R23. An Open keeps the range's memory of its last writes, which is safe only if every later write ends that memory.
 An Unlock writes beneath the closed timestamp, so it was the case to fear. It raises that timestamp by at least one, and so does end it.
+
+## Two tests that raced with Pebble's statistics
+
+Pebble reads a new table's statistics in the background. Both tests failed once under the race detector, and no second reader has seen these changes.
+
+- `TestSmallInstallsStayInTheMemTable` took its count of tombstones from those statistics, and so mostly saw 0 before they were read. When they were read in time (1 run in 150), it counted the deletion of the flushed packs.
+  It now reads the properties of the one table that holds the range's keys, and demands no deletion there.
+- `TestDamagedFilterFailsTheEngine` flipped its bit in the file's memory while that read went on. It now flips the same bit through the file.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -148,7 +149,10 @@ func TestSmallInstallsStayInTheMemTable(t *testing.T) {
 	}
 	equal(t, e.Metrics().Flushes, flushes)
 	check(t, flush(e))
-	equal(t, e.db.Metrics().Keys.TombstoneCount, 0)
+	// The table that deletes the flushed packs holds no keys of a range.
+	tables := slices.Concat(must(e.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter([]byte{dataPrefix}, []byte{dataPrefix + 1})))...)
+	equal(t, len(tables), 1)
+	equal(t, tables[0].Properties.NumDeletions, 0)
 }
 
 func TestImportRefusesDamage(t *testing.T) {

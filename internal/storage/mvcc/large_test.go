@@ -114,7 +114,10 @@ func TestDamagedFilterFailsTheEngine(t *testing.T) {
 	path := e.pathOf(must(e.db.SSTables())[0][0])
 	r := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(e.fs.Open(path)))), e.tuning.MakeReaderOptions()))
 	defer r.Close()
-	must(fs.UnsafeGetFileDataBuffer(path))[must(r.Layout()).Filter[0].Offset] ^= 1
+	// Through the file, since Pebble may be reading the table for its statistics.
+	file, at := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), must(r.Layout()).Filter[0].Offset
+	must(file.WriteAt([]byte{must(fs.UnsafeGetFileDataBuffer(path))[at] ^ 1}, int64(at)))
+	check(t, file.Close())
 	e.Tidy()
 	equal(t, pebble.IsCorruptionError(e.Sync()), true)
 }
