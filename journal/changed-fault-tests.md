@@ -1357,3 +1357,5 @@ Pebble reads a new table's statistics in the background. Both tests failed once 
 - `TestSmallInstallsStayInTheMemTable` took its count of tombstones from those statistics, and so mostly saw 0 before they were read. When they were read in time (1 run in 150), it counted the deletion of the flushed packs.
   It now reads the properties of the one table that holds the range's keys, and demands no deletion there.
 - `TestDamagedFilterFailsTheEngine` flipped its bit in the file's memory while that read went on. It now flips the same bit through the file.
+
+The storms of backups are left out of the race build, as those of restores are. Two of their seeds had not ended after seven minutes there, and the simulator has one thread. `make test` plays them.

@@ -1,3 +1,5 @@
+//go:build !race
+
 package sim
 
 import (
@@ -32,8 +34,4 @@ func TestChangesBehindTheGCThresholdAreRefused(t *testing.T) {
 	if r := changes(); r.Error.GetCode() != seampb.Error_TOO_OLD {
 		t.Errorf("once they are collected the changes are%s", fields(r))
 	}
-}
-
-func mutate(key string, m *seampb.Mutation) *seampb.Request {
-	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: m}}
 }
