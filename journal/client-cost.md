@@ -41,7 +41,7 @@ Of the garbage that is left, two fifths are values. Much of the rest is pools an
 ## The whole job
 
 At 400,000 ops/s with a pause, 16a4e62d took 42.1 to 43.1 µs of the nodes' CPU for an op. Its write p99 was 391, 284 and 79 ms, and that of its median second 250, 77 and 26.
-[performance.md](../docs/performance.md) has the present figures. At 550,000 ops/s a node's CPU went to these, which overlap:
+[whole-job.md](whole-job.md#two-million-accounts) has the figures that followed. At 550,000 ops/s a node's CPU went to these, which overlap:
 
 | | share |
 | --- | --- |

@@ -45,7 +45,7 @@ repeated load harmless, and 9% is filling the cache. No part stood out, so none 
 
 ### On 32 cores
 
-The target is to salvage and restore 60 million accounts within 15 minutes on one machine. **It has not been shown yet**: the one run at that size was stopped during its restore.
+The target is to salvage and restore 60 million accounts within 15 minutes on one machine. The first run at that size was stopped during its restore. [A later one](whole-job.md#backup-restore-and-salvage) met it.
 
 The machine was a virtual one that ran nothing else, with 32 AMD EPYC cores and 128 GiB. The nodes' data was on its ext4 disk, and the files were in `/dev/shm`, so they cost no disk time.
 Two commits took turns, with no warm-up, at `scripts/salvage-time.sh 2000000 --set node.memory=16GiB`. Each run loaded a new ledger, and the checksum of every key was the same after the restore.
