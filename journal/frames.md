@@ -63,7 +63,7 @@ At a light load three fifths of the time is the kernel's, and most of the rest f
    But a client's reads would wait behind a round that waits for the disk, with no second link to turn to.
 4. **Frames that wait for the sync under way**, and leave with its acknowledgements. That is one write to a peer for each sync, but adds nearly a sync to each write. It was not timed.
 
-The trial of 2 to 4 is "store: try rounds on the sockets' readers, and frames that wait for the sync", which was never merged.
+The trial of 2 to 4 is "store: try rounds on the sockets' readers, and frames that wait for the sync", which is in the history and not in the product.
 
 ## What is left
 
