@@ -191,6 +191,12 @@ func (in *instance) Send(b *wire.Batch) {
 	}
 }
 
+func (in *instance) Push() {
+	if l := in.links.Load(); l != nil {
+		l.network.Store.Push()
+	}
+}
+
 func (in *instance) cluster() *placement.Cluster {
 	if l := in.links.Load(); l != nil {
 		return l.members.View().Cluster

@@ -48,6 +48,22 @@ func (w *worker) wanted() bool {
 
 // deposit runs fill on the inbox, and wakes the worker if that is now due.
 func (w *worker) deposit(fill func(*inbox)) {
+	if w.fill(fill) {
+		w.store.runtime.Wake(w.loop)
+	}
+}
+
+// bring is deposit for a socket's reader, which runs the round itself if the worker is idle.
+func (w *worker) bring(trial int, fill func(*inbox)) {
+	if !w.fill(fill) {
+		return
+	}
+	if m, real := w.store.runtime.(*machine); !real || trials&trial == 0 || !m.runHere(w.store, w.loop) {
+		w.store.runtime.Wake(w.loop)
+	}
+}
+
+func (w *worker) fill(fill func(*inbox)) bool {
 	w.mu.Lock()
 	fill(&w.inbox)
 	wake := false
@@ -60,9 +76,7 @@ func (w *worker) deposit(fill func(*inbox)) {
 		w.woken = wake
 	}
 	w.mu.Unlock()
-	if wake {
-		w.store.runtime.Wake(w.loop)
-	}
+	return wake
 }
 
 // await ends a round.

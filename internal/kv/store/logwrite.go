@@ -69,6 +69,7 @@ func (s *Store) endWrites() {
 		}
 	}
 	written.outbox.send(s)
+	s.push()
 	for _, lw := range written.writes {
 		w := lw.worker
 		w.deposit(func(in *inbox) {

@@ -93,7 +93,7 @@ func (w *worker) accept(b *wire.Batch) {
 		return
 	}
 	from := senderOf(b)
-	w.deposit(func(in *inbox) {
+	w.bring(peersRun, func(in *inbox) {
 		for _, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
 				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)

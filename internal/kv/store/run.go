@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"os"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -16,7 +18,7 @@ type Running struct {
 func Start(cfg Config) (*Running, error) {
 	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{})}
 	for range max(cfg.Workers, 1) + 1 {
-		m.wake = append(m.wake, make(chan struct{}, 1))
+		m.wake, m.runners = append(m.wake, make(chan struct{}, 1)), append(m.runners, runner{timer: time.NewTimer(0)})
 	}
 	cfg.Runtime, cfg.watchReads = m, true
 	s, err := Open(cfg)
@@ -67,6 +69,7 @@ func (r *Running) Stop() error {
 type machine struct {
 	started time.Time
 	wake    []chan struct{}
+	runners []runner
 	failed  chan error
 	stop    chan struct{}
 	work    sync.WaitGroup
@@ -84,23 +87,54 @@ func (m *machine) Wake(loop int) {
 	}
 }
 
+// These are trials, chosen by adding them up in SEAM_TRIALS. journal/frames.md has what they gain and cost.
+const (
+	peersRun = 1 << iota
+	clientsRun
+	framesWait
+)
+
+var trials, _ = strconv.Atoi(os.Getenv("SEAM_TRIALS"))
+
+type runner struct {
+	sync.Mutex
+	timer  *time.Timer
+	setFor time.Duration
+}
+
+func (m *machine) runHere(s *Store, loop int) bool {
+	if !m.runners[loop].TryLock() {
+		return false
+	}
+	m.round(s, loop)
+	return true
+}
+
+func (m *machine) round(s *Store, loop int) {
+	r := &m.runners[loop]
+	defer r.Unlock()
+	switch next := s.Run(loop); {
+	case next <= m.Mono():
+		m.Wake(loop)
+	case next != r.setFor:
+		r.setFor = next
+		r.timer.Reset(next - m.Mono())
+	}
+}
+
 func (m *machine) runLoop(s *Store, loop int) {
-	timer, setFor := time.NewTimer(0), time.Duration(0)
-	defer timer.Stop()
+	r := &m.runners[loop]
+	defer r.timer.Stop()
 	for {
 		select {
 		case <-m.stop:
 			return
 		case <-m.wake[loop]:
-		case <-timer.C:
-			setFor = 0
+			r.Lock()
+		case <-r.timer.C:
+			r.Lock()
+			r.setFor = 0
 		}
-		switch next := s.Run(loop); {
-		case next <= m.Mono():
-			m.Wake(loop)
-		case next != setFor:
-			setFor = next
-			timer.Reset(next - m.Mono())
-		}
+		m.round(s, loop)
 	}
 }

@@ -111,3 +111,9 @@ func (s *Store) send(b *wire.Batch) bool {
 	}
 	return out == b
 }
+
+func (s *Store) push() {
+	if n, ok := s.network.(interface{ Push() }); ok && trials&framesWait != 0 {
+		n.Push()
+	}
+}

@@ -15,6 +15,7 @@ func (s *Store) writeLog(b *raftlog.Batch, done func()) {
 	if s.env.Log.Write(b, done) {
 		s.logSyncs.busySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
 		s.runtime.Go(TaskLog, s.flushLog)
+		s.push()
 	}
 }
 

@@ -221,6 +221,12 @@ func (w *worker) flush() {
 	s := w.store
 	w.flushLinks()
 	if w.hasLogWork() { // first, since it takes the longest
+		if trials&framesWait != 0 && s.logSyncs.busySince.Load() != 0 { // they leave with the acknowledgements of the sync that is under way
+			for _, b := range w.outbox {
+				b.Held = len(b.Messages) == 0
+			}
+			w.outbox.send(s)
+		}
 		w.beginWrite()
 	}
 	w.outbox.send(s)

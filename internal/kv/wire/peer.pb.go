@@ -239,6 +239,7 @@ type Batch struct {
 	// How many workers the sender's process has.
 	Workers uint32 `protobuf:"varint,21,opt,name=workers,proto3" json:"workers,omitempty"`
 	// A worker takes its frames before its messages.
+	Held              bool               `protobuf:"varint,201,opt,name=held,proto3" json:"held,omitempty"`
 	Frames            []*Frame           `protobuf:"bytes,20,rep,name=frames,proto3" json:"frames,omitempty"`
 	Messages          []*Message         `protobuf:"bytes,12,rep,name=messages,proto3" json:"messages,omitempty"`
 	ReadIndexRequest  *ReadIndexRequest  `protobuf:"bytes,13,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
@@ -508,6 +509,13 @@ func (x *Batch) GetWorkers() uint32 {
 		return x.Workers
 	}
 	return 0
+}
+
+func (x *Batch) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 func (x *Batch) GetFrames() []*Frame {
@@ -2141,7 +2149,8 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xf1\t\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x86\n" +
+	"\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -2183,7 +2192,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"timed_echo\x18Q \x01(\x03R\ttimedEcho\x12&\n" +
 	"\x04pace\x18R \x01(\v2\x12.seam.wire.v1.PaceR\x04pace\x12\x19\n" +
 	"\bended_in\x18x \x01(\x06R\aendedIn\x12\x18\n" +
-	"\aworkers\x18\x15 \x01(\rR\aworkers\x12+\n" +
+	"\aworkers\x18\x15 \x01(\rR\aworkers\x12\x13\n" +
+	"\x04held\x18\xc9\x01 \x01(\bR\x04held\x12+\n" +
 	"\x06frames\x18\x14 \x03(\v2\x13.seam.wire.v1.FrameR\x06frames\x121\n" +
 	"\bmessages\x18\f \x03(\v2\x15.seam.wire.v1.MessageR\bmessages\x12L\n" +
 	"\x12read_index_request\x18\r \x01(\v2\x1e.seam.wire.v1.ReadIndexRequestR\x10readIndexRequest\x12O\n" +

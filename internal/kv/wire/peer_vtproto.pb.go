@@ -61,6 +61,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Pace = m.Pace.CloneVT()
 	r.EndedIn = m.EndedIn
 	r.Workers = m.Workers
+	r.Held = m.Held
 	r.ReadIndexRequest = m.ReadIndexRequest.CloneVT()
 	r.ReadIndexResponse = m.ReadIndexResponse.CloneVT()
 	r.Transfer = m.Transfer.CloneVT()
@@ -704,6 +705,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.EndedIn != that.EndedIn {
+		return false
+	}
+	if this.Held != that.Held {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1434,6 +1438,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.EndedIn != 0 {
 		i -= 8
@@ -3490,6 +3506,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.EndedIn != 0 {
 		n += 10
 	}
+	if m.Held {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4928,6 +4947,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EndedIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9919,6 +9958,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EndedIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -146,7 +146,19 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
-	l.flush()
+	if b, ok := m.(interface{ GetHeld() bool }); !ok || !b.GetHeld() {
+		l.flush()
+	}
+}
+
+// Push writes the frames that were held.
+func (ls *Links) Push() {
+	for _, found := range ls.links.Range {
+		l := found.(*link)
+		l.mu.Lock()
+		l.flush()
+		l.mu.Unlock()
+	}
 }
 
 // flush writes the queue, unless another caller is at it and will. The connection
