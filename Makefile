@@ -74,9 +74,9 @@ SYSTEMTEST = PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call only
 SHORT_STORM := '^TestStatusTellsOfLinksThatFailInTurn$$'
 test-system:
 	.ci/install-system-packages
-	$(SYSTEMTEST) ./client/
+	$(SYSTEMTEST) ./internal/testing/clienttest/
 	$(GOTEST) -tags system -run $(SHORT_STORM) ./internal/testing/chaos
-	$(SYSTEMTEST) -skip $(SHORT_STORM) $(filter-out ./client/,$(call tagged_packages,system))
+	$(SYSTEMTEST) -skip $(SHORT_STORM) $(filter-out ./internal/testing/clienttest/,$(call tagged_packages,system))
 
 # The tests that show the README's known issues. They are expected to fail, and only say whether they did.
 #

@@ -1,4 +1,4 @@
-package client_test
+package clienttest
 
 import (
 	"context"
@@ -18,8 +18,7 @@ import (
 
 // books gives a test keys of its own, in three ranges: "a", "m" and "z" are apart.
 func books(t *testing.T) (*client.Client, func(string) []byte) {
-	c := connect()
-	t.Cleanup(func() { c.Close() })
+	c := clientOf(t, testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints()...)
 	key := func(name string) []byte { return []byte("~" + t.Name() + "/" + name) }
 	if err := errors.Join(c.Split(t.Context(), key("h")), c.Split(t.Context(), key("t"))); err != nil {
 		t.Fatal(err)

@@ -1,6 +1,6 @@
 //go:build system
 
-package client_test
+package clienttest
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package client_test
+package clienttest
 
 import (
 	"bytes"
@@ -246,4 +246,11 @@ func TestDatedWriteNeverAppliesTwice(t *testing.T) {
 	if r, err := c.Get(ctx, key); err != nil || string(r.Value) != "70" {
 		t.Errorf("the key holds %q (%v)", r.Value, err)
 	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

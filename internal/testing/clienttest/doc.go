@@ -1,0 +1,2 @@
+// Package clienttest holds the tests of the Go client against clusters of real nodes.
+package clienttest
