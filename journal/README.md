@@ -103,6 +103,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [gathered-marks](gathered-marks.md) | How does a read cover every range, without every node asking every store? |
 | [idle-nodes](idle-nodes.md) | What does a node spend while its cluster is idle? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
+| [fleet](fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
 
 ## Knowing that it works
 

@@ -79,4 +79,4 @@ At the same p99 a server thus did 54 to 70% as much, and at the spoiled peak abo
 The crashed server belonged to it, and no range with a silent voter moves for balance, so that load stayed. The likely source is the journal's tails, which each run begins anew in one range. They are the same
 part of all writes in a cluster of any size, and a run of 14 s is hardly longer than they take to spread. The median server used 1.1 of its 2 cores.
 
-So this measured a new load on a damaged cluster, more than scale-out. It needs runs of a minute, which `scripts/scaleout.sh` now makes.
+So this measured a new load on a damaged cluster, more than scale-out. It needs runs of a minute, which [came later](fleet.md).

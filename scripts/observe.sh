@@ -7,10 +7,11 @@
 # Each server's HTTP port is one above its address's. Leave out those that will be
 # destroyed: the rest must all answer at the end. It prints the verdict, each time
 # that ranges were short of replicas, and the staged bytes, and keeps the details in
-# OUT. SEAM and SEAM_CHAOS name the programs.
+# OUT. SEAM and SEAM_CHAOS name the programs, and SEAM_CERTS the certificates, if any.
 set -eu
 out=$1 seconds=$2 record=$3
 shift 3
+[[ ${SEAM_CERTS:-} ]] || export SEAM_INSECURE=1
 seam=${SEAM:-seam} usage=$(dirname "$0")/usage.sh
 endpoints=$(IFS=,; echo "$*")
 few=$(printf '%s\n' "$@" | shuf -n 3 | paste -sd,)
@@ -20,7 +21,7 @@ mkdir -p "$out"
 
 field() { sed -n "s/.*\"$1\":\([0-9]*\).*/\1/p" <<<"$2"; }
 while :; do
-	status=$("$seam" status --insecure --json --timeout 2s --endpoints "$few" 2>/dev/null) || true
+	status=$("$seam" status --json --timeout 2s --endpoints "$few" 2>/dev/null) || true
 	[[ -z $status ]] || echo "$EPOCHSECONDS $(field under_replicated "$status") $(field unavailable "$status")"
 	sleep 1
 done >"$out/status" &
@@ -32,7 +33,7 @@ trap 'kill "${watchers[@]}"' EXIT
 sleep $((seconds - record))
 verdict=0
 "${SEAM_CHAOS:-seam-chaos}" record --seam "$seam" --endpoints "$endpoints" --http "$(IFS=,; echo "${http[*]}")" \
-	--duration "${record}s" --dir "$out" || verdict=$?
+	--duration "${record}s" --dir "$out" --certs "${SEAM_CERTS:-}" || verdict=$?
 
 awk '
 	$2 + $3 > 0 { if (!since) { since = $1; short = down = 0 } if ($2 > short) short = $2; if ($3 > down) down = $3; next }

@@ -3,6 +3,8 @@
 # greatest and total of each figure over the servers.
 #
 #   usage.sh SECONDS HTTP-ADDRESS...
+#
+# SEAM_CERTS names the certificates, if the servers use TLS.
 set -eu
 seconds=$1
 shift
@@ -10,9 +12,13 @@ dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
 mkdir "$dir/0" "$dir/1"
 
+if [[ ${SEAM_CERTS:-} ]]; then
+	printf '%s "%s"\n' proto-default https cacert "$SEAM_CERTS/ca.crt" cert "$SEAM_CERTS/admin.crt" key "$SEAM_CERTS/admin.key"
+fi >"$dir/curlrc"
+
 scrape() { # The file's first line is the time at which it was fetched.
 	printf '%s\n' "${@:2}" | xargs -P 32 -I{} bash -c \
-		'm=$(curl -sf -m 10 http://{}/metrics) && printf "now %s\n%s\n" "$EPOCHREALTIME" "$m" >"$0/{}"' "$dir/$1" || true
+		'm=$(curl -sf -m 10 -K "$0/../curlrc" {}/metrics) && printf "now %s\n%s\n" "$EPOCHREALTIME" "$m" >"$0/{}"' "$dir/$1" || true
 }
 scrape 0 "$@" &
 sleep "$seconds"
@@ -50,5 +56,10 @@ awk '
 	function show() { printf "%-30s %10.1f %10.1f %10.1f %12.1f\n", name, v[1], v[int((n + 1) / 2)], v[n], sum }
 	NR == 1 { printf "%-30s %10s %10s %10s %12s\n", "", "least", "median", "greatest", "total" }
 	$1 != name { if (n) show(); name = $1; n = sum = 0 }
-	{ v[++n] = $2; sum += $2 }
-	END { show(); print n " servers answered" }'
+	{ v[++n] = $2; sum += $2; total[name] = sum }
+	END {
+		show()
+		ops = total["reads/s"] + total["writes/s"]
+		if (n && ops >= 100 * n) printf "%.0f µs of CPU for each of %.0f requests a second\n", 1e4 * total["CPU, % of a core"] / ops, ops
+		print n " servers answered"
+	}'

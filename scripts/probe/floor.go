@@ -3,84 +3,137 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
+	"math/rand/v2"
 	"net"
 	"os"
-	"strconv"
+	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seamkv/seam/internal/base/sleep"
 )
 
-func echo(addr string) error {
-	l, err := net.Listen("tcp", addr)
+// These are as in the ledger's driver.
+const (
+	writeShare = 3.0 / 11
+	nap        = 500 * time.Microsecond
+)
+
+// warmUp is not measured. Drivers that were started together all begin within it.
+const warmUp = 3 * time.Second
+
+var kindNames = []string{kindWrite: "write", kindRead: "read"}
+
+func newHistograms() (byKind []*hdrhistogram.Histogram) {
+	for range kindNames {
+		byKind = append(byKind, newHistogram())
+	}
+	return byKind
+}
+
+// floor sends bare servers the ledger's mix in an open loop, and prints a histogram for each kind of request.
+func floor(rate float64, duration time.Duration, addrs []string) error {
+	secure, err := bareTLS()
 	if err != nil {
 		return err
 	}
-	for {
-		c, err := l.Accept()
+	conns := make([]net.Conn, len(addrs))
+	var dials errgroup.Group
+	for i, addr := range addrs {
+		dials.Go(func() (err error) {
+			conns[i], err = dial(addr, secure)
+			return err
+		})
+	}
+	if err := dials.Wait(); err != nil {
+		return err
+	}
+
+	var (
+		mu   sync.Mutex
+		open sync.WaitGroup
+	)
+	began, latencies, ended := time.Now(), newHistograms(), make(chan error)
+	for _, c := range conns {
+		go func() {
+			ended <- receive(c, func(answers []byte) {
+				mu.Lock()
+				defer mu.Unlock()
+				for m := range slices.Chunk(answers, messageSize) {
+					if due := time.Duration(numberOf(m)); due > warmUp {
+						record(latencies[m[0]], time.Since(began)-due)
+					}
+					open.Done()
+				}
+			})
+		}()
+	}
+	go func() {
+		send(conns, rate, began, warmUp+duration, &open)
+		open.Wait()
+		ended <- nil
+	}()
+	if err := <-ended; err != nil {
+		return err
+	}
+	for _, h := range latencies {
+		text, err := h.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 		if err != nil {
 			return err
 		}
-		go func() {
-			defer c.Close()
-			io.Copy(c, c)
-		}()
-	}
-}
-
-// floor times the least that a replicated write needs: a round trip to the
-// leader, another to a follower, and an fsync of space that is already allocated.
-func floor(addr, dir string, duration time.Duration) error {
-	c, err := net.Dial("tcp", addr)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	f, err := os.CreateTemp(dir, "floor")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	defer f.Close()
-
-	message := make([]byte, 256)
-	roundTrip := func() error {
-		_, writeErr := c.Write(message)
-		_, readErr := io.ReadFull(c, message)
-		return errors.Join(writeErr, readErr)
-	}
-	for began := time.Now(); time.Since(began) < duration; time.Sleep(50 * time.Millisecond) {
-		t0 := time.Now()
-		first := roundTrip()
-		t1 := time.Now()
-		_, writeErr := f.WriteAt(message, 0)
-		syncErr := f.Sync()
-		t2 := time.Now()
-		if err := errors.Join(first, writeErr, syncErr, roundTrip()); err != nil {
-			return err
-		}
-		fmt.Println(t1.Sub(t0).Microseconds(), t2.Sub(t1).Microseconds(), time.Since(t0).Microseconds())
+		fmt.Printf("%s\n", text)
 	}
 	return nil
 }
 
+// send makes a Poisson process of requests, each of which carries the time when it was due.
+func send(conns []net.Conn, rate float64, began time.Time, end time.Duration, open *sync.WaitGroup) {
+	alarm := sleep.NewAlarm()
+	defer alarm.Close()
+	for due := time.Duration(0); due < end; {
+		now, batches := time.Since(began), map[net.Conn][]byte{}
+		for ; due <= now; due += time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) {
+			c, kind := conns[rand.IntN(len(conns))], byte(kindRead)
+			if rand.Float64() < writeShare {
+				kind = kindWrite
+			}
+			batches[c] = appendMessage(batches[c], kind, uint64(due))
+			open.Add(1)
+		}
+		for c, batch := range batches {
+			go c.Write(batch) // its reader reports a failure
+		}
+		if wait := max(due, now+nap) - time.Since(began); wait > 0 {
+			alarm.Sleep(wait)
+		}
+	}
+}
+
 func pool(files []string) error {
-	var columns [3][]time.Duration
+	all := newHistograms()
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {
 			return err
 		}
-		for i, field := range strings.Fields(string(text)) {
-			micros, err := strconv.Atoi(field)
+		lines := strings.Fields(string(text))
+		if len(lines) != len(all) {
+			return errors.New(file + " is not the output of a floor that ran to its end")
+		}
+		for kind, line := range lines {
+			h, err := hdrhistogram.Decode([]byte(line))
 			if err != nil {
 				return fmt.Errorf("%s: %w", file, err)
 			}
-			columns[i%3] = append(columns[i%3], time.Duration(micros)*time.Microsecond)
+			all[kind].Merge(h)
 		}
 	}
-	summarize("round trip", columns[0])
-	summarize("fsync", columns[1])
-	summarize("two round trips and an fsync", columns[2])
+	for kind, h := range all {
+		summarize(kindNames[kind], h)
+	}
 	return nil
 }

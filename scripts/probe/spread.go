@@ -47,7 +47,7 @@ func spread(addrs []string) error {
 	if _, err := awaitAll(ctx, nodes, key, false); err != nil { // connects
 		return err
 	}
-	var splits, merges []time.Duration
+	splits, merges := newHistogram(), newHistogram()
 	for range rounds {
 		if err := c.Split(ctx, key); err != nil {
 			return err
@@ -56,7 +56,7 @@ func spread(addrs []string) error {
 		if err != nil {
 			return err
 		}
-		splits = append(splits, delays...)
+		record(splits, delays...)
 		time.Sleep(100 * time.Millisecond)
 		if _, err := c.Merge(ctx, left); err != nil {
 			return err
@@ -64,7 +64,7 @@ func spread(addrs []string) error {
 		if delays, err = awaitAll(ctx, nodes, key, false); err != nil {
 			return err
 		}
-		merges = append(merges, delays...)
+		record(merges, delays...)
 		time.Sleep(100 * time.Millisecond)
 	}
 	summarize("a split is known after", splits)
