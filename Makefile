@@ -136,6 +136,7 @@ lint: $(TOOLS)/buf
 
 generate: $(TOOLS)/buf
 	$(TOOLS)/buf generate
+	go generate ./client
 
 $(TOOLS)/buf: tools/go.mod
 	cd tools && GOBIN=$(CURDIR)/$(TOOLS) go install tool

@@ -16,6 +16,7 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	impl "github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
 	"github.com/seamkv/seam/internal/ops/restore"
@@ -244,7 +245,7 @@ func TestInterruptedRestoreGoesOnOnlyAtItsOwnTime(t *testing.T) {
 	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
 	must(t, err)
 	defer db.Close()
-	if _, err := restore.Run(t.Context(), restore.Config{Manifest: image.Outline(), Send: db.AskLeader, Files: unloadable{image}}); !errors.Is(err, io.ErrClosedPipe) {
+	if _, err := restore.Run(t.Context(), restore.Config{Manifest: image.Outline(), Send: (*impl.Client)(db).AskLeader, Files: unloadable{image}}); !errors.Is(err, io.ErrClosedPipe) {
 		t.Fatal(err)
 	}
 	old.ok("put", "a", "second")

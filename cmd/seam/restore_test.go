@@ -22,6 +22,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	impl "github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
 	"github.com/seamkv/seam/internal/ops/restore"
@@ -211,7 +212,7 @@ func TestLoadThatAnotherRestoreHasOvertakenSucceedsAndChangesNothing(t *testing.
 	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
 	must(t, err)
 	defer db.Close()
-	slower := restore.Loader{Image: image, Backup: image.Outline().ID(), Send: db.AskLeader}
+	slower := restore.Loader{Image: image, Backup: image.Outline().ID(), Send: (*impl.Client)(db).AskLeader}
 	must(t, slower.Load(t.Context(), keys.Span{}))
 	if slower.Backup++; slower.Load(t.Context(), keys.Span{}) == nil {
 		t.Error("another backup's load succeeded")

@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 // Exit codes, besides 0.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ledger/transfers"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client"
 )
 
 const locksHelp = `Show the locks on a key, or on any key from KEY up to END, or on any at all.

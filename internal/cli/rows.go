@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/rows"
 )
 

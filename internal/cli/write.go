@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client"
 )
 
 // addRequestIDFlag returns what the flags say, once they are parsed.

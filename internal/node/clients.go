@@ -8,8 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/net/socket"
@@ -68,10 +68,9 @@ func (n *Node) addressOf(store uint64) string {
 }
 
 func (n *Node) makeClient() (err error) {
-	n.client, err = client.New(client.Config{
-		Local: local{n.server}, Dial: n.dial, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn,
-		TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second,
-	})
+	n.client, err = client.NewInside(client.Host{
+		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn,
+	}, client.Config{Dial: n.dial, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second})
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/placement"
 )
 

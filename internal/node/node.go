@@ -19,8 +19,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/net/certs"

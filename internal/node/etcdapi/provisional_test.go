@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -79,7 +79,7 @@ func startCutOff(t *testing.T, lostBefore string, splits ...string) *clientv3.Cl
 }
 
 func serveAsCutOff(t *testing.T, cluster *testcluster.Cluster, lostBefore string) *clientv3.Client {
-	c, err := client.New(client.Config{Local: cutOff{addr: cluster.Endpoints()[0], kv: seampb.NewKVClient(cluster.Conn(0)), lostBefore: lostBefore}})
+	c, err := client.NewInside(client.Host{Local: cutOff{addr: cluster.Endpoints()[0], kv: seampb.NewKVClient(cluster.Conn(0)), lostBefore: lostBefore}}, client.Config{})
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
 	port, err := net.Listen("tcp", "127.0.0.1:0")

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 // maxBeyond is how far past its limit a Range counts. To count all that is left would

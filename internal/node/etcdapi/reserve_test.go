@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
@@ -128,7 +128,7 @@ func TestWriteThatMayHaveAppliedEndsInACodeThatNoLibraryRepeats(t *testing.T) {
 		}
 		return nil
 	}}
-	c, err := client.New(client.Config{Local: node, Timeout: 3 * time.Second})
+	c, err := client.NewInside(client.Host{Local: node}, client.Config{Timeout: 3 * time.Second})
 	check(t, err)
 	defer c.Close()
 	kv, ctx := etcdapi.NewKV(c), t.Context()

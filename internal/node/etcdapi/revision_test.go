@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 // etcd's recipes take the revision of one current read for "the state now", and read other keys at it.

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 // etcd's software transactional memory reads keys, and commits its writes in a Txn that

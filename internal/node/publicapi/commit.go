@@ -7,7 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apipb.TransferResponse, error) {

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/apipb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 

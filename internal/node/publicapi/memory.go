@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/apipb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
 

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/apipb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client"
 )
 
 const (

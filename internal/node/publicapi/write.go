@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/seamkv/seam/api/apipb"
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 func (s *service) Put(ctx context.Context, r *apipb.PutRequest) (*apipb.WriteResponse, error) {

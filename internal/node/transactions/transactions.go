@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/coordinator"
 )

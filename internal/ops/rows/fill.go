@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/client"
 )
 
 // A batch's writes are all in flight at once.

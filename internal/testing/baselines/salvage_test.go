@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	impl "github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -57,7 +58,7 @@ func restored(t *testing.T, dir string) []string {
 	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
 	must(t, err)
 	defer db.Close()
-	ctx, send := client.AsAdmin(t.Context()), restore.Send(db.AskLeader)
+	ctx, send := client.AsAdmin(t.Context()), restore.Send((*impl.Client)(db).AskLeader)
 	bucket, err := backup.Open(dir)
 	must(t, err)
 	image, err := backup.Find(ctx, bucket, 0)

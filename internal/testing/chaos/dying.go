@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	impl "github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/node/transactions"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
@@ -45,9 +46,9 @@ func (c fusedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// alone is a client.Local that only coordinates.
+// alone is a impl.Local that only coordinates.
 type alone struct {
-	client.Local
+	impl.Local
 	service *transactions.Service
 	now     func() int64
 }
@@ -59,7 +60,7 @@ func (a alone) Routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesRes
 	return &seampb.RoutesResponse{Cluster: a.Addr(), Addresses: []*seampb.Address{{Store: 1, Addr: a.Addr()}}}, nil
 }
 
-func (a alone) Submit(reqs []*seampb.Request, to client.Responder) {
+func (a alone) Submit(reqs []*seampb.Request, to impl.Responder) {
 	reqs[0].Txn.Txn.Whole = true // its caller can fetch nothing afterwards
 	a.service.Serve(to.Context(), 0, reqs[0], to.Respond)
 }
@@ -81,20 +82,20 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	}
 	const noStore = 1 // so nobody can remind it
 	service := transactions.New(transactions.Config{
-		Client:    c,
+		Client:    (*impl.Client)(c),
 		Home:      func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
 		Route:     func([]byte) *seampb.Route { return nil },
 		Outranked: func() bool { return false },
 		Addresses: func() []*seampb.Address { return nil },
 	})
 	go service.Run(life)
-	caller, err := client.New(client.Config{Local: alone{service: service, now: c.Now}})
+	caller, err := impl.NewInside(impl.Host{Local: alone{service: service, now: c.Now}}, client.Config{})
 	if err != nil {
 		panic(err)
 	}
 	defer caller.Close()
 	f.left.Store(int64(writes))
-	done := r.do(life, &goAPI{Client: caller}, requestTimeout, op)
+	done := r.do(life, &goAPI{Client: (*client.Client)(caller)}, requestTimeout, op)
 	sleep(life, 20*time.Millisecond) // it has more to send after it has answered
 	return done
 }

@@ -30,7 +30,8 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValues(func() (string, error) {
+// Build is [Binary] for examples, which have no test to fail.
+var Build = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(scratch, "seam")
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
@@ -48,7 +49,7 @@ func Binary(t testing.TB) string {
 	if scratch == "" {
 		t.Fatal("TestMain must call localtest.Main")
 	}
-	path, err := build()
+	path, err := Build()
 	if err != nil {
 		t.Fatal(err)
 	}

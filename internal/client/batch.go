@@ -25,7 +25,7 @@ type Batch struct {
 // NewBatch returns an empty batch, which may be used again after each Flush.
 func (c *Client) NewBatch() *Batch { return &Batch{c: c} }
 
-// Go starts an operation. done may run inside the local node, so it must not start another.
+// Go starts an operation. done must not start another.
 func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 	if err := op.validate(); err != nil {
 		done(Result{}, err)

@@ -51,7 +51,7 @@ func TestFindsAClusterThatHasMoved(t *testing.T) {
 
 // Only one of the names may have followed the cluster. A client that is seldom used begins each search afresh.
 func TestEverySearchHasTimeForEachOfSeveralEndpoints(t *testing.T) {
-	c := &Client{config: Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1", "e:1"}}}
+	c := &Client{config: setup{Config: Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1", "e:1"}}}}
 	c.nodes.init(c)
 	for _, endpoint := range c.config.Endpoints {
 		c.nodes.at(endpoint).down.Store(true)

@@ -378,7 +378,7 @@ func TestScanFromFollowersDoesNotMoveTheRoutes(t *testing.T) {
 func TestScanSaysWhenItIsForALimitedCaller(t *testing.T) {
 	t.Parallel()
 	f := filled(t, fakeKeys/2)
-	c := f.warm(Config{Limited: func(context.Context) bool { return true }})
+	c := f.warmUp(f.inside(Host{Limited: func(context.Context) bool { return true }}, Config{}))
 	if _, _, err := c.Count(t.Context(), nil, nil); err != nil {
 		t.Fatal(err)
 	}

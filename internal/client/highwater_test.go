@@ -192,7 +192,7 @@ func TestCoveringReadEndsAtItsDeadlineThoughTheRoundGoesOn(t *testing.T) {
 	f := newFake(t, 1)
 	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
 	defer close(node.started)
-	c, ctx, ended := f.client(Config{Local: node}), testContext(t), make(chan error, 2)
+	c, ctx, ended := f.inside(Host{Local: node}, Config{}), testContext(t), make(chan error, 2)
 	c.marks.within = time.Hour
 	for range 2 { // the second waits for the next round
 		c.Go(briefly(t, 20*time.Millisecond), OpGet([]byte("k"), Covering()), func(_ Result, err error) { ended <- err })
@@ -241,7 +241,7 @@ func TestReadsThatShareARoundAreChargedToTheirOwnCallers(t *testing.T) {
 		return &seampb.HighWater{Store: 1, Voters: &seampb.VoterSets{Sets: []*seampb.VoterSet{{Stores: []uint64{1}}}}}
 	}
 	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
-	c := f.client(Config{Local: node})
+	c := f.inside(Host{Local: node}, Config{})
 	c.routes.Learn(f.ranges[0].route)
 	c.nodes.learn([]*seampb.Address{{Store: 1, Addr: node.addr}})
 	var reads sync.WaitGroup

@@ -143,13 +143,15 @@ func (n *fakeNode) awaitThaw() {
 	defer n.frozen.RUnlock()
 }
 
-func (f *fake) client(config Config) *Client {
+func (f *fake) client(config Config) *Client { return f.inside(Host{}, config) }
+
+func (f *fake) inside(host Host, config Config) *Client {
 	if config.Endpoints == nil {
 		for _, n := range f.nodes {
 			config.Endpoints = append(config.Endpoints, n.addr)
 		}
 	}
-	c, err := New(config)
+	c, err := NewInside(host, config)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -426,8 +428,9 @@ func briefly(t testing.TB, d time.Duration) context.Context {
 }
 
 // warm returns a client that knows the routes and has written once.
-func (f *fake) warm(config Config) *Client {
-	c := f.client(config)
+func (f *fake) warm(config Config) *Client { return f.warmUp(f.client(config)) }
+
+func (f *fake) warmUp(c *Client) *Client {
 	if _, err := c.Put(testContext(f.t), []byte("k"), []byte("v")); err != nil {
 		f.t.Fatal(err)
 	}

@@ -80,7 +80,7 @@ func TestCoveringReadIsProvisionalIfNoGathererCovers(t *testing.T) {
 func gatherer(f *fake) *Client {
 	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
 	close(node.started)
-	return f.client(Config{Local: node})
+	return f.inside(Host{Local: node}, Config{})
 }
 
 // The others list only the parts in which they differ from the gatherer, whose own sets must be heard as well.

@@ -58,7 +58,7 @@ func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
 }
 
 func TestManyCallsAreLookedOverWhenOneIsDue(t *testing.T) {
-	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Second}}
+	c := &Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Second}}}
 	cn := new(conn)
 	canceled, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -79,10 +79,10 @@ type shareKey struct{}
 
 func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 	f := newFake(t, 1)
-	c := f.warm(Config{Share: func(ctx context.Context) uint16 {
+	c := f.warmUp(f.inside(Host{Share: func(ctx context.Context) uint16 {
 		share, _ := ctx.Value(shareKey{}).(uint16)
 		return share
-	}})
+	}}, Config{}))
 	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
 		if string(req.Key()) == "held" {
 			return noAnswer
@@ -104,7 +104,7 @@ func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 
 // However slow a range's disks are, some attempt of a call that has the time is waited for long enough.
 func TestEachUnansweredAttemptGivesTheNextOneLonger(t *testing.T) {
-	c := &Client{lifetime: t.Context(), config: Config{Timeout: time.Hour}}
+	c := &Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}
 	k := &call{callState: callState{c: c, ctx: t.Context()}}
 	for _, limit := range []time.Duration{attemptTimeout, 2 * attemptTimeout, 4 * attemptTimeout} {
 		cn := new(conn)

@@ -1,0 +1,209 @@
+// Package client takes requests to the replicas of their ranges, and retries them. Each node has one, and so has
+// each Go program, behind the public package of the same name.
+//
+// That package is generated from this one. The names in client/names.txt are public, with their comments.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/net/socket"
+)
+
+// The longest key and the longest value, in bytes.
+const (
+	MaxKeySize   = keys.MaxKeySize
+	MaxValueSize = keys.MaxValueSize
+)
+
+const (
+	defaultTimeout    = 15 * time.Second
+	defaultMaxPending = 1 << 18
+)
+
+// Config says how to reach a cluster. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the host:port addresses of some nodes. One that answers is
+	// enough: the client learns the others' advertised addresses from it.
+	Endpoints []string
+	// Cluster is the ID of the cluster, as "seam status" shows it. If it is empty,
+	// the first two endpoints that agree decide, or one if no other answers within a
+	// second. A node of any other cluster is sent no request, so an address that has
+	// been reused counts as one that is down.
+	//
+	// It is empty by default, as few callers have the ID at hand. Set it wherever another cluster may come to have one
+	// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs.md, "A new client paid
+	// into another cluster").
+	Cluster string
+	// TLS secures every connection. If nil, connections are in plain text. If it has
+	// VerifyConnection, that is also called for each open connection every two seconds, and an
+	// error closes the connection.
+	//
+	// It gains encryption and a role, and is off by default as it needs certificates. Set it for nodes that run with
+	// --certs (journal/access.md). In one run its cost was lost in the noise (journal/earlier-figures.md).
+	TLS *tls.Config
+	// Zone makes follower reads prefer the replicas in that zone.
+	//
+	// That spares them the way to another zone. It is off by default, as a client cannot tell where it runs. Set it if
+	// the nodes have zones. No gain was measured, and no journal entry discusses it.
+	Zone string
+	// Timeout is how long a request is retried if its context has no deadline.
+	// The default is 15 seconds.
+	Timeout time.Duration
+	// OverloadTimeout, if set, is how long a request is retried while it is being
+	// refused for overload, whatever its deadline.
+	//
+	// It is off by default, so that a request has all of its time. Set it if a caller would rather hear of overload
+	// early. No gain was measured, and no journal entry discusses it.
+	OverloadTimeout time.Duration
+	// MaxPending bounds the unfinished requests; any more fail at once with
+	// ErrOverloaded. The default is 262,144.
+	MaxPending int
+	// Dial, if set, opens the connection to a node, as through a proxy.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// Host is what a node lends to the client that runs inside it.
+type Host struct {
+	// Local stands in for Config.Endpoints.
+	Local Local
+	// Detour returns a way to a node that cannot be reached directly, or nil.
+	Detour func(addr string) Dialer
+	// Share says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
+	Share func(context.Context) uint16
+	// Limited says whether that caller may not write every key, so that other nodes ration its scans.
+	Limited func(context.Context) bool
+	// Actor names that caller, for the audit trail.
+	Actor func(context.Context) *seampb.Actor
+}
+
+type setup struct {
+	Config
+	Host
+}
+
+// Local is a shortcut to the node that a client runs in.
+type Local interface {
+	// Addr is the node's advertised address.
+	Addr() string
+	// Now is the cluster's clock.
+	Now() int64
+	// Routes is the KV service's call of that name.
+	Routes(context.Context, *seampb.RoutesRequest) (*seampb.RoutesResponse, error)
+	// Submit starts requests, which it may keep, though not the slice. It responds to
+	// each exactly once, from any goroutine, with a response that the client may keep.
+	Submit(reqs []*seampb.Request, respond Responder)
+	// Witness answers questions as the KV service's stream does.
+	Witness([]*seampb.Question) []*seampb.Word
+	// Account returns that of the caller whose call a context is part of, or nil.
+	Account(context.Context) Account
+}
+
+// An Account is the memory that a [Local] node lets one of its callers take.
+type Account interface {
+	// TakeSpare counts bytes for work that can be done without, or reports that there is no room.
+	TakeSpare(bytes int64) bool
+	Release(bytes int64)
+}
+
+// Responder receives the responses to requests given to a [Local]. Respond
+// does not block and does not call back into the Local.
+type Responder interface {
+	// Context is that of the first request, and tells whom they are for. It is asked before any response.
+	Context() context.Context
+	Respond(*seampb.Response)
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and
+// batches best when a whole process shares one.
+type Client struct {
+	config  setup
+	connect func(ctx context.Context, addr string) (net.Conn, error)
+	epoch   time.Time
+	// untimed is for tests of where requests go, which a busy machine must not change.
+	untimed bool
+
+	// lifetime ends with Close.
+	lifetime context.Context
+	stop     context.CancelFunc
+
+	cluster atomic.Pointer[string]
+
+	routes *directory.Table
+	nodes  addressBook
+	search search
+	stalls stalls
+	// overloaded has the calls that try again after a node was too busy.
+	overloaded turns
+	relays     relays
+	marks      markRounds
+	candidates candidates
+	gathering  gathering
+
+	// These change all the time, so they keep off the cache lines of the rest.
+	_       [64]byte
+	clock   clock
+	_       [64]byte
+	pending atomic.Int64
+	_       [64]byte
+}
+
+// New returns a client. It connects on first use; see [Client.Connect]. Until it is
+// closed, it also asks a node for the cluster's addresses every few seconds.
+func New(config Config) (*Client, error) { return NewInside(Host{}, config) }
+
+// NewInside returns a node's own client.
+func NewInside(host Host, config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 && host.Local == nil {
+		return nil, fmt.Errorf("%w: no endpoints", ErrInvalid)
+	}
+	for _, addr := range config.Endpoints {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("%w: endpoint %q is not host:port", ErrInvalid, addr)
+		}
+	}
+	if config.Timeout <= 0 {
+		config.Timeout = defaultTimeout
+	}
+	if config.MaxPending <= 0 {
+		config.MaxPending = defaultMaxPending
+	}
+	c := &Client{config: setup{config, host}, connect: socket.Dial, epoch: time.Now(), routes: directory.New()}
+	if config.Dial != nil {
+		c.connect = config.Dial
+	}
+	c.lifetime, c.stop = context.WithCancel(context.Background())
+	if config.Cluster != "" {
+		c.cluster.Store(&config.Cluster)
+	}
+	c.nodes.init(c)
+	if host.Local == nil {
+		go c.refresh()
+	}
+	return c, nil
+}
+
+// Connect checks that some node answers. Unlike a request, it gives up as soon
+// as every known node has refused. Calling it is optional.
+func (c *Client) Connect(ctx context.Context) error {
+	if _, err := c.fetchRoutes(ctx, keys.Span{}, 1, 0); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}
+
+// Close closes all connections. Unfinished requests fail with [ErrClosed].
+func (c *Client) Close() error {
+	c.stop()
+	return nil
+}
+
+func (c *Client) mono() time.Duration { return time.Since(c.epoch) }
