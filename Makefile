@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build release demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate
+.PHONY: build release client-module demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate
 .PHONY: test-simulated test-salvages test-rest test-race-simulated test-race-store test-race-rest
 
 build:
@@ -17,6 +17,10 @@ demo: build
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 release:
 	scripts/release.sh $(PLATFORMS)
+
+# Tags the Go client's own module, for the release that is checked out.
+client-module:
+	scripts/client-module.sh
 
 # For use between commits: the linter, and the quick tests that need no clock or network. Go's cache skips what has not changed.
 QUICK := $(addprefix ./internal/,base/keys base/settings clientlogic/... cli net/frame ops/health ops/inquiry testing/architecture testing/checker/... \

@@ -77,6 +77,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [transport](transport.md) | Frames or gRPC streams, between nodes? |
 | [round-trips](round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
 | [client](client.md) | How does the Go client batch, route and wait? |
+| [client-module](client-module.md) | How does a Go program get the client without the node's API or dependencies? |
 | [client-cost](client-cost.md) | What do the Go client and the driver spend on a request, and how was the whole job measured? |
 | [whole-job](whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [failover](failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
