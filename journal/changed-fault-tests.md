@@ -1359,3 +1359,11 @@ Pebble reads a new table's statistics in the background. Both tests failed once 
 - `TestDamagedFilterFailsTheEngine` flipped its bit in the file's memory while that read went on. It now flips the same bit through the file.
 
 The storms of backups are left out of the race build, as those of restores are. Two of their seeds had not ended after seven minutes there, and the simulator has one thread. `make test` plays them.
+
+## Round timestamps
+
+No second reader has seen these.
+
+- `TestReadThatHasProofIsNeverProvisional` is gone with its mechanism: no range is left at a provisional timestamp. `TestRevisionsSurviveADouble` and the mutant `closed-is-round` hold that.
+- `TestMarkCoversWritesThatSkipAProvisionalTimestamp` became `TestReachCoversAnEntrysWrites`, which compares with the real evaluation, and `TestMarkCoversEntriesThatQueueUp`.
+- The helpers of `eval`'s tests and of `salvage/tails_test.go` set a clock so slow that timestamps count from 1, as those tests expect.

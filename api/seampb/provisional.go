@@ -1,36 +1,29 @@
 package seampb
 
 // While some range's majority is out of reach, no timestamp can be shown to cover all acknowledged writes. A covering
-// read is then made at a provisional one, which is known by its low bits, so that it can be told wherever and
-// whenever it is used again. No write commits at such a timestamp, or next to one, so the data is the same at all three.
+// read is then made at a provisional one, which is known by its last digits, so that it can be told wherever and
+// whenever it is used again. A double holds it exactly. It is no whole microsecond, so it is no round time ago either.
+//
+// No write commits from just before one up to the round timestamp after it, so the data is the same at all of those.
 const (
-	provisionalEvery = 1 << 24
-	provisionalBits  = 0x5ea3d7
-	// SkippedTimestamps is how many in a row no write commits at.
-	SkippedTimestamps = 3
+	provisionalEvery = 16_000_000
+	provisionalAt    = 6_233_600
+	provisionalUntil = (provisionalAt/exactStep + 1) * exactStep
 )
 
-// Provisional reports whether a timestamp has the bits of those that are given to covering reads without proof.
-func Provisional(timestamp int64) bool { return timestamp%provisionalEvery == provisionalBits }
+// Provisional reports whether a timestamp is of those that are given to covering reads without proof.
+func Provisional(timestamp int64) bool { return timestamp%provisionalEvery == provisionalAt }
 
 // ProvisionalFrom returns the first provisional timestamp that shows all that another does.
+// That may be just before it, so readers do not push their range ever further ahead.
 func ProvisionalFrom(timestamp int64) int64 {
-	timestamp-- // if it is just past one, that will do, and so readers do not push their range ever further ahead
-	return timestamp + (provisionalBits-timestamp)&(provisionalEvery-1)
-}
-
-// NotProvisional returns a timestamp that is no earlier than another, shows the same data, and is not provisional.
-func NotProvisional(timestamp int64) int64 {
-	if Provisional(timestamp) {
-		return timestamp + 1
-	}
-	return timestamp
+	return roundUp(timestamp-provisionalUntil, provisionalEvery) + provisionalAt
 }
 
 // CommitFrom returns the first timestamp at which a write may commit that is no earlier than another.
 func CommitFrom(timestamp int64) int64 {
-	if into := (timestamp - (provisionalBits - 1)) & (provisionalEvery - 1); into < SkippedTimestamps {
-		return timestamp + SkippedTimestamps - into
+	if into := timestamp % provisionalEvery; provisionalAt-1 <= into && into <= provisionalUntil {
+		return timestamp - into + provisionalUntil + 1
 	}
 	return timestamp
 }

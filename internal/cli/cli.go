@@ -109,6 +109,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	root.AddCommand(newVersion())
+	readDecimal(root)
 	return root
 }
 

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/signal"
 	"strconv"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/term"
 )
 
@@ -34,7 +37,25 @@ func (s *session) printApplied(v any, format string, args ...any) error {
 	return nil
 }
 
+// printJSON writes a whole number as a string if JavaScript or jq might round it, as they would a large total.
 func printJSON(w io.Writer, v any) error {
+	var plain bytes.Buffer
+	if err := encodeJSON(&plain, v); err != nil {
+		return err
+	}
+	for in, out := jsontext.NewDecoder(&plain), jsontext.NewEncoder(w); in.PeekKind() != 0; {
+		token, _ := in.ReadToken() // it was just encoded
+		if token.Kind() == '0' && math.Abs(token.Float()) >= 1<<53 && !strings.Contains(token.String(), "e") {
+			token = jsontext.String(token.String())
+		}
+		if err := out.WriteToken(token); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeJSON(w io.Writer, v any) error {
 	e := json.NewEncoder(w)
 	e.SetEscapeHTML(false)
 	return e.Encode(v)

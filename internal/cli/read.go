@@ -3,11 +3,8 @@ package cli
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,42 +25,10 @@ func describeItem(key []byte, item client.Item) itemJSON {
 	return itemJSON{keys.Escape(key), keys.Escape(item.Value), stamp(item.Modified), stamp(item.Created), item.Version}
 }
 
-// A moment is the value of --at. The zero moment is the present.
-type moment struct {
-	text      string
-	timestamp int64
-	offset    time.Duration // from the cluster's clock, if there is no timestamp
-}
-
 func addAtFlag(cmd *cobra.Command) *moment {
 	m := new(moment)
 	cmd.Flags().Var(m, "at", "read the past, at a timestamp, a time ago such as -2s, or an RFC 3339 time")
 	return m
-}
-
-func (m *moment) String() string { return m.text }
-func (m *moment) Type() string   { return "WHEN" }
-
-func (m *moment) Set(text string) error {
-	*m = moment{text: text}
-	if ts, err := strconv.ParseInt(text, 10, 64); err == nil && ts > 0 {
-		m.timestamp = ts
-	} else if d, err := time.ParseDuration(text); err == nil && text[0] == '-' {
-		m.offset = d
-	} else if t, err := time.Parse(time.RFC3339Nano, text); err == nil && t.Year() >= 1971 && t.Year() < 2262 {
-		m.timestamp = t.UnixNano()
-	} else {
-		return errors.New("give a timestamp, a time ago such as -2s, or a time such as 2030-01-02T15:04:05Z")
-	}
-	return nil
-}
-
-// resolve returns the timestamp, or 0 for the present.
-func (m *moment) resolve(now int64) int64 {
-	if m.text == "" || m.timestamp != 0 {
-		return m.timestamp
-	}
-	return max(1, now+int64(m.offset))
 }
 
 func (m *moment) options(c *client.Client) []client.ReadOption {
@@ -108,7 +73,7 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 		Example: "  seam scan account/ account0\n  seam scan --prefix account/\n  seam scan '' '' --limit 10",
 	}
 	at := addAtFlag(cmd)
-	limit := cmd.Flags().Uint32("limit", 0, "print at most `N` keys")
+	limit := cmd.Flags().Uint32("limit", 0, "print at most `N` keys; 0 is all")
 	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
 	count := cmd.Flags().Bool("count", false, "print only how many keys there are")
 	// --snapshot is off by default, for the reasons at client.Snapshot (journal/scans.md).
@@ -185,7 +150,7 @@ func writeItemsJSON(w *bufio.Writer, items iter.Seq2[client.Item, error]) error 
 			return err
 		}
 		w.WriteString(separator)
-		if err := printJSON(w, describeItem(item.Key, item)); err != nil {
+		if err := encodeJSON(w, describeItem(item.Key, item)); err != nil {
 			return err
 		}
 		separator, end = ",", "]\n"

@@ -81,16 +81,22 @@ func (s *session) configure() (err error) {
 	if len(s.endpoints) == 0 {
 		s.endpoints = strings.Split(cmp.Or(os.Getenv("SEAM_ENDPOINTS"), defaultEndpoint), ",")
 	}
+	if s.timeout < 0 {
+		return errors.New("--timeout is negative; 0 means none")
+	}
 	for i, e := range s.endpoints {
 		// etcd's tools write endpoints as URLs.
-		s.endpoints[i] = strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(e), "http://"), "https://")
+		s.endpoints[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(e), "http://"), "https://"), "/")
 		if _, _, err := net.SplitHostPort(s.endpoints[i]); err != nil {
 			return fmt.Errorf("endpoint %q is not HOST:PORT", e)
 		}
 	}
 	if s.certsDir == "" && !s.insecure {
 		s.certsDir = os.Getenv("SEAM_CERTS")
-		s.insecure, _ = strconv.ParseBool(os.Getenv("SEAM_INSECURE"))
+		insecure := cmp.Or(strings.TrimSpace(os.Getenv("SEAM_INSECURE")), "0")
+		if s.insecure, err = strconv.ParseBool(insecure); err != nil && s.certsDir == "" {
+			return fmt.Errorf("SEAM_INSECURE is %q, and must be 1 or 0", insecure)
+		}
 	}
 	switch {
 	case s.certsDir == "" && !s.insecure:

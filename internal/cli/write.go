@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
 )
@@ -28,10 +26,8 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 	})
 	date := new(int64)
 	cmd.Flags().Func("request-date", "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late is then refused", func(text string) (err error) {
-		if *date, err = parseNumber(text); err != nil {
-			return err
-		}
-		return seampb.CheckDate(*date)
+		*date, err = parseTimestamp(text)
+		return err
 	})
 	return func() client.WriteOption {
 		if cmd.Flags().Changed("request-date") {
@@ -134,13 +130,4 @@ func newAdd() *cobra.Command {
 		}
 		return s.printApplied(map[string]any{"key": keys.Escape(args[0]), "total": r.Total, "timestamp": stamp(r.Timestamp)}, "%d", r.Total)
 	})
-}
-
-// parseNumber reads decimal only, so that a leading zero does not mean octal.
-func parseNumber(text string) (int64, error) {
-	n, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return 0, invalid(fmt.Errorf("%q is not a whole number that fits in 64 bits", text))
-	}
-	return n, nil
 }

@@ -224,9 +224,6 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	if resp.GetChanged() && k.req.Read.GetIfUnchanged() {
 		resp, err = nil, ErrProvisional
 	}
-	if read := k.req.Read; resp != nil && read != nil && read.Mode != seampb.Read_AT && !read.IfUnchanged && read.Fix == nil {
-		resp.Timestamp = seampb.NotProvisional(resp.Timestamp) // the range chose it, and may have been left at one
-	}
 	k.c.clock.reach(resp.GetTimestamp())
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {

@@ -32,7 +32,7 @@ func (c *Client) Now() int64 {
 			return time.Now().UnixNano()
 		}
 	}
-	return seampb.NotProvisional(c.clock.reach(c.estimate()))
+	return seampb.Round(c.clock.reach(c.estimate()))
 }
 
 func (c *Client) knowsTime() bool { return c.config.Local != nil || c.clock.offset.Load() != 0 }

@@ -261,26 +261,3 @@ func TestReadsThatShareARoundAreChargedToTheirOwnCallers(t *testing.T) {
 	close(node.started)
 	reads.Wait()
 }
-
-// A range is left at a provisional timestamp by a read that had to do with one, or gets there by chance.
-func TestReadThatHasProofIsNeverProvisional(t *testing.T) {
-	one, ctx := [][]uint64{{1, 2, 3}}, testContext(t)
-	f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one, one, one, one})
-	f.locked(func() {
-		f.split("m")
-		for _, r := range f.ranges {
-			r.last = seampb.ProvisionalFrom(f.clock)
-		}
-	})
-	for name, option := range map[string]ReadOption{"covering": Covering(), "recent": Recent()} {
-		if got, err := c.Get(ctx, []byte("k"), option); err != nil || Provisional(got.Timestamp) {
-			t.Errorf("a %s read is at %#x: %v", name, got.Timestamp, err)
-		}
-		if _, at, err := c.Count(ctx, []byte("a"), nil, option); err != nil || Provisional(at) {
-			t.Errorf("a %s count is at %#x: %v", name, at, err)
-		}
-	}
-	if at, err := c.CoveringInstant(ctx, Span{Start: []byte("a")}); err != nil || Provisional(at) {
-		t.Errorf("the instant is %#x: %v", at, err)
-	}
-}

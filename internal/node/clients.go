@@ -74,7 +74,7 @@ func (n *Node) makeClient() (err error) {
 	if err != nil {
 		return err
 	}
-	n.transactions = transactions.New(transactions.Config{Client: n.client,
+	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now,
 		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })

@@ -101,7 +101,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	for _, p := range pieces {
 		timestamp = max(timestamp, p.closed)
 	}
-	if timestamp = seampb.NotProvisional(timestamp); want.provisionalFloor != 0 {
+	if want.provisionalFloor != 0 {
 		timestamp = seampb.ProvisionalFrom(max(timestamp, want.provisionalFloor))
 	}
 	ok, err = seal(c, pieces, timestamp)

@@ -147,7 +147,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	if t.hasSpans && t.plan.Size+t.run.Seen()+t.pieceBytes() > mostBatchBytes {
 		return t.fail(errTooLarge)
 	}
-	ts := t.timestamp(goesAhead)
+	ts := t.timestamp(goesAhead, s.clock)
 	t.run.Outcome.Timestamp, t.ranAt, t.owed = ts, ts, 1
 	t.doubt = t.doubt || t.plan.Name >= 0 || t.plan.Writes()
 	for i := range t.uses {
@@ -205,10 +205,11 @@ func (t *Transaction) see() {
 func (t *Transaction) shares(leg int) bool { return !t.hasSpans && t.run.OnlyAdds(leg) }
 
 // timestamp is later than every grant, and than every use of its keys that it does not share (R26).
-func (t *Transaction) timestamp(goesAhead bool) (ts int64) {
+func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {
+	var shared int64
 	for i := range t.uses {
 		if l := t.uses[i].slot; l != nil && l.shared && goesAhead && t.shares(i) {
-			ts = max(ts, l.last)
+			shared = max(shared, l.last)
 		} else if l != nil {
 			ts = max(ts, l.grant+1, l.last+1)
 		}
@@ -216,7 +217,10 @@ func (t *Transaction) timestamp(goesAhead bool) (ts int64) {
 	for _, l := range t.pieces {
 		ts = max(ts, l.grant+1)
 	}
-	return seampb.CommitFrom(ts)
+	if shared >= ts {
+		return shared
+	}
+	return seampb.CommitAt(ts, now)
 }
 
 func (b *batch) use(l *slot, ts int64, shared bool) {

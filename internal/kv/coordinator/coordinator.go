@@ -48,6 +48,8 @@ type Cluster interface {
 	// Outranked reports whether another node should have the transactions.
 	Outranked() bool
 	Mono() time.Duration
+	// Now is the cluster's clock. It only decides how round a timestamp is.
+	Now() int64
 	Random() uint64
 }
 
@@ -55,6 +57,7 @@ type Cluster interface {
 type Coordinator struct {
 	cluster Cluster
 	now     time.Duration
+	clock   int64
 	queue   queue
 	// session is nil while there is no work. Another is not opened before reopenAt.
 	session  *session
@@ -94,7 +97,7 @@ func (c *Coordinator) Submit(t *Transaction) {
 
 // Advance does all that can be done now, and returns when it should next be called.
 func (c *Coordinator) Advance() (next time.Duration) {
-	if c.now = c.cluster.Mono(); c.now >= c.tickAt {
+	if c.now, c.clock = c.cluster.Mono(), c.cluster.Now(); c.now >= c.tickAt {
 		c.tick()
 	}
 	if c.store == 0 {

@@ -1,5 +1,7 @@
 package eval
 
+import "github.com/seamkv/seam/api/seampb"
+
 // A span that was salvaged without a quorum may lack the record of any request from before its new cluster was
 // founded. So a missing record proves nothing there, until all those would have been forgotten anyway (R32).
 
@@ -14,7 +16,7 @@ func (s *State) RaiseDoubt(before, intact int64) {
 	if before != 0 && (s.Doubt == 0 || intact < s.Intact) {
 		s.Intact = intact
 	}
-	s.Doubt, s.Closed = max(s.Doubt, before), max(s.Closed, before)
+	s.Doubt, s.Closed = max(s.Doubt, before), max(s.Closed, seampb.Round(before))
 }
 
 // ClearDoubt takes an operator's word that no request whose record is lost will be repeated.

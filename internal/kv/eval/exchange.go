@@ -38,7 +38,7 @@ func Unlock(b *mvcc.Batch, s *State, proposed Proposal, step *seampb.SessionStep
 	})
 	if through != 0 {
 		// Even a transaction that only read must keep later writes from landing beneath it.
-		s.Closed = max(s.Closed+1, through)
+		s.Closed = max(proposed.after(s.Closed), through)
 	}
 	s.grow(b.Grown() - grown)
 	return err
@@ -93,7 +93,7 @@ type locker struct {
 // lock takes a step's locks. Only the leader reads for them, so what they find cannot count in State.Handled.
 func (a *attempt) lock(session locks.Session, reply *seampb.StepReply) error {
 	list := a.w.Step.Locks
-	k := locker{attempt: a, session: session, near: a.s.Locks.Near(list), grant: seampb.CommitFrom(max(a.proposed.At, a.s.Closed+1))}
+	k := locker{attempt: a, session: session, near: a.s.Locks.Near(list), grant: a.proposed.after(a.s.Closed)}
 	all := true // while every lock is new, and taken as it was asked for, taken is the step's own list
 	if reply != nil {
 		reply.Memory, reply.Grants = a.memory(new(seampb.RequestMemory)), make([]byte, 0, min(2*len(list)+16, maxGrantBytes))

@@ -30,11 +30,14 @@ type replica struct {
 	State
 }
 
+// farBehind is a clock by which timestamps are not rounded, and so count from 1.
+const farBehind = -1e9
+
 func newReplica(t testing.TB) *replica {
 	e, err := mvcc.Open(vfs.NewMem(), "db", mvcc.Options{})
 	check(t, err)
 	t.Cleanup(func() { check(t, e.Close()) })
-	return &replica{t: t, engine: e, batch: e.NewBatch()}
+	return &replica{t: t, engine: e, batch: e.NewBatch(), proposal: Proposal{At: farBehind}}
 }
 
 // apply leaves the write in the batch. It returns nil if the write is blocked.

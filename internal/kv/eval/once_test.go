@@ -189,7 +189,7 @@ func TestReplicasAgreeHoweverMuchTheyHaveCollected(t *testing.T) {
 				want := lazy.apply(w)
 				same(t, eager.apply(w), want)
 				if step < steps/2 {
-					_, err := Write(follower.batch, &follower.State, follower.bounds, Proposal{}, w, nil)
+					_, err := Write(follower.batch, &follower.State, follower.bounds, Proposal{At: farBehind}, w, nil)
 					check(t, err)
 				} else {
 					same(t, follower.apply(w), want)

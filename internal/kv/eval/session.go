@@ -52,7 +52,7 @@ func (a *attempt) step(out *seampb.Response) (err error) {
 
 // open names the session by a timestamp that its home never has again.
 func (a *attempt) open() {
-	a.s.Closed = seampb.CommitFrom(max(a.proposed.At, a.s.Closed+1))
+	a.s.Closed = a.proposed.after(a.s.Closed)
 	named := a.w.Step.Session.CloneVT()
 	named.Opened = a.s.Closed
 	a.s.Locks = a.s.Locks.With(locks.New(locks.Open, locks.AppendSession(nil, named), 0, nil, nil, a.proposed.Applied))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -23,6 +24,26 @@ type Proposal struct {
 	Applied time.Duration
 	// Item, unless it is nil, is memory for the response's.
 	Item *seampb.Item
+}
+
+// after returns the timestamp of the entry's next write, which must be later than another.
+func (p *Proposal) after(timestamp int64) int64 { return seampb.CommitAt(max(p.At, timestamp+1), p.At) }
+
+// Reach returns the latest that the closed timestamp can be after an entry, if it was no later than closed before.
+func Reach(closed, proposedAt int64, writes []*seampb.Write) int64 {
+	p := Proposal{At: proposedAt}
+	for _, w := range writes {
+		if w.Step.Unlocks() {
+			closed = max(p.after(closed), steps.Latest(w.Step.Parts))
+		}
+	}
+	for _, w := range writes {
+		if w.Step == nil {
+			closed = max(closed, w.Born)
+		}
+		closed = p.after(closed)
+	}
+	return max(closed, proposedAt)
 }
 
 // Write applies w, whose key is within bounds, at a timestamp no earlier than
@@ -44,8 +65,7 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 			return err == nil, err
 		}
 	}
-	s.Closed = max(proposed.At, s.Closed+1)
-	s.Closed = seampb.CommitFrom(max(s.Closed, w.Born+1))
+	s.Closed = proposed.after(max(s.Closed, w.Born))
 	if w.Asks {
 		return false, a.tell(out)
 	} else if len(w.RequestId) > 0 {

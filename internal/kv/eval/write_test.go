@@ -2,6 +2,7 @@ package eval
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -64,16 +65,16 @@ func TestTimestampsAndVersions(t *testing.T) {
 		check(t, err)
 		return out
 	}
-	expect(t, write(100, 1, put("a")), `tag: 7 timestamp: 100`)
-	expect(t, write(50, 1, put("b")), `tag: 7 timestamp: 101 item {modified: 100 created: 100 version: 1}`)
-	expect(t, write(50, 200, deleteUpTo("")), `tag: 7 timestamp: 201`)
-	expect(t, write(50, 1, put("")), `tag: 7 timestamp: 202`)
+	expect(t, write(50000, 1, put("a")), `tag: 7 timestamp: 64000`)
+	expect(t, write(50, 1, put("b")), `tag: 7 timestamp: 96000 item {modified: 64000 created: 64000 version: 1}`)
+	expect(t, write(50, 900000, deleteUpTo("")), `tag: 7 timestamp: 901000`)
+	expect(t, write(50, 1, put("")), `tag: 7 timestamp: 902000`)
 
 	get := &seampb.Read{Key: []byte("k")}
-	expect(t, r.read(99, get), `timestamp: 99`)
-	expect(t, r.read(200, get), `timestamp: 200 item {value: "b" modified: 101 created: 100 version: 2}`)
-	expect(t, r.read(201, get), `timestamp: 201`)
-	expect(t, r.read(202, get), `timestamp: 202 item {modified: 202 created: 202 version: 1}`)
+	expect(t, r.read(63999, get), `timestamp: 63999`)
+	expect(t, r.read(900999, get), `timestamp: 900999 item {value: "b" modified: 96000 created: 64000 version: 2}`)
+	expect(t, r.read(901000, get), `timestamp: 901000`)
+	expect(t, r.read(902000, get), `timestamp: 902000 item {modified: 902000 created: 902000 version: 1}`)
 }
 
 func TestSpanDeleteStopsAtTheRangeEnd(t *testing.T) {
@@ -118,10 +119,26 @@ func TestEstimatesAgreeWithACollection(t *testing.T) {
 func TestNoWriteCommitsAtOrNextToAProvisionalTimestamp(t *testing.T) {
 	r, provisional := newReplica(t), int64(0)
 	for off := int64(-2); off <= 2; off++ {
-		provisional = seampb.ProvisionalFrom(provisional + 10)
+		provisional = seampb.ProvisionalFrom(provisional + 1e6)
 		r.proposal.At = provisional + off
-		if at := r.do("k", put("v")).Timestamp; at < r.proposal.At || provisional-1 <= at && at <= provisional+1 {
+		if at := r.do("k", put("v")).Timestamp; at < r.proposal.At || provisional-1 <= at && at <= seampb.Round(provisional) {
 			t.Errorf("a write was proposed %+d from a provisional timestamp, and committed %+d from it", off, at-provisional)
+		}
+	}
+}
+
+func TestReachCoversAnEntrysWrites(t *testing.T) {
+	r, rnd := newReplica(t), rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		r.Closed = seampb.ProvisionalFrom(r.Closed+1e9) - rnd.Int64N(1<<rnd.IntN(18))
+		r.proposal.At = r.Closed - rnd.Int64N(1<<rnd.IntN(31))
+		writes := []*seampb.Write{r.newWrite("a", put("")), r.newWrite("b", put("")), r.newWrite("c", put(""))}
+		writes[1].Born += rnd.Int64N(1 << rnd.IntN(18))
+		reach := Reach(r.Closed+rnd.Int64N(1<<rnd.IntN(18)), r.proposal.At, writes)
+		for _, w := range writes {
+			if at := r.apply(w).Timestamp; at > reach || at != seampb.CommitFrom(at) {
+				t.Fatalf("an entry was to reach %d, and a write commits at %d", reach, at)
+			}
 		}
 	}
 }

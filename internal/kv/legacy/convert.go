@@ -1,6 +1,7 @@
 package legacy
 
 import (
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -40,6 +41,7 @@ func Convert(b *mvcc.Batch, commit func() error, view *mvcc.View, data *eval.Sta
 	if dropped > c.GetForgotten() { // a retry that is dated anew would pass for a new request
 		data.RaiseDoubt(dropped, dropped)
 	}
+	data.Closed = seampb.Round(data.Closed)
 	return marked(state, nil), nil
 }
 

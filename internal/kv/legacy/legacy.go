@@ -170,17 +170,17 @@ func marked(state rangestate.State, mark []byte) rangestate.State {
 	return state
 }
 
-// Reach returns the latest timestamp that an entry of a marked range brings to it, and how many writes it has.
-func Reach(encoded []byte) (latest int64, writes int) {
+// Reach is [eval.Reach] for an entry of a marked range.
+func Reach(closed int64, encoded []byte) (latest int64) {
 	var entry oldpb.Writes
 	_ = entry.UnmarshalVTUnsafe(encoded) // Apply will say so
-	latest = max(entry.Proposed, entry.Forfeit.GetUntil())
+	latest = max(closed, entry.Proposed, entry.Forfeit.GetUntil())
 	for _, w := range entry.Writes {
 		if latest = max(latest, w.Txn.LatestNamed()); w.Txn == nil {
 			latest = max(latest, w.Born)
 		}
 	}
-	return latest, len(entry.Writes)
+	return latest + int64(len(entry.Writes)) + oldpb.SkippedTimestamps
 }
 
 // Divide finishes one half of a marked range, which has all the holds of the whole.

@@ -11,14 +11,15 @@ func (r *Replica) RecallHighWater() error {
 	if !r.gate.State().HasData() {
 		return nil
 	}
-	r.env.Peers.MayWrite(0)
+	marks := r.env.Peers
+	marks.MayWrite(marks.Closed())
 	entries, err := r.raft.Unapplied()
 	var decoder wire.WritesDecoder
 	for _, e := range entries {
 		if r.machine.State.Legacy != nil {
-			latest, writes := legacy.Reach(e.Writes)
-			r.env.Peers.MayClose(max(r.machine.Data.Closed, latest))
-			r.env.Peers.MayWrite(writes)
+			latest := legacy.Reach(max(marks.Closed(), r.machine.Data.Closed), e.Writes)
+			marks.MayClose(latest)
+			marks.MayWrite(latest)
 		}
 		if writes, malformed := decoder.Decode(e.Writes); malformed == nil { // or the replica will halt there
 			r.requests.RaiseHighWater(writes)

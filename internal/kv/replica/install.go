@@ -31,7 +31,7 @@ func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
 		Members: []*seampb.Member{{Store: r.env.Store, Replica: r.ID()}},
 	}, r.env.Store)
 	state.NextRangeId = rangestate.FirstRange + 1
-	r.beginInstall(b, installation{state: state, data: eval.State{Closed: r.env.Peers.Guess()}, at: rangestate.Origin})
+	r.beginInstall(b, installation{state: state, data: eval.State{Closed: seampb.Round(r.env.Peers.Guess())}, at: rangestate.Origin})
 	r.host.Post(func() { r.host.AfterSync(func() { r.finishInstall(0) }) })
 }
 

@@ -32,7 +32,7 @@ func (o *oneEntryEach) replay(b *mvcc.Batch, s *Source, visit Visitor) (*eval.St
 		return data, nil
 	}
 	for _, w := range o.entries[s.Range] {
-		_, err := eval.Write(b, data, keys.Span{}, eval.Proposal{}, w, nil)
+		_, err := eval.Write(b, data, keys.Span{}, eval.Proposal{At: -1e9}, w, nil) // by so slow a clock, timestamps count from 1
 		must(o.t, err)
 	}
 	visit(11, &wire.Writes{Writes: o.entries[s.Range]}, data)

@@ -421,3 +421,19 @@ func TestStepFromBeforeTheStoresIncarnationDoesNothing(t *testing.T) {
 		t.Errorf("it got %v", got)
 	}
 }
+
+func TestMarkCoversEntriesThatQueueUp(t *testing.T) {
+	c, s := leaderForLocks(t)
+	ahead := put("key", "ahead")
+	ahead.Write.Born = s.Now() + int64(400*time.Millisecond)
+	c.served(ahead)
+	var last func() *seampb.Response
+	for i := range 3 { // an entry each, none of which is applied before the next is proposed
+		large := put("key", fmt.Sprint(i))
+		large.Write.Mutation.Value = make([]byte, 256<<10)
+		last = begin(s, large)
+	}
+	if c.run(100 * time.Millisecond); last().GetTimestamp() < ahead.Write.Born || last().Timestamp > s.env.Peers.HighWater() {
+		t.Errorf("the mark is %d, and a write was answered with %v", s.env.Peers.HighWater(), last())
+	}
+}

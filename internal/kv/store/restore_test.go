@@ -137,6 +137,7 @@ func (s *survivor) Heard() coordinator.Heard           { return s.heard }
 func (s *survivor) Outranked() bool                    { return false }
 func (s *survivor) Home([]byte, bool) (uint64, []byte) { return 9, []byte("a") }
 func (s *survivor) Mono() time.Duration                { return s.clock }
+func (s *survivor) Now() int64                         { return s.stores[0].Now() }
 func (s *survivor) Gone() bool                         { return false }
 func (s *survivor) Done(t *coordinator.Transaction)    { s.response = t.Response() }
 

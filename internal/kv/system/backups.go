@@ -48,7 +48,7 @@ func (c *Copy) Schedule(j *seampb.BackupJob, now int64) {
 		j.Full = nil
 	}
 	due := j.Wanted > j.Latest || j.Follow && now-j.Latest >= int64(FollowEvery)
-	round := &seampb.BackupRound{Timestamp: seampb.NotProvisional(max(now, j.Wanted, j.Latest+1))}
+	round := &seampb.BackupRound{Timestamp: seampb.Round(max(now, j.Wanted, j.Latest+1))}
 	if j.Since != 0 && j.Changes == nil && due {
 		j.Changes = round
 	}

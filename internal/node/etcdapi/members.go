@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/client"
 )
 
@@ -24,7 +23,7 @@ type maintenanceServer struct {
 // Status describes this node. The cluster has no one leader, and tools take a
 // missing one for an outage, so each node names itself.
 func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	header, size := s.node.header(seampb.NotProvisional(s.c.Now())), s.node.DiskBytes()
+	header, size := s.node.header(s.c.Now()), s.node.DiskBytes()
 	return &pb.StatusResponse{
 		Header: header, Version: apiVersion, Leader: header.MemberId, RaftTerm: raftTerm,
 		DbSize: size, DbSizeInUse: size,

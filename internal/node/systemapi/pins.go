@@ -87,7 +87,7 @@ func (s *Service) newPin(ctx context.Context, st Store, req *seampb.CreatePinReq
 	}
 	now, sure := st.Time()
 	if pin.Created, pin.Expires = now, now+req.Ttl; req.At <= 0 {
-		pin.Timestamp = seampb.NotProvisional(max(covering, now+req.At))
+		pin.Timestamp = seampb.Round(max(covering, now+req.At))
 	}
 	switch {
 	case !sure:

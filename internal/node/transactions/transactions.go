@@ -21,7 +21,8 @@ const longestTurn = 15 * time.Minute
 // Config is what a Service needs.
 type Config struct {
 	Client *client.Client
-	// Home and Outranked are those of a coordinator.Cluster.
+	// Now, Home and Outranked are those of a coordinator.Cluster.
+	Now       func() int64
 	Outranked func() bool
 	Home      func(last []byte, moveOn bool) (store uint64, key []byte)
 	// Route is the directory's. A step would teach the client of only one range in each round.
@@ -197,5 +198,6 @@ func (c cluster) Range(key []byte) *seampb.Descriptor {
 }
 func (c cluster) Outranked() bool                                { return c.cfg.Outranked() }
 func (c cluster) Home(last []byte, moveOn bool) (uint64, []byte) { return c.cfg.Home(last, moveOn) }
+func (c cluster) Now() int64                                     { return c.cfg.Now() }
 func (c cluster) Mono() time.Duration                            { return time.Since(c.epoch) }
 func (c cluster) Random() uint64                                 { return rand.Uint64() }

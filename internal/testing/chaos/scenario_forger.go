@@ -101,7 +101,7 @@ func (f *forger) sound(rng *rand.Rand) *seampb.Request {
 	w := &seampb.Write{Key: key, Mutation: &seampb.Mutation{}, Nonce: 1 + rng.Uint64N(16), Born: now.Truncate(time.Second).UnixNano(), WantPrevious: true}
 	session := &seampb.Session{Home: key, Nonce: w.Nonce, Opened: w.Born}
 	put := steps.AppendChange(nil, steps.Change{Timestamp: seampb.CommitFrom(now.UnixNano()), Value: []byte("1"), Writes: 1})
-	parts := steps.AppendPart(nil, steps.Part{Extent: steps.Extent{Key: key}, Grant: w.Born - 1, Through: now.UnixNano() + seampb.SkippedTimestamps, Changes: put})
+	parts := steps.AppendPart(nil, steps.Part{Extent: steps.Extent{Key: key}, Grant: w.Born - 1, Through: seampb.CommitFrom(now.UnixNano()), Changes: put})
 	switch rng.IntN(12) {
 	case 8, 9, 10, 11:
 		t := &seampb.Txn{

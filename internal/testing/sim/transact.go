@@ -172,6 +172,7 @@ func (w world) Home(last []byte, moveOn bool) (store uint64, key []byte) {
 // Outranked holds of a node's coordinator unless it is that of the first node that runs.
 func (w world) Outranked() bool { return w.node != nil && w.c.running()[0] != w.node.node }
 
+func (w world) Now() int64          { return w.c.TrueTime() }
 func (w world) Mono() time.Duration { return w.c.now }
 func (w world) Random() uint64      { return w.c.rnd.Uint64() }
 

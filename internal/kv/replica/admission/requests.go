@@ -37,6 +37,8 @@ type Queue struct {
 	proposed []*Proposal
 	commits  commitTime
 	pace     commitPace
+	// reach is no earlier than the closed timestamp will be after those.
+	reach int64
 	// appliedAt is when the log last got on.
 	appliedAt time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.

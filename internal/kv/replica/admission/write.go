@@ -6,7 +6,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -133,6 +132,9 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 }
 
 func (q *Queue) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
+	if len(writes.Writes) == 0 { // reads will be answered at it
+		writes.Proposed = seampb.Round(writes.Proposed)
+	}
 	q.RaiseHighWater(writes)
 	if index, ok = q.raft.ProposeWrites(writes); ok {
 		l := q.leading
@@ -263,15 +265,11 @@ func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
 // RaiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.
 // It must be given a range's entries in order, and each before any other store has it.
 func (q *Queue) RaiseHighWater(entry *wire.Writes) {
-	latest, ticks := max(q.machine.Data.Closed, entry.Proposed), len(entry.Writes)
-	for _, w := range entry.Writes {
-		if w.Step == nil {
-			latest = max(latest, w.Born)
-		} else if w.Step.Unlocks() {
-			latest, ticks = max(latest, steps.Latest(w.Step.Parts)), ticks+1
-		}
+	from := max(q.reach, q.machine.Data.Closed)
+	if q.machine.State.Merge != nil || !q.raft.Leads() { // its log may take on a right range's time
+		from = max(from, seampb.Round(q.env.Peers.Closed()))
 	}
-	if q.env.Peers.MayClose(latest); ticks > 0 {
-		q.env.Peers.MayWrite(ticks)
+	if q.reach = eval.Reach(from, entry.Proposed, entry.Writes); len(entry.Writes) > 0 {
+		q.env.Peers.MayWrite(q.reach)
 	}
 }

@@ -172,7 +172,11 @@ func (m *Machine) raiseThresholds(t *wire.Thresholds) {
 	d := &m.Data
 	d.GCThreshold, d.RequestThreshold = max(d.GCThreshold, t.History), max(d.RequestThreshold, t.Requests)
 	d.DatedThreshold, d.CallThreshold = max(d.DatedThreshold, d.RequestThreshold, t.Dated), max(d.CallThreshold, t.Calls)
-	d.Closed = max(d.Closed, d.GCThreshold, d.DatedThreshold, d.CallThreshold)
+	latest := max(d.GCThreshold, d.DatedThreshold, d.CallThreshold)
+	if m.State.Legacy == nil { // an old entry keeps its result
+		latest = seampb.Round(latest)
+	}
+	d.Closed = max(d.Closed, latest)
 	if d.RaiseDoubt(t.Doubt, t.Intact); t.ClearDoubt {
 		d.ClearDoubt()
 	}

@@ -1,0 +1,32 @@
+package seampb
+
+import "time"
+
+// Scripts keep numbers in doubles, which are 256 ns apart at today's timestamps. So Seam gives out only round
+// timestamps. One that a caller sends is never rounded, and those of earlier versions are as they were.
+const (
+	// A double holds a multiple of exactStep exactly, and prints a multiple of printedStep as it read it.
+	exactStep   = int64(32 * time.Microsecond)
+	printedStep = int64(time.Microsecond)
+	// A range that is written faster than a step allows gets ahead of the clock. Past these leads it takes
+	// shorter steps. So it is never slowed, and never gets far enough to move the cluster's clock.
+	exactLead   = 16 * exactStep
+	printedLead = int64(500 * time.Millisecond)
+)
+
+func roundUp(timestamp, step int64) int64 { return (timestamp + step - 1) / step * step }
+
+// Round returns the first timestamp, from another on, that a double holds exactly. It is not provisional.
+func Round(timestamp int64) int64 { return roundUp(timestamp, exactStep) }
+
+// CommitAt returns the timestamp of a write that may commit from earliest on, when the clock shows now.
+// It never falls as earliest rises.
+func CommitAt(earliest, now int64) int64 {
+	earliest = CommitFrom(earliest)
+	if at := Round(CommitFrom(Round(earliest))); at-now <= exactLead {
+		return at
+	} else if at = roundUp(CommitFrom(roundUp(earliest, printedStep)), printedStep); at-now <= printedLead {
+		return at
+	}
+	return earliest
+}

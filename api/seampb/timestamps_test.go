@@ -1,0 +1,48 @@
+package seampb
+
+import (
+	"strconv"
+	"testing"
+	"time"
+)
+
+func held(timestamp int64) bool { return int64(float64(timestamp)) == timestamp }
+
+// printed is as in JavaScript and jq.
+func printed(timestamp int64) bool {
+	return strconv.FormatFloat(float64(timestamp), 'f', -1, 64) == strconv.FormatInt(timestamp, 10)
+}
+
+func TestTimestampsAreAsRoundAsTheirRateAllows(t *testing.T) {
+	for _, c := range []struct {
+		gap, lead     time.Duration
+		held, printed bool
+	}{
+		{33 * time.Microsecond, time.Millisecond, true, true},
+		{1010 * time.Nanosecond, time.Millisecond, false, true},
+		{100 * time.Nanosecond, 501 * time.Millisecond, false, false},
+	} {
+		for _, year := range []int{2027, 2042} {
+			now, last := time.Date(year, 1, 2, 3, 4, 5, 6, time.UTC).UnixNano(), int64(0)
+			for range 100 * time.Millisecond / c.gap {
+				now += int64(c.gap)
+				at := CommitAt(max(now, last+1), now)
+				if at <= last || at < now || at-now > int64(c.lead) || at != CommitFrom(at) || c.held && !held(at) || c.printed && !printed(at) {
+					t.Fatalf("with a write every %v, the one after %d commits at %d when the clock shows %d", c.gap, last, at, now)
+				}
+				last = at
+			}
+		}
+	}
+}
+
+func TestProvisionalTimestampsSurviveADouble(t *testing.T) {
+	at := time.Date(2027, 1, 2, 3, 4, 5, 6, time.UTC).UnixNano()
+	for range 1000 {
+		p := ProvisionalFrom(at)
+		if !Provisional(p) || p < at || !held(p) || !printed(p) || p%printedStep == 0 || ProvisionalFrom(Round(p)) != p || CommitFrom(p-1) <= Round(p) {
+			t.Fatalf("the provisional timestamp from %d is %d", at, p)
+		}
+		at = Round(p) + 1
+	}
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// parseNumber reads decimal only, so that a leading zero does not mean octal.
+func parseNumber(text string) (int64, error) {
+	switch n, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); {
+	case err == nil:
+		return n, nil
+	case errors.Is(err, strconv.ErrRange):
+		return 0, invalid(fmt.Errorf("%q is not a whole number that fits in 64 bits", text))
+	}
+	return 0, invalid(fmt.Errorf("%q is not a whole number: write only digits and a plain - or +, with no separator, fraction or unit", text))
+}
+
+// decimalFlag is a flag that takes a whole number. By itself it would read 010 as 8.
+type decimalFlag struct{ pflag.Value }
+
+func (f decimalFlag) Set(text string) error {
+	text = strings.TrimPrefix(strings.TrimSpace(text), "+")
+	digits := strings.TrimPrefix(text, "-")
+	n, err := strconv.ParseUint(digits, 10, 64)
+	if errors.Is(err, strconv.ErrSyntax) {
+		return errors.New("write a whole number, with no separator, fraction or unit")
+	} else if err != nil || f.Value.Set(text[:len(text)-len(digits)]+strconv.FormatUint(n, 10)) != nil {
+		return errors.New("it is out of range")
+	}
+	return nil
+}
+
+// readDecimal has the flags of a command, and of all beneath it, read their numbers as decimal.
+func readDecimal(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if strings.HasPrefix(strings.TrimPrefix(f.Value.Type(), "u"), "int") {
+			f.Value = decimalFlag{f.Value}
+		}
+	})
+	for _, sub := range cmd.Commands() {
+		readDecimal(sub)
+	}
+}
+
+// A moment is the value of --at. The zero moment is the present.
+type moment struct {
+	text      string
+	timestamp int64
+	offset    time.Duration // from the cluster's clock, if there is no timestamp
+}
+
+func (m *moment) String() string { return m.text }
+func (m *moment) Type() string   { return "WHEN" }
+
+func (m *moment) Set(text string) (err error) {
+	*m = moment{text: strings.TrimSpace(text)}
+	switch d, notAgo := time.ParseDuration(m.text); {
+	case notAgo != nil || m.text == "0":
+		if m.timestamp, err = parseTimestamp(m.text); errors.Is(err, errNoTime) {
+			return errors.New("give a timestamp, a time ago such as -2s, -10m or -48h, or a time such as 2030-01-02T15:04:05Z")
+		}
+	case m.text[0] != '-':
+		return fmt.Errorf("a time ago has a minus sign, as in -%s", strings.TrimPrefix(m.text, "+"))
+	default:
+		m.offset = d
+	}
+	return err
+}
+
+// resolve returns the timestamp, or 0 for the present.
+func (m *moment) resolve(now int64) int64 {
+	if m.text == "" || m.timestamp != 0 {
+		return m.timestamp
+	}
+	return max(1, now+int64(m.offset))
+}
+
+var errNoTime = errors.New("give a timestamp, or a time such as 2030-01-02T15:04:05Z")
+
+// parseTimestamp reads Unix nanoseconds, or a time with its zone, as date(1) and databases print them.
+func parseTimestamp(text string) (int64, error) {
+	text = strings.ToUpper(strings.Trim(strings.TrimSpace(text), `"`)) // jq prints the quotes unless it is given -r
+	if ts, err := strconv.ParseInt(text, 10, 64); err == nil && ts > 0 {
+		return ts, seampb.CheckDate(ts)
+	}
+	if strings.Index(text, "T") == len(time.DateOnly) {
+		text = strings.Replace(text, "T", " ", 1)
+	}
+	for _, zone := range []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC"} {
+		if t, err := time.Parse(time.DateTime+zone, text); err == nil && t.Year() >= 1974 && t.Year() < 2262 {
+			return t.UnixNano(), nil
+		}
+	}
+	if _, err := time.Parse(time.DateTime, text); err == nil {
+		return 0, errors.New("the time has no zone: add Z for UTC, or an offset such as +01:00")
+	}
+	return 0, errNoTime
+}
