@@ -21,18 +21,24 @@ import (
 // milliseconds, on each of a range's replicas, so this keeps them out of the p99.
 const every = 30 * time.Second
 
+// busyBytes is what a process must allocate in a second for memory to be made ready.
+const busyBytes = 1 << 20
+
 // Run collects by time, or before the garbage passes most bytes, until ctx ends. It
 // affects the whole process, and does nothing if GOGC is set.
 //
 // It starts the collections itself, and keeps the runtime's own goal beyond them as a
 // backstop. The nearer the heap is to that goal, the more of the marking falls on
 // whoever allocates, which would be the requests.
+//
+// A large heap gets huge pages, and gets them ahead of need, so that no request waits for the kernel (journal/steady-tail.md).
 func Run(ctx context.Context, most uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
-	var lastAllocated uint64
+	huge := hugeRegion(most + most/4)
+	lastAllocated := readHeap().allocated
 	for due := nextDue(); ; {
 		debug.SetGCPercent(int(max(100, 125*most/readHeap().live)))
 		if !sleep.For(ctx, time.Second) {
@@ -44,6 +50,8 @@ func Run(ctx context.Context, most uint64) {
 		if heap.garbage >= heap.live && (heap.garbage+nextSecond > most || time.Now().After(due)) {
 			runtime.GC()
 			due = nextDue()
+		} else if used := heap.live + heap.garbage; nextSecond >= busyBytes {
+			huge.prefault(used, used+min(2*nextSecond, most/8))
 		}
 	}
 }
