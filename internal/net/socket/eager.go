@@ -20,7 +20,7 @@ type Conn struct {
 
 	mu      sync.Mutex
 	direct  directWriter
-	backlog []byte
+	backlog [][]byte
 	err     error
 }
 
@@ -67,7 +67,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		rest = p[c.direct.write(p):]
 	}
 	if len(rest) > 0 {
-		c.backlog = append(c.backlog, rest...)
+		c.keep(rest)
 		c.unsent.Add(int64(len(rest)))
 		if !draining {
 			go c.drain()
@@ -76,13 +76,27 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// pieceBytes is the least size of a piece of the backlog. A single one would be copied as it grew, and hold up the writers for as long.
+const pieceBytes = 16 << 10
+
+func (c *Conn) keep(p []byte) {
+	if n := len(c.backlog); n > 0 {
+		last := c.backlog[n-1]
+		fits := min(len(p), cap(last)-len(last))
+		c.backlog[n-1], p = append(last, p[:fits]...), p[fits:]
+	}
+	if len(p) > 0 {
+		c.backlog = append(c.backlog, append(make([]byte, 0, max(len(p), pieceBytes)), p...))
+	}
+}
+
 // drain also meets the errors, which a direct write only takes for a full buffer.
 func (c *Conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var taken []byte
 	for len(c.backlog) > 0 && c.err == nil {
-		taken, c.backlog = c.backlog, taken[:0]
+		taken := c.backlog[0]
+		c.backlog[0], c.backlog = nil, c.backlog[1:]
 		c.mu.Unlock()
 		_, err := c.Conn.Write(taken)
 		c.mu.Lock()
