@@ -15,7 +15,7 @@ type Running struct {
 
 // Start opens a store and runs its loops. It supplies cfg.Runtime itself.
 func Start(cfg Config) (*Running, error) {
-	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{})}
+	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{}), flushes: make(chan func())}
 	m.loops = make([]loopState, max(cfg.Workers, 1)+1)
 	for i := range m.loops {
 		m.loops[i].wake, m.loops[i].timer = make(chan struct{}, 1), time.NewTimer(0)
@@ -29,6 +29,7 @@ func Start(cfg Config) (*Running, error) {
 		m.loops[loop].lent = func() { m.runLent(s, loop) }
 		m.work.Go(func() { m.runLoop(s, loop) })
 	}
+	m.work.Go(m.runFlushes)
 	return &Running{s, m}, nil
 }
 
@@ -71,10 +72,11 @@ type machine struct {
 	started time.Time
 	loops   []loopState
 	// lendAt is when a reader may next run a round.
-	lendAt atomic.Int64
-	failed chan error
-	stop   chan struct{}
-	work   sync.WaitGroup
+	lendAt  atomic.Int64
+	flushes chan func()
+	failed  chan error
+	stop    chan struct{}
+	work    sync.WaitGroup
 }
 
 type loopState struct {
@@ -88,10 +90,32 @@ type loopState struct {
 	lent func()
 }
 
-func (m *machine) Wall() int64          { return time.Now().UnixNano() }
-func (m *machine) Mono() time.Duration  { return time.Since(m.started) + time.Second }
-func (m *machine) Go(_ Task, fn func()) { m.work.Go(fn) }
-func (m *machine) Fail(err error)       { m.failed <- err }
+func (m *machine) Wall() int64         { return time.Now().UnixNano() }
+func (m *machine) Mono() time.Duration { return time.Since(m.started) + time.Second }
+func (m *machine) Fail(err error)      { m.failed <- err }
+
+// Go gives the log's flushes to a goroutine whose stack has grown already, if that is free.
+func (m *machine) Go(task Task, fn func()) {
+	if task == TaskLog {
+		select {
+		case m.flushes <- fn:
+			return
+		default:
+		}
+	}
+	m.work.Go(fn)
+}
+
+func (m *machine) runFlushes() {
+	for {
+		select {
+		case flush := <-m.flushes:
+			flush()
+		case <-m.stop:
+			return
+		}
+	}
+}
 
 func (m *machine) Wake(loop int) {
 	select {
