@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/seamkv/seam/internal/base/spin"
 )
 
 const (
@@ -64,7 +66,7 @@ type Account struct {
 	// These are the sums over its reservations.
 	reservedBytes, unusedBytes atomic.Int64
 
-	mu     sync.Mutex
+	mu     spin.Mutex
 	held   int64
 	closed bool
 	// progressed is set when bytes are given back, and cleared by Review.

@@ -8,10 +8,10 @@ package peers
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -61,7 +61,7 @@ type Table struct {
 	anySick       atomic.Bool
 	syncs, rounds gauge
 
-	mu       sync.Mutex
+	mu       spin.Mutex
 	peers    map[uint64]*peer
 	own      Health
 	disk     DiskTimes

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -58,7 +59,7 @@ type Confirmer struct {
 	env  *storeenv.Env
 	host Host
 
-	mu        sync.Mutex
+	mu        spin.Mutex
 	lastRound uint64
 	rounds    map[uint64]round
 	voters    map[uint64]*voter

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -113,7 +114,7 @@ type link struct {
 	// refusals counts the dials in a row that were turned away. It is the keeper's.
 	refusals int
 
-	mu sync.Mutex
+	mu spin.Mutex
 	// own is the connection that this store has dialed, and borrowed the peer's.
 	own, borrowed *session
 	queue, spare  []byte // whole frames

@@ -3,10 +3,10 @@ package mvcc
 import (
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/storage/offheap"
 )
 
@@ -27,7 +27,7 @@ type writeBehind struct {
 	list atomic.Pointer[[]*buffer]
 	_    [64]byte
 
-	mu sync.Mutex
+	mu spin.Mutex
 	tracks
 	// sealed is the size of those, and written that of all that this run has buffered.
 	sealed, written int
@@ -124,9 +124,9 @@ func (e *Engine) tend() {
 	b.pin()
 	defer b.unpin()
 	size, from := b.size(), max(b.ready, b.size())
-	needsSlots := b.ready == 0
+	needsSlots, needsSpare := b.ready == 0, w.spare == nil
 	if size > readyBytes/2 && b.ready < size+readyBytes/2 {
-		b.ready = min(from+readyBytes, len(b.memory))
+		b.ready = min((from+readyBytes*3/2)/readyBytes*readyBytes, len(b.memory))
 	}
 	to := b.ready
 	w.mu.Unlock()
@@ -135,7 +135,10 @@ func (e *Engine) tend() {
 	b.order.mu.Unlock()
 	if from < to {
 		if offheap.PrefaultHuge(b.memory[from:to]); needsSlots {
-			offheap.Prefault(b.slots)
+			offheap.MakeHuge(b.slots)
+		}
+		if needsSpare {
+			e.prepareSpare()
 		}
 	}
 
@@ -144,6 +147,23 @@ func (e *Engine) tend() {
 	w.tending = false
 	if b == w.filling() {
 		w.tended = size
+	}
+}
+
+// prepareSpare makes the next buffer ready to begin. Its first commits would otherwise fault in its hash table, under the lock.
+func (e *Engine) prepareSpare() {
+	w, b := &e.behind, newBuffer(e.opts.bufferBytes(), 0)
+	b.ready = min(readyBytes, len(b.memory))
+	offheap.PrefaultHuge(b.slots)
+	offheap.PrefaultHuge(b.memory[:b.ready])
+	w.mu.Lock()
+	wanted := w.spare == nil
+	if wanted {
+		w.spare = b
+	}
+	w.mu.Unlock()
+	if !wanted {
+		b.release()
 	}
 }
 

@@ -25,7 +25,7 @@ func Make[T, Owner any](owner *Owner, n int) []T {
 	if size < minOffHeap {
 		return make([]T, n)
 	}
-	memory, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	memory, err := syscall.Mmap(-1, 0, (size+hugePage-1)/hugePage*hugePage, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE) // which aligns it
 	if err != nil {
 		return make([]T, n)
 	}
@@ -36,6 +36,12 @@ func Make[T, Owner any](owner *Owner, n int) []T {
 // Prefault gives a table its memory now, so that no worker has to wait for that. It
 // is only advice, which an old kernel does not take.
 func Prefault[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_POPULATE_WRITE) }
+
+// MakeHuge is PrefaultHuge for a table that is in use. Each huge page is made aside, and then takes the place of the small ones.
+func MakeHuge[T any](table []T) {
+	Prefault(table)
+	advise(table, hugePage, unix.MADV_COLLAPSE)
+}
 
 // PrefaultHuge is Prefault with huge pages, for a part of a table that is not yet
 // in use. Whoever touched one while it was being made would wait for all of it.

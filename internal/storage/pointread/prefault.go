@@ -11,7 +11,7 @@ const (
 // Memory is taken only as it is used, and without these calls it is workers that wait for it.
 
 // PrefaultIndex faults in the cache's hash table.
-func (c *Cache) PrefaultIndex() { offheap.Prefault(c.buckets) }
+func (c *Cache) PrefaultIndex() { offheap.MakeHuge(c.buckets) }
 
 // InUse reports whether the cache has taken in enough to have touched much of its hash table.
 func (c *Cache) InUse() bool {
