@@ -271,6 +271,52 @@ func IsRetryable(err error) bool {
 	return impl.IsRetryable(err)
 }
 
+// Change is what one write did to one key. Modified is the write's timestamp.
+//
+//	struct {
+//		Item
+//		// Deleted means that the key lost its value. The item then has only Key and Modified.
+//		Deleted bool
+//		// Previous is what the key held until then, if it had a value and [WatchOptions] asked for it.
+//		Previous *Item
+//	}
+type Change = impl.Change
+
+// ChangeBatch is the next part of a feed.
+//
+//	struct {
+//		// Changes are in order of timestamp, and then of key. There may be none.
+//		Changes []Change
+//		// Checkpoint says that every change through this timestamp has now been given, and no later one. So a copy that
+//		// is kept up to here equals a scan at it, and has no half of a transaction. Save it with the copy, and resume After it.
+//		//
+//		// It is 0 if one timestamp has more changes than the feed may hold, as a large span delete can. The next batch goes on with them.
+//		Checkpoint int64
+//	}
+type ChangeBatch = impl.ChangeBatch
+
+// WatchOptions say where a feed begins, and what it carries.
+//
+//	struct {
+//		// After is a checkpoint, or any other timestamp, such as a scan's. The feed has the changes that are later.
+//		// If it is 0, the feed has no write that was acknowledged before the call, and all that are sent after its first batch.
+//		After int64
+//		// Previous asks for the value that each change replaced. It is off by default, since it costs the
+//		// nodes a lookup for each change (journal/feed.md). Set it if the reader keeps no copy of its own.
+//		Previous bool
+//	}
+type WatchOptions = impl.WatchOptions
+
+// Watch yields every change to a span, once and in order, until the context ends. A span delete is a
+// deletion of each key that had a value. The first batch is empty, and its checkpoint is where the feed begins.
+//
+// After that batch it waits out any failure of nodes. It reads only when the loop asks for more, so a slow
+// loop costs the cluster nothing. An error is the last thing yielded. It is [ErrTooOld] if the
+// feed has fallen behind the kept history: scan the span, and watch After the scan's timestamp.
+func (c *Client) Watch(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
+	return (*impl.Client)(c).Watch(ctx, start, end, options)
+}
+
 // Provisional reports whether a timestamp that a [Covering] read returned may be earlier than an acknowledged write.
 func Provisional(timestamp int64) bool {
 	return impl.Provisional(timestamp)

@@ -76,7 +76,7 @@ func (x Comparison_Relation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Comparison_Relation.Descriptor instead.
 func (Comparison_Relation) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type RequestStatusResponse_State int32
@@ -131,7 +131,7 @@ func (x RequestStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RequestStatusResponse_State.Descriptor instead.
 func (RequestStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Error_Reason int32
@@ -226,7 +226,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // One version of a key.
@@ -701,6 +701,220 @@ func (x *ScanResponse) GetNextPageToken() string {
 	return ""
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys from start up to but not including end. An empty side is open.
+	Start      string `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	StartBytes []byte `protobuf:"bytes,2,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
+	End        string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	EndBytes   []byte `protobuf:"bytes,4,opt,name=end_bytes,json=endBytes,proto3" json:"end_bytes,omitempty"`
+	// The keys that begin with this, in place of start and end.
+	Prefix string `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Begins after this checkpoint, or any other timestamp. Without it, the feed begins now.
+	After *int64 `protobuf:"varint,6,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// Also gives the item that each change replaced.
+	ReturnPrevious bool `protobuf:"varint,7,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_api_apipb_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WatchRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetStartBytes() []byte {
+	if x != nil {
+		return x.StartBytes
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetEndBytes() []byte {
+	if x != nil {
+		return x.EndBytes
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetAfter() int64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetReturnPrevious() bool {
+	if x != nil {
+		return x.ReturnPrevious
+	}
+	return false
+}
+
+// The first has no changes, and its checkpoint is where the feed begins.
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By timestamp, and then by key. A span delete is a deletion of each key that had a value.
+	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Every change through this timestamp has now been sent, and no later one. It is 0 if the
+	// next response goes on with the same timestamp: a transaction may then be half sent.
+	Checkpoint    int64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_api_apipb_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetCheckpoint() int64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+// What one write did to one key.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the key was deleted, it has only the key and modified.
+	Item          *Item `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	Deleted       bool  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Previous      *Item `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_api_apipb_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Change) GetItem() *Item {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *Change) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Change) GetPrevious() *Item {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
 // Compares one property of a key, on the left, with an operand. Exactly one operand is set.
 // An absent key fails every comparison of its value, and its other properties are 0.
 type Comparison struct {
@@ -721,7 +935,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_api_apipb_api_proto_msgTypes[6]
+	mi := &file_api_apipb_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +947,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[6]
+	mi := &file_api_apipb_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +960,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{6}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Comparison) GetRelation() Comparison_Relation {
@@ -878,7 +1092,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[7]
+	mi := &file_api_apipb_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1104,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[7]
+	mi := &file_api_apipb_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1117,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{7}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -978,7 +1192,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[8]
+	mi := &file_api_apipb_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1204,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[8]
+	mi := &file_api_apipb_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1217,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{8}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -1061,7 +1275,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[9]
+	mi := &file_api_apipb_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1287,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[9]
+	mi := &file_api_apipb_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1300,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{9}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetTimestamp() int64 {
@@ -1127,7 +1341,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[10]
+	mi := &file_api_apipb_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1353,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[10]
+	mi := &file_api_apipb_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1366,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{10}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddRequest) GetKey() string {
@@ -1207,7 +1421,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[11]
+	mi := &file_api_apipb_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1433,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[11]
+	mi := &file_api_apipb_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1446,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{11}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddResponse) GetTimestamp() int64 {
@@ -1268,7 +1482,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[12]
+	mi := &file_api_apipb_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1494,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[12]
+	mi := &file_api_apipb_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1507,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{12}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferRequest) GetFrom() string {
@@ -1354,7 +1568,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[13]
+	mi := &file_api_apipb_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1580,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[13]
+	mi := &file_api_apipb_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1593,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{13}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransferResponse) GetTimestamp() int64 {
@@ -1408,7 +1622,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_api_apipb_api_proto_msgTypes[14]
+	mi := &file_api_apipb_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1634,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[14]
+	mi := &file_api_apipb_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1647,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{14}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transaction) GetConditions() []*Condition {
@@ -1484,7 +1698,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_apipb_api_proto_msgTypes[15]
+	mi := &file_api_apipb_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1710,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[15]
+	mi := &file_api_apipb_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1723,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{15}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Condition) GetKey() string {
@@ -1554,7 +1768,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_api_apipb_api_proto_msgTypes[16]
+	mi := &file_api_apipb_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1780,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[16]
+	mi := &file_api_apipb_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1793,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{16}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Span) GetStart() string {
@@ -1635,7 +1849,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_apipb_api_proto_msgTypes[17]
+	mi := &file_api_apipb_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1861,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[17]
+	mi := &file_api_apipb_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1874,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -1779,7 +1993,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_apipb_api_proto_msgTypes[18]
+	mi := &file_api_apipb_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2005,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[18]
+	mi := &file_api_apipb_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2018,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{18}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetItem() *Item {
@@ -1844,7 +2058,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[19]
+	mi := &file_api_apipb_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2070,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[19]
+	mi := &file_api_apipb_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2083,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{19}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -1909,7 +2123,7 @@ type BatchCommitRequest struct {
 
 func (x *BatchCommitRequest) Reset() {
 	*x = BatchCommitRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[20]
+	mi := &file_api_apipb_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2135,7 @@ func (x *BatchCommitRequest) String() string {
 func (*BatchCommitRequest) ProtoMessage() {}
 
 func (x *BatchCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[20]
+	mi := &file_api_apipb_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2148,7 @@ func (x *BatchCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitRequest.ProtoReflect.Descriptor instead.
 func (*BatchCommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BatchCommitRequest) GetTransactions() []*Transaction {
@@ -1954,7 +2168,7 @@ type BatchCommitResponse struct {
 
 func (x *BatchCommitResponse) Reset() {
 	*x = BatchCommitResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[21]
+	mi := &file_api_apipb_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2180,7 @@ func (x *BatchCommitResponse) String() string {
 func (*BatchCommitResponse) ProtoMessage() {}
 
 func (x *BatchCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[21]
+	mi := &file_api_apipb_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2193,7 @@ func (x *BatchCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitResponse.ProtoReflect.Descriptor instead.
 func (*BatchCommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchCommitResponse) GetOutcomes() []*BatchCommitResponse_Outcome {
@@ -2002,7 +2216,7 @@ type RequestStatusRequest struct {
 
 func (x *RequestStatusRequest) Reset() {
 	*x = RequestStatusRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[22]
+	mi := &file_api_apipb_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2228,7 @@ func (x *RequestStatusRequest) String() string {
 func (*RequestStatusRequest) ProtoMessage() {}
 
 func (x *RequestStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[22]
+	mi := &file_api_apipb_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2241,7 @@ func (x *RequestStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatusRequest.ProtoReflect.Descriptor instead.
 func (*RequestStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{22}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestStatusRequest) GetRequestId() string {
@@ -2069,7 +2283,7 @@ type RequestStatusResponse struct {
 
 func (x *RequestStatusResponse) Reset() {
 	*x = RequestStatusResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[23]
+	mi := &file_api_apipb_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2295,7 @@ func (x *RequestStatusResponse) String() string {
 func (*RequestStatusResponse) ProtoMessage() {}
 
 func (x *RequestStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[23]
+	mi := &file_api_apipb_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2308,7 @@ func (x *RequestStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatusResponse.ProtoReflect.Descriptor instead.
 func (*RequestStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{23}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestStatusResponse) GetState() RequestStatusResponse_State {
@@ -2131,7 +2345,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_apipb_api_proto_msgTypes[24]
+	mi := &file_api_apipb_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2357,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[24]
+	mi := &file_api_apipb_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2370,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{24}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetReason() Error_Reason {
@@ -2211,7 +2425,7 @@ type Operation_Get struct {
 
 func (x *Operation_Get) Reset() {
 	*x = Operation_Get{}
-	mi := &file_api_apipb_api_proto_msgTypes[25]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2437,7 @@ func (x *Operation_Get) String() string {
 func (*Operation_Get) ProtoMessage() {}
 
 func (x *Operation_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[25]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2450,7 @@ func (x *Operation_Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Get.ProtoReflect.Descriptor instead.
 func (*Operation_Get) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Operation_Get) GetKey() string {
@@ -2267,7 +2481,7 @@ type Operation_Put struct {
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_api_apipb_api_proto_msgTypes[26]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2493,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[26]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2506,7 @@ func (x *Operation_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Put.ProtoReflect.Descriptor instead.
 func (*Operation_Put) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 1}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Operation_Put) GetKey() string {
@@ -2346,7 +2560,7 @@ type Operation_Field struct {
 
 func (x *Operation_Field) Reset() {
 	*x = Operation_Field{}
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2572,7 @@ func (x *Operation_Field) String() string {
 func (*Operation_Field) ProtoMessage() {}
 
 func (x *Operation_Field) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2585,7 @@ func (x *Operation_Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Field.ProtoReflect.Descriptor instead.
 func (*Operation_Field) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 2}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 2}
 }
 
 func (x *Operation_Field) GetKind() isOperation_Field_Kind {
@@ -2458,7 +2672,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2684,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2697,7 @@ func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Delete.ProtoReflect.Descriptor instead.
 func (*Operation_Delete) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 3}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 3}
 }
 
 func (x *Operation_Delete) GetKey() string {
@@ -2518,7 +2732,7 @@ type Operation_Add struct {
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2744,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2757,7 @@ func (x *Operation_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Add.ProtoReflect.Descriptor instead.
 func (*Operation_Add) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17, 4}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 4}
 }
 
 func (x *Operation_Add) GetKey() string {
@@ -2599,7 +2813,7 @@ type BatchCommitResponse_Outcome struct {
 
 func (x *BatchCommitResponse_Outcome) Reset() {
 	*x = BatchCommitResponse_Outcome{}
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2825,7 @@ func (x *BatchCommitResponse_Outcome) String() string {
 func (*BatchCommitResponse_Outcome) ProtoMessage() {}
 
 func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2838,7 @@ func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*BatchCommitResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *BatchCommitResponse_Outcome) GetCommitted() *CommitResponse {
@@ -2695,7 +2909,26 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12'\n" +
 	"\x05items\x18\x02 \x03(\v2\x11.seam.api.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xbd\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xda\x01\n" +
+	"\fWatchRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x1f\n" +
+	"\vstart_bytes\x18\x02 \x01(\fR\n" +
+	"startBytes\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1b\n" +
+	"\tend_bytes\x18\x04 \x01(\fR\bendBytes\x12\x16\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x19\n" +
+	"\x05after\x18\x06 \x01(\x03H\x00R\x05after\x88\x01\x01\x12'\n" +
+	"\x0freturn_previous\x18\a \x01(\bR\x0ereturnPreviousB\b\n" +
+	"\x06_after\"^\n" +
+	"\rWatchResponse\x12-\n" +
+	"\achanges\x18\x01 \x03(\v2\x13.seam.api.v1.ChangeR\achanges\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\x03R\n" +
+	"checkpoint\"x\n" +
+	"\x06Change\x12%\n" +
+	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemR\x04item\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12-\n" +
+	"\bprevious\x18\x03 \x01(\v2\x11.seam.api.v1.ItemR\bprevious\"\xbd\x02\n" +
 	"\n" +
 	"Comparison\x12<\n" +
 	"\brelation\x18\x01 \x01(\x0e2 .seam.api.v1.Comparison.RelationR\brelation\x12\x16\n" +
@@ -2909,7 +3142,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06_totalB\f\n" +
 	"\n" +
 	"_timestampB\v\n" +
-	"\t_replayed2\xab\x05\n" +
+	"\t_replayed2\xed\x05\n" +
 	"\x04Seam\x121\n" +
 	"\x03Get\x12\x17.seam.api.v1.GetRequest\x1a\x11.seam.api.v1.Item\x12G\n" +
 	"\bBatchGet\x12\x1c.seam.api.v1.BatchGetRequest\x1a\x1d.seam.api.v1.BatchGetResponse\x12;\n" +
@@ -2920,7 +3153,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\bTransfer\x12\x1c.seam.api.v1.TransferRequest\x1a\x1d.seam.api.v1.TransferResponse\x12?\n" +
 	"\x06Commit\x12\x18.seam.api.v1.Transaction\x1a\x1b.seam.api.v1.CommitResponse\x12P\n" +
 	"\vBatchCommit\x12\x1f.seam.api.v1.BatchCommitRequest\x1a .seam.api.v1.BatchCommitResponse\x12V\n" +
-	"\rRequestStatus\x12!.seam.api.v1.RequestStatusRequest\x1a\".seam.api.v1.RequestStatusResponseB\"Z github.com/seamkv/seam/api/apipbb\x06proto3"
+	"\rRequestStatus\x12!.seam.api.v1.RequestStatusRequest\x1a\".seam.api.v1.RequestStatusResponse\x12@\n" +
+	"\x05Watch\x12\x19.seam.api.v1.WatchRequest\x1a\x1a.seam.api.v1.WatchResponse0\x01B\"Z github.com/seamkv/seam/api/apipbb\x06proto3"
 
 var (
 	file_api_apipb_api_proto_rawDescOnce sync.Once
@@ -2935,7 +3169,7 @@ func file_api_apipb_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_apipb_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_apipb_api_proto_goTypes = []any{
 	(Comparison_Relation)(0),            // 0: seam.api.v1.Comparison.Relation
 	(RequestStatusResponse_State)(0),    // 1: seam.api.v1.RequestStatusResponse.State
@@ -2946,85 +3180,93 @@ var file_api_apipb_api_proto_goTypes = []any{
 	(*BatchGetResponse)(nil),            // 6: seam.api.v1.BatchGetResponse
 	(*ScanRequest)(nil),                 // 7: seam.api.v1.ScanRequest
 	(*ScanResponse)(nil),                // 8: seam.api.v1.ScanResponse
-	(*Comparison)(nil),                  // 9: seam.api.v1.Comparison
-	(*PutRequest)(nil),                  // 10: seam.api.v1.PutRequest
-	(*DeleteRequest)(nil),               // 11: seam.api.v1.DeleteRequest
-	(*WriteResponse)(nil),               // 12: seam.api.v1.WriteResponse
-	(*AddRequest)(nil),                  // 13: seam.api.v1.AddRequest
-	(*AddResponse)(nil),                 // 14: seam.api.v1.AddResponse
-	(*TransferRequest)(nil),             // 15: seam.api.v1.TransferRequest
-	(*TransferResponse)(nil),            // 16: seam.api.v1.TransferResponse
-	(*Transaction)(nil),                 // 17: seam.api.v1.Transaction
-	(*Condition)(nil),                   // 18: seam.api.v1.Condition
-	(*Span)(nil),                        // 19: seam.api.v1.Span
-	(*Operation)(nil),                   // 20: seam.api.v1.Operation
-	(*Result)(nil),                      // 21: seam.api.v1.Result
-	(*CommitResponse)(nil),              // 22: seam.api.v1.CommitResponse
-	(*BatchCommitRequest)(nil),          // 23: seam.api.v1.BatchCommitRequest
-	(*BatchCommitResponse)(nil),         // 24: seam.api.v1.BatchCommitResponse
-	(*RequestStatusRequest)(nil),        // 25: seam.api.v1.RequestStatusRequest
-	(*RequestStatusResponse)(nil),       // 26: seam.api.v1.RequestStatusResponse
-	(*Error)(nil),                       // 27: seam.api.v1.Error
-	(*Operation_Get)(nil),               // 28: seam.api.v1.Operation.Get
-	(*Operation_Put)(nil),               // 29: seam.api.v1.Operation.Put
-	(*Operation_Field)(nil),             // 30: seam.api.v1.Operation.Field
-	(*Operation_Delete)(nil),            // 31: seam.api.v1.Operation.Delete
-	(*Operation_Add)(nil),               // 32: seam.api.v1.Operation.Add
-	(*BatchCommitResponse_Outcome)(nil), // 33: seam.api.v1.BatchCommitResponse.Outcome
+	(*WatchRequest)(nil),                // 9: seam.api.v1.WatchRequest
+	(*WatchResponse)(nil),               // 10: seam.api.v1.WatchResponse
+	(*Change)(nil),                      // 11: seam.api.v1.Change
+	(*Comparison)(nil),                  // 12: seam.api.v1.Comparison
+	(*PutRequest)(nil),                  // 13: seam.api.v1.PutRequest
+	(*DeleteRequest)(nil),               // 14: seam.api.v1.DeleteRequest
+	(*WriteResponse)(nil),               // 15: seam.api.v1.WriteResponse
+	(*AddRequest)(nil),                  // 16: seam.api.v1.AddRequest
+	(*AddResponse)(nil),                 // 17: seam.api.v1.AddResponse
+	(*TransferRequest)(nil),             // 18: seam.api.v1.TransferRequest
+	(*TransferResponse)(nil),            // 19: seam.api.v1.TransferResponse
+	(*Transaction)(nil),                 // 20: seam.api.v1.Transaction
+	(*Condition)(nil),                   // 21: seam.api.v1.Condition
+	(*Span)(nil),                        // 22: seam.api.v1.Span
+	(*Operation)(nil),                   // 23: seam.api.v1.Operation
+	(*Result)(nil),                      // 24: seam.api.v1.Result
+	(*CommitResponse)(nil),              // 25: seam.api.v1.CommitResponse
+	(*BatchCommitRequest)(nil),          // 26: seam.api.v1.BatchCommitRequest
+	(*BatchCommitResponse)(nil),         // 27: seam.api.v1.BatchCommitResponse
+	(*RequestStatusRequest)(nil),        // 28: seam.api.v1.RequestStatusRequest
+	(*RequestStatusResponse)(nil),       // 29: seam.api.v1.RequestStatusResponse
+	(*Error)(nil),                       // 30: seam.api.v1.Error
+	(*Operation_Get)(nil),               // 31: seam.api.v1.Operation.Get
+	(*Operation_Put)(nil),               // 32: seam.api.v1.Operation.Put
+	(*Operation_Field)(nil),             // 33: seam.api.v1.Operation.Field
+	(*Operation_Delete)(nil),            // 34: seam.api.v1.Operation.Delete
+	(*Operation_Add)(nil),               // 35: seam.api.v1.Operation.Add
+	(*BatchCommitResponse_Outcome)(nil), // 36: seam.api.v1.BatchCommitResponse.Outcome
 }
 var file_api_apipb_api_proto_depIdxs = []int32{
-	21, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
+	24, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
 	3,  // 1: seam.api.v1.ScanResponse.items:type_name -> seam.api.v1.Item
-	0,  // 2: seam.api.v1.Comparison.relation:type_name -> seam.api.v1.Comparison.Relation
-	9,  // 3: seam.api.v1.PutRequest.conditions:type_name -> seam.api.v1.Comparison
-	9,  // 4: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
-	3,  // 5: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
-	18, // 6: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
-	20, // 7: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
-	20, // 8: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
-	19, // 9: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
-	9,  // 10: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
-	28, // 11: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
-	29, // 12: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
-	31, // 13: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
-	32, // 14: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
-	19, // 15: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
-	19, // 16: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
-	3,  // 17: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
-	3,  // 18: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
-	21, // 19: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
-	17, // 20: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	33, // 21: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
-	1,  // 22: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
-	2,  // 23: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
-	30, // 24: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
-	22, // 25: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	27, // 26: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 27: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 28: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 29: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	10, // 30: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	11, // 31: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	13, // 32: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	15, // 33: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	17, // 34: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	23, // 35: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	25, // 36: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	3,  // 37: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 38: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 39: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	12, // 40: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	12, // 41: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	14, // 42: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	16, // 43: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	22, // 44: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	24, // 45: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	26, // 46: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	37, // [37:47] is the sub-list for method output_type
-	27, // [27:37] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 2: seam.api.v1.WatchResponse.changes:type_name -> seam.api.v1.Change
+	3,  // 3: seam.api.v1.Change.item:type_name -> seam.api.v1.Item
+	3,  // 4: seam.api.v1.Change.previous:type_name -> seam.api.v1.Item
+	0,  // 5: seam.api.v1.Comparison.relation:type_name -> seam.api.v1.Comparison.Relation
+	12, // 6: seam.api.v1.PutRequest.conditions:type_name -> seam.api.v1.Comparison
+	12, // 7: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
+	3,  // 8: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
+	21, // 9: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
+	23, // 10: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
+	23, // 11: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
+	22, // 12: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
+	12, // 13: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
+	31, // 14: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
+	32, // 15: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
+	34, // 16: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
+	35, // 17: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
+	22, // 18: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
+	22, // 19: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
+	3,  // 20: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
+	3,  // 21: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
+	24, // 22: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
+	20, // 23: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
+	36, // 24: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	1,  // 25: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
+	2,  // 26: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
+	33, // 27: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
+	25, // 28: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	30, // 29: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 30: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 31: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 32: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	13, // 33: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	14, // 34: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	16, // 35: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	18, // 36: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	20, // 37: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	26, // 38: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	28, // 39: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	9,  // 40: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	3,  // 41: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 42: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 43: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	15, // 44: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	15, // 45: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	17, // 46: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	19, // 47: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	25, // 48: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	27, // 49: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	29, // 50: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	10, // 51: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	41, // [41:52] is the sub-list for method output_type
+	30, // [30:41] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }
@@ -3036,7 +3278,8 @@ func file_api_apipb_api_proto_init() {
 	file_api_apipb_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[6].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[9].OneofWrappers = []any{
 		(*Comparison_Value)(nil),
 		(*Comparison_ValueBytes)(nil),
 		(*Comparison_Version)(nil),
@@ -3044,13 +3287,13 @@ func file_api_apipb_api_proto_init() {
 		(*Comparison_Modified)(nil),
 		(*Comparison_Exists)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[17].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_Get_)(nil),
 		(*Operation_Put_)(nil),
 		(*Operation_Delete_)(nil),
@@ -3058,24 +3301,24 @@ func file_api_apipb_api_proto_init() {
 		(*Operation_Scan)(nil),
 		(*Operation_DeleteSpan)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[27].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[30].OneofWrappers = []any{
 		(*Operation_Field_Text)(nil),
 		(*Operation_Field_CommitTime)(nil),
 		(*Operation_Field_BalanceOf)(nil),
 		(*Operation_Field_SequenceOf)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_apipb_api_proto_rawDesc), len(file_api_apipb_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

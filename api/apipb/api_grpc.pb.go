@@ -35,6 +35,7 @@ const (
 	Seam_Commit_FullMethodName        = "/seam.api.v1.Seam/Commit"
 	Seam_BatchCommit_FullMethodName   = "/seam.api.v1.Seam/BatchCommit"
 	Seam_RequestStatus_FullMethodName = "/seam.api.v1.Seam/RequestStatus"
+	Seam_Watch_FullMethodName         = "/seam.api.v1.Seam/Watch"
 )
 
 // SeamClient is the client API for Seam service.
@@ -61,6 +62,8 @@ type SeamClient interface {
 	BatchCommit(ctx context.Context, in *BatchCommitRequest, opts ...grpc.CallOption) (*BatchCommitResponse, error)
 	// Says what became of a request ID.
 	RequestStatus(ctx context.Context, in *RequestStatusRequest, opts ...grpc.CallOption) (*RequestStatusResponse, error)
+	// Streams every change to a span, once and in order. If the stream breaks, ask any node for those after the last checkpoint.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 }
 
 type seamClient struct {
@@ -171,6 +174,25 @@ func (c *seamClient) RequestStatus(ctx context.Context, in *RequestStatusRequest
 	return out, nil
 }
 
+func (c *seamClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Seam_ServiceDesc.Streams[0], Seam_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, WatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Seam_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
 // SeamServer is the server API for Seam service.
 // All implementations must embed UnimplementedSeamServer
 // for forward compatibility.
@@ -195,6 +217,8 @@ type SeamServer interface {
 	BatchCommit(context.Context, *BatchCommitRequest) (*BatchCommitResponse, error)
 	// Says what became of a request ID.
 	RequestStatus(context.Context, *RequestStatusRequest) (*RequestStatusResponse, error)
+	// Streams every change to a span, once and in order. If the stream breaks, ask any node for those after the last checkpoint.
+	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	mustEmbedUnimplementedSeamServer()
 }
 
@@ -234,6 +258,9 @@ func (UnimplementedSeamServer) BatchCommit(context.Context, *BatchCommitRequest)
 }
 func (UnimplementedSeamServer) RequestStatus(context.Context, *RequestStatusRequest) (*RequestStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RequestStatus not implemented")
+}
+func (UnimplementedSeamServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
 func (UnimplementedSeamServer) mustEmbedUnimplementedSeamServer() {}
 func (UnimplementedSeamServer) testEmbeddedByValue()              {}
@@ -436,6 +463,17 @@ func _Seam_RequestStatus_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Seam_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SeamServer).Watch(m, &grpc.GenericServerStream[WatchRequest, WatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Seam_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
 // Seam_ServiceDesc is the grpc.ServiceDesc for Seam service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -484,6 +522,12 @@ var Seam_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Seam_RequestStatus_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Watch",
+			Handler:       _Seam_Watch_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/apipb/api.proto",
 }

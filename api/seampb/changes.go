@@ -20,3 +20,11 @@ func (r *Read) Oldest() int64 {
 	}
 	return r.Timestamp
 }
+
+// Slower returns the feed that is further behind. Either may be nil.
+func (f *Feed) Slower(other *Feed) *Feed {
+	if f == nil || other.GetLag() > f.Lag {
+		return other
+	}
+	return f
+}

@@ -32,7 +32,9 @@ type ChangesQuery struct {
 	// Also give the records of request IDs that committed then. Only nodes and administrators may ask.
 	Records bool `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	// Leaves out what an earlier page had of the read's first key.
-	Progress      *Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Also give what each change replaced. since must not be 0.
+	Previous      bool `protobuf:"varint,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *ChangesQuery) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *ChangesQuery) GetPrevious() bool {
+	if x != nil {
+		return x.Previous
+	}
+	return false
 }
 
 // Progress is a place among one key's changes. Its versions come first, and then its records by ID.
@@ -147,7 +156,9 @@ type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By key, and each key's newest first. One whose version is 0 is a deletion. A span delete
 	// is a deletion of each key that had a value.
-	Versions []*Item          `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []*Item `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// If they were asked for, one for each of the versions, with no key. Its version is 0 if the key had no value.
+	Previous []*Item          `protobuf:"bytes,11,rep,name=previous,proto3" json:"previous,omitempty"`
 	Records  []*RequestRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// Unless this is the span's last page, the next begins at this key, with this progress.
 	More     bool      `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
@@ -197,6 +208,13 @@ func (*Changes) Descriptor() ([]byte, []int) {
 func (x *Changes) GetVersions() []*Item {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *Changes) GetPrevious() []*Item {
+	if x != nil {
+		return x.Previous
 	}
 	return nil
 }
@@ -264,20 +282,93 @@ func (x *Changes) GetDoubt() int64 {
 	return 0
 }
 
+// Feed is what a reader of changes says of itself. Only status, metrics and alerts go by it.
+type Feed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Nanoseconds by which its checkpoint was behind the cluster's clock.
+	Lag int64 `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The reader's address, or that of the node which reads for it.
+	Reader        string `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_api_seampb_changes_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_changes_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_api_seampb_changes_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Feed) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Feed) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Feed) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *Feed) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
+}
+
 var File_api_seampb_changes_proto protoreflect.FileDescriptor
 
 const file_api_seampb_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/changes.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\"m\n" +
+	"\x18api/seampb/changes.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\"\x89\x01\n" +
 	"\fChangesQuery\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x10R\x05since\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\bR\arecords\x12-\n" +
-	"\bprogress\x18\x03 \x01(\v2\x11.seam.v1.ProgressR\bprogress\":\n" +
+	"\bprogress\x18\x03 \x01(\v2\x11.seam.v1.ProgressR\bprogress\x12\x1a\n" +
+	"\bprevious\x18\x04 \x01(\bR\bprevious\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xef\x02\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\x9a\x03\n" +
 	"\aChanges\x12)\n" +
-	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
+	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x12)\n" +
+	"\bprevious\x18\v \x03(\v2\r.seam.v1.ItemR\bprevious\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12-\n" +
@@ -288,7 +379,12 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\x11request_threshold\x18\x06 \x01(\x10R\x10requestThreshold\x12%\n" +
 	"\x0ecall_threshold\x18\a \x01(\x10R\rcallThreshold\x12'\n" +
 	"\x0fdated_threshold\x18\b \x01(\x10R\x0edatedThreshold\x12\x14\n" +
-	"\x05doubt\x18\t \x01(\x10R\x05doubtB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x05doubt\x18\t \x01(\x10R\x05doubt\"X\n" +
+	"\x04Feed\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x10\n" +
+	"\x03lag\x18\x03 \x01(\x03R\x03lag\x12\x16\n" +
+	"\x06reader\x18\x04 \x01(\tR\x06readerB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_changes_proto_rawDescOnce sync.Once
@@ -302,24 +398,26 @@ func file_api_seampb_changes_proto_rawDescGZIP() []byte {
 	return file_api_seampb_changes_proto_rawDescData
 }
 
-var file_api_seampb_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_seampb_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_seampb_changes_proto_goTypes = []any{
 	(*ChangesQuery)(nil),  // 0: seam.v1.ChangesQuery
 	(*Progress)(nil),      // 1: seam.v1.Progress
 	(*Changes)(nil),       // 2: seam.v1.Changes
-	(*Item)(nil),          // 3: seam.v1.Item
-	(*RequestRecord)(nil), // 4: seam.v1.RequestRecord
+	(*Feed)(nil),          // 3: seam.v1.Feed
+	(*Item)(nil),          // 4: seam.v1.Item
+	(*RequestRecord)(nil), // 5: seam.v1.RequestRecord
 }
 var file_api_seampb_changes_proto_depIdxs = []int32{
 	1, // 0: seam.v1.ChangesQuery.progress:type_name -> seam.v1.Progress
-	3, // 1: seam.v1.Changes.versions:type_name -> seam.v1.Item
-	4, // 2: seam.v1.Changes.records:type_name -> seam.v1.RequestRecord
-	1, // 3: seam.v1.Changes.progress:type_name -> seam.v1.Progress
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: seam.v1.Changes.versions:type_name -> seam.v1.Item
+	4, // 2: seam.v1.Changes.previous:type_name -> seam.v1.Item
+	5, // 3: seam.v1.Changes.records:type_name -> seam.v1.RequestRecord
+	1, // 4: seam.v1.Changes.progress:type_name -> seam.v1.Progress
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_changes_proto_init() }
@@ -335,7 +433,7 @@ func file_api_seampb_changes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_changes_proto_rawDesc), len(file_api_seampb_changes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2677,7 +2677,9 @@ type RoutesRequest struct {
 	KnownParts []uint64 `protobuf:"fixed64,280,rep,packed,name=known_parts,json=knownParts,proto3" json:"known_parts,omitempty"`
 	// Asks the node to find a mark that covers the whole cluster, in a round that begins after this question.
 	// The connection serves nothing else meanwhile.
-	Gather        bool `protobuf:"varint,281,opt,name=gather,proto3" json:"gather,omitempty"`
+	Gather bool `protobuf:"varint,281,opt,name=gather,proto3" json:"gather,omitempty"`
+	// The caller's open feed that is furthest behind, if it has any.
+	SlowestFeed   *Feed `protobuf:"bytes,460,opt,name=slowest_feed,json=slowestFeed,proto3" json:"slowest_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2766,6 +2768,13 @@ func (x *RoutesRequest) GetGather() bool {
 		return x.Gather
 	}
 	return false
+}
+
+func (x *RoutesRequest) GetSlowestFeed() *Feed {
+	if x != nil {
+		return x.SlowestFeed
+	}
+	return nil
 }
 
 // Process is a store in one incarnation. A copy of its folder runs in another.
@@ -3471,7 +3480,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
 	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
 	"\ano_copy\x18Q \x01(\bR\x06noCopy\x12\x19\n" +
-	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xff\x01\n" +
+	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xb2\x02\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -3482,7 +3491,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"high_water\x18\x14 \x01(\x06H\x00R\thighWater\x88\x01\x01\x12 \n" +
 	"\vknown_parts\x18\x98\x02 \x03(\x06R\n" +
 	"knownParts\x12\x17\n" +
-	"\x06gather\x18\x99\x02 \x01(\bR\x06gatherB\r\n" +
+	"\x06gather\x18\x99\x02 \x01(\bR\x06gather\x121\n" +
+	"\fslowest_feed\x18\xcc\x03 \x01(\v2\r.seam.v1.FeedR\vslowestFeedB\r\n" +
 	"\v_high_water\"G\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
@@ -3587,6 +3597,7 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Lock)(nil),             // 47: seam.v1.Lock
 	(*TxnResult)(nil),        // 48: seam.v1.TxnResult
 	(*Changes)(nil),          // 49: seam.v1.Changes
+	(*Feed)(nil),             // 50: seam.v1.Feed
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3635,22 +3646,23 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	22, // 43: seam.v1.Route.range:type_name -> seam.v1.Descriptor
 	24, // 44: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
 	27, // 45: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	24, // 46: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 47: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 48: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 49: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 50: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 51: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 52: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 53: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 54: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 55: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 56: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	55, // [55:57] is the sub-list for method output_type
-	53, // [53:55] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	50, // 46: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
+	24, // 47: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 48: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 49: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 50: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 51: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 52: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 53: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 54: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 55: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 56: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 57: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	56, // [56:58] is the sub-list for method output_type
+	54, // [54:56] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }

@@ -633,6 +633,7 @@ func (m *RoutesRequest) CloneVT() *RoutesRequest {
 	r.Vouch = m.Vouch.CloneVT()
 	r.Everyone = m.Everyone
 	r.Gather = m.Gather
+	r.SlowestFeed = m.SlowestFeed.CloneVT()
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1815,6 +1816,9 @@ func (this *RoutesRequest) EqualVT(that *RoutesRequest) bool {
 		}
 	}
 	if this.Gather != that.Gather {
+		return false
+	}
+	if !this.SlowestFeed.EqualVT(that.SlowestFeed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4179,6 +4183,18 @@ func (m *RoutesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowestFeed != nil {
+		size, err := m.SlowestFeed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Gather {
 		i--
 		if m.Gather {
@@ -5507,6 +5523,10 @@ func (m *RoutesRequest) SizeVT() (n int) {
 	}
 	if m.Gather {
 		n += 3
+	}
+	if m.SlowestFeed != nil {
+		l = m.SlowestFeed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11110,6 +11130,42 @@ func (m *RoutesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Gather = bool(v != 0)
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlowestFeed == nil {
+				m.SlowestFeed = &Feed{}
+			}
+			if err := m.SlowestFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17598,6 +17654,42 @@ func (m *RoutesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Gather = bool(v != 0)
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlowestFeed == nil {
+				m.SlowestFeed = &Feed{}
+			}
+			if err := m.SlowestFeed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

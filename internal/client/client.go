@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -147,6 +148,8 @@ type Client struct {
 	marks      markRounds
 	candidates candidates
 	gathering  gathering
+	// feeds has each open one's follower as a key.
+	feeds sync.Map
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_       [64]byte
@@ -207,3 +210,11 @@ func (c *Client) Close() error {
 }
 
 func (c *Client) mono() time.Duration { return time.Since(c.epoch) }
+
+// accountOf returns nil outside a node, and for a node's own work.
+func (c *Client) accountOf(ctx context.Context) Account {
+	if c.config.Local == nil {
+		return nil
+	}
+	return c.config.Local.Account(ctx)
+}

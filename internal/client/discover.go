@@ -212,7 +212,7 @@ func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip in
 // It changes nodes now and then, since one that has been cut off has no news.
 func (c *Client) refresh() {
 	for round := 0; sleep.For(c.lifetime, refreshEvery); round++ {
-		_, _ = c.ask(c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true}, round/refreshesEach) // the next round may do better
+		_, _ = c.ask(c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true, SlowestFeed: c.SlowestFeed()}, round/refreshesEach) // the next round may do better
 	}
 }
 

@@ -38,6 +38,10 @@ type walk struct {
 	bytes int64
 	// relayed lets a piece be a run of ranges, which ask must have relayed.
 	relayed bool
+	// trusting keeps it from checking its routes, until one turns out to be wrong.
+	trusting bool
+	// pace, if set, comes before each piece is asked for, and may wait.
+	pace func()
 	// ask runs on goroutines of its own, which may briefly outlive the walk.
 	ask func(context.Context, keys.Span) (*seampb.Response, error)
 	// take is told what was asked for, and returns false to end the walk.
@@ -68,12 +72,9 @@ func (r *reply) await(account Account) {
 func (w *walk) run(ctx context.Context, span keys.Span) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cut := cutter{c: w.c, rest: span, relayed: w.relayed}
+	cut := cutter{c: w.c, rest: span, relayed: w.relayed, trusting: w.trusting}
 	var queue []*reply
-	var account Account
-	if local := w.c.config.Local; local != nil {
-		account = local.Account(ctx)
-	}
+	account := w.c.accountOf(ctx)
 	if account != nil {
 		defer func() {
 			for _, r := range queue {
@@ -89,7 +90,9 @@ func (w *walk) run(ctx context.Context, span keys.Span) error {
 					break
 				}
 			}
-			r.piece = cut.next(ctx)
+			if r.piece = cut.next(ctx); w.pace != nil {
+				w.pace()
+			}
 			ask := func() {
 				if r.resp, r.err = w.ask(ctx, r.piece); r.charged > 0 {
 					size := min(int64(r.resp.SizeVT()+len(r.resp.GetItems())*seampb.PartBytes), r.charged)
@@ -115,7 +118,7 @@ func (w *walk) run(ctx context.Context, span keys.Span) error {
 		if err := w.finishPiece(ctx, r.piece, r.resp); err != nil {
 			return err
 		}
-		w.width = min(w.width+1, maxWidth)
+		w.width = max(w.width, min(w.width+1, maxWidth))
 	}
 	return nil
 }
@@ -150,15 +153,16 @@ func (c *Client) checkRoutes(ctx context.Context, span keys.Span) {
 
 // A cutter cuts a span at the cached boundaries of ranges.
 type cutter struct {
-	c       *Client
-	rest    keys.Span
-	relayed bool
-	count   int
-	done    bool
+	c        *Client
+	rest     keys.Span
+	relayed  bool
+	trusting bool
+	count    int
+	done     bool
 }
 
 func (ct *cutter) next(ctx context.Context) keys.Span {
-	if ct.count++; ct.count%walkRoutes == trustedRoutes {
+	if ct.count++; ct.count%walkRoutes == trustedRoutes && !ct.trusting {
 		ct.c.checkRoutes(ctx, ct.rest)
 	}
 	piece := ct.rest

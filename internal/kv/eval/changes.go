@@ -31,6 +31,9 @@ func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, o
 	p := changesPage{period: PeriodOf(read), room: roomFor(read), Changes: &seampb.Changes{
 		RequestThreshold: recall.RequestThreshold, CallThreshold: recall.CallThreshold, DatedThreshold: recall.DatedThreshold, Doubt: recall.Doubt,
 	}}
+	if read.Changes.Previous {
+		p.earlier = v
+	}
 	next, progress, err := v.Changes(p.period, read.Changes.Progress, read.Changes.Records, &p)
 	if p.More = progress != nil || keys.CompareEnds(next, read.End) < 0; p.More {
 		p.Next, p.Progress, p.RangeEnds = bytes.Clone(next), progress, progress == nil && bytes.Equal(next, bounds.End)
@@ -45,6 +48,8 @@ type changesPage struct {
 	room   int
 	kept   itemArena
 	err    error
+	// earlier is nil unless previous values are wanted.
+	earlier *mvcc.View
 }
 
 func (p *changesPage) Full() bool { return p.room <= 0 }
@@ -52,6 +57,11 @@ func (p *changesPage) Full() bool { return p.room <= 0 }
 func (p *changesPage) Version(key []byte, v mvcc.Version) {
 	p.Versions = append(p.Versions, p.kept.clone(&seampb.Item{Key: key, Value: v.Value, Modified: v.Timestamp, Created: v.Created, Version: v.Count}))
 	p.room -= len(key) + len(v.Value) + itemOverhead
+	if p.earlier != nil {
+		was, err := p.earlier.Previous(key, v.Timestamp)
+		p.Previous, p.err = append(p.Previous, cmp.Or(was.Item(), new(seampb.Item))), cmp.Or(p.err, err)
+		p.room -= len(was.Value) + itemOverhead
+	}
 }
 
 // Record goes by when the request committed. Its stamp can be later, and a copy
@@ -82,6 +92,8 @@ func validateChanges(r *seampb.Read) *seampb.Error {
 		return invalid("a read of changes has their shape, a query and a timestamp, and no other option")
 	case q.Since < 0 || q.Since > r.Timestamp || r.Timestamp > maxBorn:
 		return invalid("the changes since %d and through %d are those of no period", q.Since, r.Timestamp)
+	case q.Previous && q.Since == 0:
+		return invalid("only the changes since some time have previous values")
 	case q.Progress != nil && (q.Progress.Before <= 0 || len(q.Progress.Record) != 0 && len(q.Progress.Record) != seampb.RecordIDSize):
 		return invalid("the progress is none that a page has given")
 	}

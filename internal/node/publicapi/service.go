@@ -29,10 +29,12 @@ func Register(s *rpc.Server, c *client.Client) {
 	apipb.RegisterSeamServer(s.Through(refuseUnknownFields), &service{c: c})
 }
 
+var errUnknownField = invalid("the request has a field that this node does not know")
+
 // refuseUnknownFields keeps a node from ignoring a guard that a newer client asks for.
 func refuseUnknownFields(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if hasUnknownFields(req.(proto.Message).ProtoReflect()) {
-		return nil, invalid("the request has a field that this node does not know")
+		return nil, errUnknownField
 	}
 	return handler(ctx, req)
 }

@@ -42,6 +42,25 @@ func (e *Engine) PinChanges(span keys.Span, tombstones Tombstones, p Period) (*V
 	return e.pin(span, tombstones, nil, pointread.Since(p.Since))
 }
 
+// PinPrevious lets a view from PinChanges also say what they replaced. It must follow that within one pass of the gate.
+// The view is closed if it fails.
+func (v *View) PinPrevious() (err error) {
+	if v.whole, err = v.e.Pin(v.span, v.tombstones); err != nil {
+		v.Close()
+	}
+	return err
+}
+
+// Previous returns what a key held just before a change, or the zero Version. Its Value is valid until the next call.
+func (v *View) Previous(key []byte, changed int64) (Version, error) {
+	it, target := v.whole.it, appendVersionKey(nil, key, changed-1)
+	if !it.SeekGE(target) || !bytes.HasPrefix(it.Key(), appendKey(nil, key, kindVersion)) {
+		return Version{}, it.Error()
+	}
+	version, err := versionAt(it)
+	return v.tombstones.visible(key, version, changed-1), err
+}
+
 // hull returns the least part of a span that has all which the period's tombstones cover of it.
 func (t Tombstones) hull(span keys.Span, p Period) (hull keys.Span, found bool) {
 	for _, x := range t.between(p.Since, p.Through) {

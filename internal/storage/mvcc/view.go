@@ -30,6 +30,8 @@ type View struct {
 	uncommitted bool
 	export      export
 	gc          gcPass
+	// whole, if it is not nil, has the blocks that this view skips.
+	whole *View
 }
 
 // Pin opens a view, which must be closed.
@@ -71,6 +73,9 @@ func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes
 
 // Close releases the view. It may be called again.
 func (v *View) Close() {
+	if v.whole != nil {
+		v.whole.Close()
+	}
 	if v.it != nil {
 		_ = v.it.Close() // the call that met an error has returned it
 		v.it = nil

@@ -25,12 +25,12 @@ var layers = strings.Fields(`base api clientlogic storage kv net client ops ledg
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`version prefetch spin yield keys memory seampb steps recovery room retry scan txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
+var core = strings.Fields(`version prefetch spin yield keys memory seampb steps recovery room retry scan feed txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":    "seampb client directory frame hedge keys prefetch retry scan sleep socket txn witness",
+	"client":    "seampb client directory frame hedge keys prefetch retry scan feed sleep socket txn witness",
 	"etcdapi":   "seampb client certs keys memory rpc sleep",
 	"publicapi": "apipb seampb client certs keys memory rpc sleep",
 	"apipb":     "",

@@ -102,6 +102,9 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 		}
 	case read.Shape == seampb.Read_CHANGES:
 		reading.pinned, err = r.env.Engine.PinChanges(eval.SpanOf(read).Intersect(v.Span), v.Tombstones, eval.PeriodOf(read))
+		if err == nil && read.Changes.Previous {
+			err = reading.pinned.PinPrevious()
+		}
 	default:
 		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span), v.Tombstones)
 	}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client"
+)
+
+// idleCheckpointEvery is how often a checkpoint is printed while nothing changes.
+const idleCheckpointEvery = time.Second
+
+type deletionJSON struct {
+	Key       string `json:"key"`
+	Deleted   bool   `json:"deleted"`
+	Timestamp stamp  `json:"timestamp"`
+}
+
+type checkpointJSON struct {
+	Checkpoint stamp `json:"checkpoint"`
+}
+
+func newWatch() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "watch START END",
+		Short: "Print every change to the keys from START up to END, until interrupted",
+		Long: `Print every change to the keys from START up to but not including END, once and in order
+of timestamp. An empty START or END is that end of the keyspace. A span delete is a
+deletion of each key that had a value. The command waits out any failure of nodes.
+
+A checkpoint says that all changes through its timestamp have been printed, so no
+transaction is half there. The first line is one. To go on later, give the last
+checkpoint as --from, and drop any lines that came after it. That works for
+history.keep, or for as long as a pin keeps it.`,
+		Example: "  seam watch --prefix acct/\n  seam watch '' '' --from -1m --json",
+	}
+	from := new(moment)
+	cmd.Flags().Var(from, "from", "begin after a timestamp, a time ago such as -2s, or an RFC 3339 time (default now)")
+	var bounds spanArgs
+	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		span, out := bounds.span(args), changePrinter{Writer: bufio.NewWriterSize(s.out, 256<<10), json: s.json}
+		for batch, err := range c.Watch(ctx, span.Start, span.End, client.WatchOptions{After: from.resolve(c.Now())}) {
+			switch {
+			case err == nil:
+				err = out.print(batch)
+			case errors.Is(ctx.Err(), context.Canceled):
+				return nil
+			case errors.Is(err, client.ErrTooOld):
+				err = fmt.Errorf(`%w; scan the keys again, and use "seam pin create" or history.keep to keep more history`, err)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+}
+
+type changePrinter struct {
+	*bufio.Writer
+	json bool
+	// checkpoint is the last one printed, or 0 if changes have followed it.
+	checkpoint int64
+}
+
+// print leaves any error in writing for Flush to return.
+func (p *changePrinter) print(batch client.ChangeBatch) error {
+	for _, c := range batch.Changes {
+		if p.checkpoint = 0; c.Deleted {
+			key := keys.Escape(c.Key)
+			p.line(deletionJSON{key, true, stamp(c.Modified)}, "%d\tdelete\t%s\n", c.Modified, key)
+		} else {
+			item := describeItem(c.Key, c.Item)
+			p.line(item, "%d\tput\t%s\t%s\n", c.Modified, item.Key, item.Value)
+		}
+	}
+	if batch.Checkpoint != 0 && (p.checkpoint == 0 || batch.Checkpoint-p.checkpoint >= int64(idleCheckpointEvery)) {
+		p.checkpoint = batch.Checkpoint
+		p.line(checkpointJSON{stamp(batch.Checkpoint)}, "%d\tcheckpoint\n", batch.Checkpoint)
+	}
+	return p.Flush()
+}
+
+func (p *changePrinter) line(v any, format string, args ...any) {
+	if p.json {
+		_ = printJSON(p, v)
+	} else {
+		fmt.Fprintf(p, format, args...)
+	}
+}

@@ -1,0 +1,268 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/clientlogic/feed"
+)
+
+const (
+	// Rounds end at multiples of feedTick, about 33 ms, so that all the feeds of an idle range share one entry in its log.
+	feedTick = 32 * feed.Grain
+	// A feed holds feedBytes at most. In a node it is sure only of leastFeedBytes.
+	feedBytes, leastFeedBytes = 128 << 20, 32 << 10
+	// It has so many reads under way, each for so large a page.
+	feedWidth, feedPageBytes = 512, 64 << 10
+	// It asks this often which ranges have merged, and who leads them.
+	feedRoutesEvery = 5 * time.Second
+	feedRetryAfter  = 200 * time.Millisecond
+)
+
+// Change is what one write did to one key. Modified is the write's timestamp.
+type Change struct {
+	Item
+	// Deleted means that the key lost its value. The item then has only Key and Modified.
+	Deleted bool
+	// Previous is what the key held until then, if it had a value and [WatchOptions] asked for it.
+	Previous *Item
+}
+
+// ChangeBatch is the next part of a feed.
+type ChangeBatch struct {
+	// Changes are in order of timestamp, and then of key. There may be none.
+	Changes []Change
+	// Checkpoint says that every change through this timestamp has now been given, and no later one. So a copy that
+	// is kept up to here equals a scan at it, and has no half of a transaction. Save it with the copy, and resume After it.
+	//
+	// It is 0 if one timestamp has more changes than the feed may hold, as a large span delete can. The next batch goes on with them.
+	Checkpoint int64
+}
+
+// WatchOptions say where a feed begins, and what it carries.
+type WatchOptions struct {
+	// After is a checkpoint, or any other timestamp, such as a scan's. The feed has the changes that are later.
+	// If it is 0, the feed has no write that was acknowledged before the call, and all that are sent after its first batch.
+	After int64
+	// Previous asks for the value that each change replaced. It is off by default, since it costs the
+	// nodes a lookup for each change (journal/feed.md). Set it if the reader keeps no copy of its own.
+	Previous bool
+}
+
+// Watch yields every change to a span, once and in order, until the context ends. A span delete is a
+// deletion of each key that had a value. The first batch is empty, and its checkpoint is where the feed begins.
+//
+// After that batch it waits out any failure of nodes. It reads only when the loop asks for more, so a slow
+// loop costs the cluster nothing. An error is the last thing yielded. It is [ErrTooOld] if the
+// feed has fallen behind the kept history: scan the span, and watch After the scan's timestamp.
+func (c *Client) Watch(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
+	return func(yield func(ChangeBatch, error) bool) {
+		span, err := spanOf(start, end)
+		if err == nil {
+			f := &follower{c: c, span: span}
+			err = f.run(ctx, options, func(batch ChangeBatch) bool { return yield(batch, nil) })
+		}
+		if err != nil {
+			yield(ChangeBatch{}, err)
+		}
+	}
+}
+
+// A follower runs the rounds of one feed.
+type follower struct {
+	c      *Client
+	span   keys.Span
+	cursor *feed.Cursor
+	// through is the cursor's, for reports.
+	through atomic.Int64
+	// ranges is how many the last whole round has asked.
+	ranges   int
+	routesAt time.Duration
+	// last is the round whose memory is counted until its batch has been taken.
+	last *feedRound
+}
+
+func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBatch) bool) error {
+	if account := f.c.accountOf(ctx); account != nil {
+		if !account.TakeSpare(leastFeedBytes + feedPageBytes) {
+			return fmt.Errorf("%w: the node has no room for another feed", ErrOverloaded)
+		}
+		defer account.Release(leastFeedBytes + feedPageBytes)
+	}
+	defer func() { f.last.release() }()
+	batch, err := f.begin(ctx, o)
+	if err != nil {
+		return err
+	}
+	f.c.feeds.Store(f, nil)
+	defer f.c.feeds.Delete(f)
+	for yield(batch) {
+		for batch, err = f.next(ctx); err != nil; batch, err = f.next(ctx) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			} else if errors.Is(err, ErrTooOld) {
+				return fmt.Errorf("the feed has fallen behind, at %d: %w", f.cursor.Through(), err)
+			} else if !IsRetryable(err) && !errors.Is(err, ErrFuture) { // a clock may have been set back
+				return err
+			}
+			sleep.For(ctx, feedRetryAfter)
+		}
+	}
+	return nil
+}
+
+// begin reads a period of no length. Every range has then resolved it, so later writes are after it.
+func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, error) {
+	switch {
+	case f.span.Empty():
+		return ChangeBatch{}, invalid("the span has no keys")
+	case o.After < 0:
+		return ChangeBatch{}, invalid("the timestamp %d is negative", o.After)
+	case o.After == 0:
+		page, err := f.c.Scan(ctx, f.span.Start, f.span.End, Snapshot(), ForPaging(), KeysOnly(), Limit(1))
+		if err != nil {
+			return ChangeBatch{}, err
+		}
+		o.After = (max(page.Timestamp, f.c.estimate())/feed.Grain + 1) * feed.Grain
+	}
+	f.cursor = feed.After(o.After, f.span, o.Previous)
+	return f.round(ctx, o.After, 0)
+}
+
+// next waits until another round is due, and runs it. One that is on time spreads its reads over most of the interval.
+func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
+	f.last.release()
+	f.last = nil
+	interval := feedInterval(f.ranges)
+	due := (f.cursor.Through()/interval + 1) * interval
+	for f.c.estimate() < due && f.c.lifetime.Err() == nil {
+		if !sleep.For(ctx, time.Duration(min(due-f.c.estimate(), interval))) {
+			return ChangeBatch{}, ctx.Err()
+		}
+	}
+	now := f.c.estimate()
+	return f.round(ctx, now/feedTick*feedTick, time.Duration(due-now+(interval-feedTick)*7/8))
+}
+
+// feedInterval grows with the root of the ranges, and so does what a feed costs in a second. Beyond 8,000 that grows no more.
+func feedInterval(ranges int) int64 {
+	return feedTick * int64(max(1, math.Ceil(math.Sqrt(float64(ranges)/110)), float64(ranges/900)))
+}
+
+func (f *follower) round(ctx context.Context, latest int64, spread time.Duration) (ChangeBatch, error) {
+	r := &feedRound{c: f.c, account: f.c.accountOf(ctx), slots: make(chan struct{}, feedWidth)}
+	f.last = r
+	if r.Round = f.cursor.Begin(latest, r.fits); r.Behind {
+		spread = 0
+	}
+	began, asked := f.c.mono(), 0
+	w := walk{c: f.c, width: math.MaxInt32, bytes: feedPageBytes, ask: r.read, take: func(keys.Span, *seampb.Response) bool { return true }}
+	w.pace = func() {
+		if early := began + spread*time.Duration(min(asked, f.ranges))/time.Duration(f.ranges+1) - f.c.mono(); early > time.Millisecond {
+			sleep.For(ctx, early)
+		}
+		asked++
+		r.slots <- struct{}{}
+	}
+	if w.trusting = f.routesAt != 0 && began < f.routesAt+feedRoutesEvery; !w.trusting {
+		f.routesAt = began
+	}
+	if err := w.run(ctx, r.Span); err != nil {
+		return ChangeBatch{}, err
+	}
+	if r.Span.Covers(f.span) {
+		f.ranges = asked
+	}
+	changes, checkpoint := r.End()
+	f.through.Store(f.cursor.Through())
+	return ChangeBatch{Changes: changesOf(changes), Checkpoint: checkpoint}, nil
+}
+
+func changesOf(list []feed.Change) []Change {
+	changes := make([]Change, len(list))
+	for i, c := range list {
+		if changes[i] = (Change{Item: itemOf(c.Item.Key, c.Item), Deleted: c.Item.Deleted()}); c.Previous != nil {
+			changes[i].Previous = new(itemOf(c.Item.Key, c.Previous))
+		}
+	}
+	return changes
+}
+
+// A feedRound is a round with its reads, which may briefly outlive it if it fails.
+type feedRound struct {
+	c     *Client
+	slots chan struct{}
+
+	mu sync.Mutex
+	*feed.Round
+	account  Account
+	charged  int64
+	released bool
+}
+
+// read takes the pages of a piece, as far as its first range reaches.
+func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
+	defer func() { <-r.slots }()
+	r.mu.Lock()
+	read := r.Read(piece)
+	r.mu.Unlock()
+	for read != nil {
+		read.MaxBytes = feedPageBytes
+		page, err := r.c.readChanges(ctx, read, target{leader: true}) // a follower applies late, and must ask to advance
+		if err != nil {
+			return nil, err
+		}
+		r.mu.Lock()
+		read = r.Take(read, page)
+		r.mu.Unlock()
+		if read != nil && page.RangeEnds {
+			return &seampb.Response{Resume: read.Key}, nil
+		}
+	}
+	return pieceEnded, nil
+}
+
+var pieceEnded = new(seampb.Response)
+
+func (r *feedRound) fits(bytes int64) bool {
+	more := bytes - leastFeedBytes - r.charged
+	if bytes > feedBytes || r.released {
+		return false
+	} else if r.account == nil || more <= 0 {
+		return true
+	} else if !r.account.TakeSpare(more) {
+		return false
+	}
+	r.charged += more
+	return true
+}
+
+func (r *feedRound) release() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.charged > 0 {
+		r.account.Release(r.charged)
+	}
+	r.charged, r.released = 0, true
+}
+
+// SlowestFeed describes the client's open feed that is furthest behind, or returns nil.
+func (c *Client) SlowestFeed() (slowest *seampb.Feed) {
+	for key := range c.feeds.Range {
+		f := key.(*follower)
+		slowest = slowest.Slower(&seampb.Feed{Start: f.span.Start, End: f.span.End, Lag: max(c.estimate()-f.through.Load(), 0)})
+	}
+	return slowest
+}

@@ -1,0 +1,186 @@
+// Package feed puts a span's changes in the order of their timestamps, in bounded memory (R43).
+//
+// A feed goes in rounds. Each reads the whole span's history from the checkpoint to one later timestamp,
+// and gives nothing out until it has all of that. The ranges keep nothing for it, so splits, merges,
+// snapshots and elections mean no more to a round than to a scan.
+//
+// History comes by key, so a round cannot know how much it has asked for. One that runs out of room
+// ends earlier instead: it drops its latest changes, and asks for no more of those.
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const (
+	// Grain divides the checkpoints that a feed chooses, so that they are as seampb.Round makes them. It is about a millisecond.
+	Grain = 1_024_000
+	// firstReach is about a second.
+	firstReach = 1 << 30
+	// itemBytes is about what an item takes beside its key and its value.
+	itemBytes = 160
+)
+
+// Change is a version of a key. Previous is nil unless it was asked for, and the key had a value.
+type Change struct{ Item, Previous *seampb.Item }
+
+func (c Change) size() int64 {
+	size := itemBytes + len(c.Item.Key) + len(c.Item.Value)
+	if c.Previous != nil {
+		size += itemBytes + len(c.Previous.Value)
+	}
+	return int64(size)
+}
+
+func (c Change) clone() Change { return Change{c.Item.CloneVT(), c.Previous.CloneVT()} }
+
+// Cursor is how far a feed has got.
+type Cursor struct {
+	span     keys.Span
+	previous bool
+	// It has given out all changes through since. Unless next is nil, so it has those at since+1 of the keys before that.
+	since int64
+	next  []byte
+	// reach is the longest period that the next round asks for.
+	reach int64
+}
+
+// After returns the cursor of a feed that begins after a timestamp, which must be positive.
+func After(timestamp int64, span keys.Span, previous bool) *Cursor {
+	return &Cursor{span: span, previous: previous, since: timestamp, reach: firstReach}
+}
+
+// Through is the time through which all changes have been given out.
+func (c *Cursor) Through() int64 { return c.since }
+
+// A Round gathers the changes that follow a cursor. One that is abandoned has changed nothing.
+type Round struct {
+	// Span must be tiled by the pieces that are read.
+	Span keys.Span
+	// Behind is set if it will not reach the time that it was given.
+	Behind bool
+
+	cursor *Cursor
+	// It wants the changes through this time. Unless stop is nil, it wants those at that time only of the keys before it.
+	through int64
+	stop    []byte
+	fits    func(bytes int64) bool
+	changes []Change
+	size    int64
+	// shortened is set once it has dropped changes. Those that it keeps must then not keep their pages alive.
+	shortened bool
+}
+
+// Begin starts a round that goes no further than latest. fits reports whether it may hold so many bytes in all.
+func (c *Cursor) Begin(latest int64, fits func(bytes int64) bool) *Round {
+	r := &Round{Span: c.span, cursor: c, through: max(latest, c.since), fits: fits}
+	if c.next != nil {
+		r.Span.Start, r.through = c.next, c.since+1
+	} else if r.through-c.since > c.reach {
+		r.through = (c.since + c.reach) / Grain * Grain
+	}
+	r.Behind = r.through < latest
+	return r
+}
+
+// Read returns the first read of a piece of the span, or nil if the piece is not needed.
+func (r *Round) Read(piece keys.Span) *seampb.Read {
+	return r.bound(&seampb.Read{
+		Key: piece.Start, End: piece.End, Shape: seampb.Read_CHANGES, Mode: seampb.Read_AT, Confirmed: true,
+		Changes: &seampb.ChangesQuery{Since: r.cursor.since, Previous: r.cursor.previous},
+	})
+}
+
+func (r *Round) bound(read *seampb.Read) *seampb.Read {
+	if read == nil {
+		return nil
+	}
+	if read.Timestamp = r.throughFor(read.Key); r.stop != nil && read.Timestamp == r.cursor.since {
+		return nil
+	}
+	return read
+}
+
+// throughFor is the latest change that is wanted of a key. It never rises, with time or with the key.
+func (r *Round) throughFor(key []byte) int64 {
+	if r.stop != nil && bytes.Compare(key, r.stop) >= 0 {
+		return r.through - 1
+	}
+	return r.through
+}
+
+// Take keeps a read's page, and returns the read that follows it in its piece, or nil.
+func (r *Round) Take(read *seampb.Read, page *seampb.Changes) *seampb.Read {
+	for i, item := range page.Versions {
+		if item.Modified > r.throughFor(item.Key) {
+			continue
+		}
+		change := Change{Item: item}
+		if i < len(page.Previous) && !page.Previous[i].Deleted() {
+			change.Previous = page.Previous[i]
+		}
+		if r.shortened {
+			change = change.clone()
+		}
+		r.changes, r.size = append(r.changes, change), r.size+change.size()
+	}
+	if len(r.changes) > 1 && !r.fits(r.size) {
+		r.shorten()
+	}
+	return r.bound(read.NextPage(page))
+}
+
+// shorten keeps the earlier half at most, and at least one change. It ends between two timestamps unless the first alone is too large.
+func (r *Round) shorten() {
+	r.sort()
+	keep := 1
+	for size := r.changes[0].size(); size+r.changes[keep].size() <= r.size/2; keep++ {
+		size += r.changes[keep].size()
+	}
+	if dropped := r.changes[keep].Item; dropped.Modified == r.changes[0].Item.Modified {
+		r.through, r.stop = dropped.Modified, bytes.Clone(dropped.Key)
+	} else {
+		keep = slices.IndexFunc(r.changes, func(c Change) bool { return c.Item.Modified == dropped.Modified })
+		r.through, r.stop = r.changes[keep-1].Item.Modified, nil
+	}
+	r.changes, r.size = slices.Delete(r.changes, keep, len(r.changes)), 0
+	for i, change := range r.changes {
+		if r.size += change.size(); !r.shortened {
+			r.changes[i] = change.clone()
+		}
+	}
+	r.shortened = true
+}
+
+func (r *Round) sort() {
+	slices.SortFunc(r.changes, func(a, b Change) int {
+		if a.Item.Modified != b.Item.Modified {
+			return cmp.Compare(a.Item.Modified, b.Item.Modified)
+		}
+		return bytes.Compare(a.Item.Key, b.Item.Key)
+	})
+}
+
+// End follows the last page of every piece, and moves the cursor. The changes are by timestamp and then by key.
+// The checkpoint is 0 if the next round has more of the last timestamp.
+func (r *Round) End() (changes []Change, checkpoint int64) {
+	c := r.cursor
+	switch {
+	case c.next != nil:
+	case r.shortened:
+		c.reach = max(r.through-c.since, c.reach/2, Grain)
+	case r.Behind:
+		c.reach *= 2
+	}
+	r.sort()
+	if c.since, c.next = r.through, r.stop; r.stop != nil {
+		c.since--
+		return r.changes, 0
+	}
+	return r.changes, r.through
+}

@@ -1,0 +1,99 @@
+package publicapi
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/internal/client"
+)
+
+const (
+	// With one more change and what that replaced, a response is still within the 4 MiB that gRPC's clients take by default.
+	watchBytes = 1 << 20
+	// A feed that has stood still this long ends, since this node may be the one that is cut off.
+	watchPatience = 15 * time.Second
+)
+
+func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	p := forReading(ctx)
+	span := p.span(&apipb.Span{Start: r.Start, StartBytes: r.StartBytes, End: r.End, EndBytes: r.EndBytes, Prefix: r.Prefix})
+	if r.After != nil && *r.After <= 0 { // or a caller that had saved a checkpoint of 0 would skip to now
+		p.refuse(`"after" must be a timestamp`)
+	}
+	if hasUnknownFields(r.ProtoReflect()) {
+		return errUnknownField
+	} else if p.err != nil {
+		return p.err
+	}
+	stalled := time.AfterFunc(watchPatience, cancel)
+	defer stalled.Stop()
+	for batch, err := range s.c.Watch(ctx, span.Start, span.End, client.WatchOptions{After: r.GetAfter(), Previous: r.ReturnPrevious}) {
+		if !stalled.Stop() {
+			return fail(apipb.Error_UNAVAILABLE, "this node cannot reach some range of the span; resume after the last checkpoint")
+		} else if err != nil {
+			return failureOf(err)
+		}
+		for resp := range responsesOf(batch) {
+			if err := stream.Send(resp); err != nil {
+				return err
+			}
+		}
+		stalled.Reset(watchPatience)
+	}
+	return nil
+}
+
+func responsesOf(batch client.ChangeBatch) iter.Seq[*apipb.WatchResponse] {
+	return func(yield func(*apipb.WatchResponse) bool) {
+		rest := batch.Changes
+		for {
+			n, resp := fitting(rest), &apipb.WatchResponse{Checkpoint: batch.Checkpoint}
+			if n < len(rest) {
+				if resp.Checkpoint = rest[n-1].Modified; rest[n].Modified == resp.Checkpoint {
+					resp.Checkpoint = 0
+				}
+			}
+			for _, change := range rest[:n] {
+				resp.Changes = append(resp.Changes, changeOf(change))
+			}
+			if rest = rest[n:]; !yield(resp) || len(rest) == 0 {
+				return
+			}
+		}
+	}
+}
+
+// fitting returns how many changes the next response takes. It ends between two timestamps unless the first alone is too large.
+func fitting(changes []client.Change) int {
+	var size int64
+	whole := 0
+	for i, change := range changes {
+		if i > 0 && change.Modified != changes[i-1].Modified {
+			whole = i
+		}
+		if size >= watchBytes && whole > 0 {
+			return whole
+		} else if size >= watchBytes {
+			return i
+		}
+		if size += sizeOf(change.Item); change.Previous != nil {
+			size += sizeOf(*change.Previous)
+		}
+	}
+	return len(changes)
+}
+
+func changeOf(change client.Change) *apipb.Change {
+	out := &apipb.Change{Item: itemOf(change.Item), Deleted: change.Deleted}
+	if change.Deleted {
+		out.Item.Value = nil
+	}
+	if change.Previous != nil {
+		out.Previous = itemOf(*change.Previous)
+	}
+	return out
+}
