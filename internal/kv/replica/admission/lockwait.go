@@ -25,6 +25,7 @@ const (
 	grace     = 10 * time.Millisecond
 	maxClaims = 32
 	maxRivals = 128
+	placeKept = 250 * time.Millisecond
 	// maxListed is the most locks in one response.
 	maxListed = 1024
 	// A listing is made on the worker. After one of more than cheapListing bytes, the next
@@ -172,6 +173,11 @@ type rival struct {
 
 func (q *Queue) rivals() []rival {
 	l := q.leading
+	for i, r := range l.rivals {
+		if r.waits && r.until <= q.host.Now() && len(l.rivals) < maxRivals { // it may only be late, so it holds nobody back but keeps its place
+			l.rivals[i].waits, l.rivals[i].until = false, r.until+placeKept
+		}
+	}
 	l.rivals = slices.DeleteFunc(l.rivals, func(r rival) bool { return r.until <= q.host.Now() })
 	return l.rivals
 }
