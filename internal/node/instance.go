@@ -237,7 +237,7 @@ func (in *instance) facts() *membership.Facts {
 	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])
 	return &membership.Facts{
 		Build: in.n.cfg.Version, Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
-		Draining: in.n.server.Draining() || in.store.Damaged(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
+		Draining: in.n.server.Draining() || in.store.Damaged(), Shut: in.n.server.Shut(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
 	}
 }
 

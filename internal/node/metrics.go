@@ -86,7 +86,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.strangers(c.n)
 	s.network(in.traffic())
 	s.gauge("peers_relayed", "Stores that this one reaches only through a third.", float64(stats.Relayed))
-	status, _ := c.n.server.Status(c.n.ctx, nil)
+	status, _ := c.n.server.RecentStatus(c.n.ctx)
 	s.cluster(status)
 	s.gauge("cluster_version", "The version that says which formats the nodes may use.", float64(status.GetVersion()))
 }

@@ -20,7 +20,7 @@ func (n *Node) keepHistory() {
 	for sampledAt := time.Now(); sleep.About(n.ctx, healthEvery); {
 		// If every node always judged every range, the work would grow with the square of the cluster.
 		if !judged || unavailable > 0 || !n.server.Untroubled() {
-			if status, err := n.server.Status(n.ctx, nil); err == nil {
+			if status, err := n.server.RecentStatus(n.ctx); err == nil {
 				n.logAvailability(status, unavailable)
 				judged, unavailable = true, status.Unavailable
 			}

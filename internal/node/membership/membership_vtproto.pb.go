@@ -71,6 +71,7 @@ func (m *Facts) CloneVT() *Facts {
 	r.ClusterVersion = m.ClusterVersion
 	r.FolderVersion = m.FolderVersion
 	r.Build = m.Build
+	r.Shut = m.Shut
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -625,6 +626,9 @@ func (this *Facts) EqualVT(that *Facts) bool {
 		return false
 	}
 	if this.Build != that.Build {
+		return false
+	}
+	if this.Shut != that.Shut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1496,6 +1500,18 @@ func (m *Facts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shut {
+		i--
+		if m.Shut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
@@ -3114,6 +3130,9 @@ func (m *Facts) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Shut {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4266,6 +4285,26 @@ func (m *Facts) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8336,6 +8375,26 @@ func (m *Facts) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Build = stringValue
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

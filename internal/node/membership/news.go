@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -18,8 +19,9 @@ import (
 const (
 	// chosenNeighbors is how many a node picks. About as many again pick it.
 	chosenNeighbors = 3
-	// newsPause follows a message, to let more news gather.
-	newsPause = 20 * time.Millisecond
+	// newsPause follows a message, to let more news gather. Among many stores there is always more, so while it
+	// keeps coming the pause doubles, up to pausePerStore for each and longestNewsPause in all.
+	newsPause, pausePerStore, longestNewsPause = 20 * time.Millisecond, 2 * time.Millisecond, 300 * time.Millisecond
 	// An empty message goes out after newsIdle, and a connection is dropped after newsTimeout.
 	newsIdle    = time.Second
 	newsTimeout = 3 * time.Second
@@ -121,27 +123,64 @@ func (m *Membership) exchangeNews(ctx context.Context, c *transport.Conn) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
+	told := new(told)
 	sender.Go(func() {
-		m.sendNews(ctx, c, from)
+		m.sendNews(ctx, c, from, told)
 		c.Close()
 	})
-	m.receiveNews(c)
+	m.receiveNews(c, told)
 	cancel()
 	c.Close()
 	sender.Wait()
 }
 
-func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor) {
+// told is the routes that a neighbor has lately sent. Sending it none of those halves the news.
+type told struct {
+	mu     sync.Mutex
+	routes map[routeVersion]bool
+}
+
+type routeVersion struct{ rangeID, generation, term, leader uint64 }
+
+func versionOf(r *seampb.Route) routeVersion {
+	return routeVersion{r.Range.GetId(), r.Range.GetGeneration(), r.Term, r.Leader}
+}
+
+func (t *told) note(routes []*seampb.Route) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range routes {
+		if t.routes == nil {
+			t.routes = make(map[routeVersion]bool, len(routes))
+		}
+		t.routes[versionOf(r)] = true
+	}
+}
+
+// takeOut returns the other routes, and starts afresh.
+func (t *told) takeOut(routes []*seampb.Route) []*seampb.Route {
+	t.mu.Lock()
+	known := t.routes
+	t.routes = nil
+	t.mu.Unlock()
+	return slices.DeleteFunc(routes, func(r *seampb.Route) bool { return known[versionOf(r)] })
+}
+
+func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor, told *told) {
 	idle := time.NewTimer(newsIdle)
 	defer idle.Stop()
-	for overdue := false; ; {
+	for overdue, pause := false, time.Duration(0); ; {
 		news := &News{Reached: at}
 		moreRoutes := m.cfg.Directory.Changed()
 		news.Routes, at.Routes = m.cfg.Directory.Changes(at.Routes, routesPerMessage)
+		if len(news.Routes) < routesPerMessage { // a full message says that more is to come
+			news.Routes = told.takeOut(news.Routes)
+		}
 		m.mu.Lock()
 		moreRecords := m.spread
 		news.Records, at.Records = m.protocol.News(at.Records), m.roster.position
 		news.Alive = m.aliveHash
+		longest := min(time.Duration(len(m.roster.entries))*pausePerStore, longestNewsPause)
 		m.mu.Unlock()
 
 		if overdue || len(news.Routes)+len(news.Records) > 0 {
@@ -149,12 +188,15 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 				return
 			}
 			overdue = false
-			idle.Reset(newsIdle)
-			if len(news.Routes) == routesPerMessage {
-				continue
-			}
-			sleep.For(ctx, newsPause)
+			idle.Reset(sleep.OnGrid(newsIdle))
 		}
+		if len(news.Routes) == routesPerMessage {
+			continue
+		} else if len(news.Routes)+len(news.Records) > 0 {
+			pause = max(min(2*pause, longest), newsPause)
+			sleep.About(ctx, pause)
+		}
+		restedAt := time.Now()
 		select {
 		case <-moreRoutes:
 		case <-moreRecords:
@@ -163,10 +205,13 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		case <-ctx.Done():
 			return
 		}
+		if time.Since(restedAt) > longest {
+			pause = 0
+		}
 	}
 }
 
-func (m *Membership) receiveNews(c *transport.Conn) {
+func (m *Membership) receiveNews(c *transport.Conn, told *told) {
 	for {
 		news := new(News)
 		c.SetDeadline(time.Now().Add(newsTimeout))
@@ -175,6 +220,7 @@ func (m *Membership) receiveNews(c *transport.Conn) {
 		}
 		// Records first, so that a store has an address by the time a route names it.
 		m.hear(news.Records)
+		told.note(news.Routes)
 		for _, route := range news.Routes {
 			if route.Range != nil {
 				m.cfg.Directory.Learn(route)

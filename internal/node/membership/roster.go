@@ -133,7 +133,7 @@ func (r *roster) merge(heard *Record) urgency {
 
 func sameButForUsage(a, b *Facts) bool {
 	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
-		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full &&
+		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full && a.Shut == b.Shut &&
 		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion && a.FolderVersion == b.FolderVersion && a.Build == b.Build
 }
 
@@ -306,7 +306,7 @@ func (r *roster) view(now time.Time) *View {
 		f, u := m.Facts, m.Facts.GetUsage()
 		stores[i] = placement.Store{
 			ID: m.Store, Incarnation: f.GetIncarnation(), Zone: f.GetZone(), Machine: f.GetMachine(),
-			Status: m.Status, Draining: f.GetDraining(), Leaving: m.Leaving, WrittenOff: m.WrittenOff, Full: f.GetFull(),
+			Status: m.Status, Draining: f.GetDraining() || f.GetShut(), Leaving: m.Leaving, WrittenOff: m.WrittenOff, Full: f.GetFull(),
 			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
 			ReplicasOfFive: int(u.GetReplicasOfFive()), LeadersOfFive: int(u.GetLeadersOfFive()), ZonedLeaders: int(u.GetZonedLeaders()),
 			Shed: u.GetSlowness().GetShed(), ClockFloor: u.GetClockFloor(),

@@ -25,6 +25,7 @@ func (*restartedStore) ID() uint64                        { return 1 }
 func (s *restartedStore) Unrecorded() int                 { return s.known + s.unheardOf }
 func (s *restartedStore) UnrecordedAsFarAsKnown() int     { return s.known }
 func (*restartedStore) Affiliate(store.Affiliation) error { return nil }
+func (*restartedStore) Fellows() []*seampb.Process        { return nil }
 func (*restartedStore) Bootstrap() error                  { return nil }
 func (*restartedStore) Replicas() []*seampb.ReplicaInfo   { return nil }
 

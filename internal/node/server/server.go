@@ -101,11 +101,12 @@ type Server struct {
 	// bytes as free at once, and a client can reconnect faster than they are let go of.
 	decoded *semaphore.Weighted
 	metrics Metrics
-	// overloadedUntil is a time since epoch.
-	overloadedUntil atomic.Int64
-	hot             hotKeys
-	readers         chan lentReads
-	large           largeReads
+	// These are times since epoch.
+	overloadedUntil, shutUntil atomic.Int64
+
+	hot     hotKeys
+	readers chan lentReads
+	large   largeReads
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
 	// turningAway bounds the connections that are being told that there is no place, and turnedAway the lines about them.
@@ -120,6 +121,7 @@ type Server struct {
 	draining  atomic.Bool
 	ended     atomic.Bool
 	readiness readiness
+	judgment  judgment
 	writeOffs writeOffs
 	// removing makes one step of a removal's check and its record.
 	removing sync.Mutex
@@ -293,6 +295,7 @@ func (s *Server) Ready() error {
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
 	var self uint64
-	s.withStore(func(st Store) { self = st.ID() })
-	return s.serving(members, self)
+	var fellows []*seampb.Process
+	s.withStore(func(st Store) { self, fellows = st.ID(), st.Fellows() })
+	return s.serving(members, self, fellows)
 }

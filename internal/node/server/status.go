@@ -48,10 +48,37 @@ func (s *Server) Untroubled() bool {
 		return false
 	}
 	view := members.View()
-	return s.refusal(view) == "" && !slices.ContainsFunc(view.Members, func(m membership.Member) bool {
-		usage := m.Facts.GetUsage()
-		return m.Status != placement.Gone && (m.Status != placement.Live || m.Unusable || usage.GetStalled() || len(usage.GetTroubles()) > 0)
-	})
+	return s.refusal(view) == "" && !slices.ContainsFunc(view.Members, func(m membership.Member) bool { return m.Status != placement.Gone && !untroubled(m) })
+}
+
+func untroubled(m membership.Member) bool {
+	usage := m.Facts.GetUsage()
+	return usage != nil && m.Status == placement.Live && !m.Unusable && !usage.Stalled && len(usage.Troubles) == 0
+}
+
+// A judgment looks at every range, and every node is asked for one. So each store beyond
+// freeStores makes it last a little longer, and a node's cost does not grow with the cluster.
+const freeStores, judgmentPerStore = 30, 50 * time.Millisecond
+
+type judgment struct {
+	mu     sync.Mutex
+	until  time.Time
+	latest *seampb.StatusResponse
+}
+
+// RecentStatus is Status for what asks again and again. It must not be changed.
+func (s *Server) RecentStatus(ctx context.Context) (*seampb.StatusResponse, error) {
+	j := &s.judgment
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if now := time.Now(); !now.Before(j.until) {
+		status, err := s.Status(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		j.latest, j.until = status, now.Add(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore)
+	}
+	return j.latest, nil
 }
 
 func (s *Server) replicasAsked() health.Asked {
@@ -109,12 +136,18 @@ type readiness struct {
 }
 
 // serving returns an error if the ranges leave the node of no use to clients.
-func (s *Server) serving(members *membership.Membership, self uint64) error {
+// Only its fellows' troubles or its own can do that, so it seldom needs to judge them all.
+func (s *Server) serving(members *membership.Membership, self uint64, fellows []*seampb.Process) error {
+	view := members.View()
+	troubled := func(p *seampb.Process) bool { m, _ := view.Member(p.Store); return !untroubled(m) }
+	if len(fellows) > 0 && s.refusal(view) == "" && !slices.ContainsFunc(append(fellows, members.Process()), troubled) {
+		return nil
+	}
 	r := &s.readiness
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if began := time.Now(); began.After(r.until) {
-		r.why = health.Useless(s.judge(members.View()), self)
+		r.why = health.Useless(s.judge(view), self)
 		r.until = began.Add(min(100*time.Since(began), time.Second)) // so it takes a hundredth of a processor
 	}
 	if r.why != "" {
