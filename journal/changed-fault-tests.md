@@ -1367,3 +1367,13 @@ No second reader has seen these.
 - `TestReadThatHasProofIsNeverProvisional` is gone with its mechanism: no range is left at a provisional timestamp. `TestRevisionsSurviveADouble` and the mutant `closed-is-round` hold that.
 - `TestMarkCoversWritesThatSkipAProvisionalTimestamp` became `TestReachCoversAnEntrysWrites`, which compares with the real evaluation, and `TestMarkCoversEntriesThatQueueUp`.
 - The helpers of `eval`'s tests and of `salvage/tails_test.go` set a clock so slow that timestamps count from 1, as those tests expect.
+## Timers on one grid
+
+Heartbeats and idle timers now fall at other moments, which shifted every seed's story. No limit, timing, workload or seed was changed. These await a second reader.
+
+- The script `five_replicas` ends with its one range on C, D and E, not A, B and C. `bug_range_id_given_twice` draws another random range ID.
+- A simulated call that runs out of time now reports the last reason that a range gave it. It used to report its last attempt, which goes astray one time in twenty.
+  That had failed `TestVoterRefusesASnapshotThatItsDataContradicts` and `bug_reboot_then_a_lost_store`. A write in doubt is retried as before.
+
+Two more tests failed, and the product was mended. `subsumption_after_a_new_split` missed its second by 25 ms, so a follower that never answers gets a heartbeat every 0.5 s, not 0.8.
+`TestTransactionGetsPastRivalSessions` had passed with 12 seeds of 16, since a session that asked 20 ms late lost its place in line. It now keeps it, and all 16 pass.

@@ -91,7 +91,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		return nil, err
 	}
 	in.store, err = store.Start(store.Config{
-		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(),
+		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(), Epoch: sleep.LastPoint(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Halted: n.halted, LostSector: n.lostSector, Recoverer: n.transactions.Recoverer(),
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},

@@ -41,7 +41,7 @@ func Run(ctx context.Context, most uint64) {
 	lastAllocated := readHeap().allocated
 	for due := nextDue(); ; {
 		debug.SetGCPercent(int(max(100, 125*most/readHeap().live)))
-		if !sleep.For(ctx, time.Second) {
+		if !sleep.About(ctx, time.Second) {
 			return
 		}
 		heap := readHeap()

@@ -18,8 +18,14 @@ func For(ctx context.Context, d time.Duration) bool {
 // An idle process spends more on waking than on its upkeep. So its periodic timers fall on one grid, and share their wake-ups.
 const grid = 100 * time.Millisecond
 
-// origin differs between processes, so that those of one machine do not all wake together.
-var origin = time.Now()
+// origin is a round time by the wall clock, so that peers' heartbeats come while the process is awake anyway.
+var origin = func() time.Time {
+	now := time.Now()
+	return now.Add(-time.Duration(now.UnixNano()) % grid) // Truncate would drop the monotonic reading
+}()
+
+// LastPoint is the latest point of the grid. A clock that counts from it has its round times on the grid.
+func LastPoint() time.Time { return origin.Add(time.Since(origin).Truncate(grid)) }
 
 // OnGrid shortens a wait to end on the grid, unless it is short already.
 func OnGrid(d time.Duration) time.Duration {

@@ -17,6 +17,8 @@ const (
 	// takes only a round trip.
 	retrySoon   = 100 * time.Millisecond
 	retryAtOnce = 5 * time.Millisecond
+	// A store with fewReplicas reconciles them together, as waking a worker for each would cost more than the work.
+	fewReplicas = 256
 )
 
 // ReconcileIn has the range reconciled within d: the leader compares it with what it should be,
@@ -38,6 +40,9 @@ func (ctl *Controller) Tick() {
 		return
 	}
 	ctl.reconcileAt = ctl.clock.Now() + ctl.pacing.QuietFor(ctl.env.Cluster(), ctl.host)
+	if ctl.host.Held() <= fewReplicas {
+		ctl.reconcileAt = ctl.reconcileAt.Round(reconcileInterval / 2)
+	}
 	if !ctl.reconcile() || ctl.meter.Load() > float64(ctl.env.Settings().RangeColdLoad) {
 		ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+reconcileInterval)
 	}

@@ -99,7 +99,7 @@ func relaysTo(p *peer, all []*peer, now time.Duration) []uint64 {
 	for _, other := range all {
 		switch {
 		case other == p:
-		case other.health != Silent && other.unechoed < seekAfter && other.via() == 0:
+		case other.health != Silent && other.unechoed < seekAfter && other.via() == 0 && other.beats(now):
 			direct = append(direct, other.id)
 		case now < other.watchUntil:
 			watched = append(watched, other.id)

@@ -1,6 +1,9 @@
 package peers
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A store that is short of CPU looks dead to its peers, and sees them so. Elections
 // would only add to the work, so each timeout that accuses a store is stretched by
@@ -49,13 +52,40 @@ func (t *Table) slack(peerDelay time.Duration) time.Duration {
 	return min(slackFactor*max(t.delay.Duration, peerDelay), maxSlack)
 }
 
-// overdue reports whether a peer's last echo is too old to count.
-func (t *Table) overdue(p *peer, now time.Duration) bool {
-	limit := timeout
-	if p.echo != p.doubtedEcho {
-		limit += t.slack(p.delay.Duration)
+func (t *Table) slackFor(p *peer) time.Duration {
+	if p.echo == p.doubtedEcho {
+		return 0
 	}
-	return p.echo < p.refusedAt || now-p.echo >= limit
+	return t.slack(p.delay.Duration)
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// expire gives up on a peer if its time has run out, and appends that change.
+func (t *Table) expire(p *peer, now time.Duration, changes []Change) []Change {
+	if p.health == Silent {
+		return changes
+	}
+	deadline := max(min(p.awaitedSince()+timeout, p.nextBy)+t.slackFor(p), t.graceUntil)
+	if now < deadline {
+		t.expiresAt = min(t.expiresAt, deadline)
+		return changes
+	}
+	t.fallSilent(p)
+	return append(changes, Change{Store: p.id})
+}
+
+// Expire returns the peers that have fallen silent since the last Tick, which must not be overdue, and when another may.
+func (t *Table) Expire(now time.Duration) (changes []Change, next time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now >= t.expiresAt {
+		t.expiresAt = never
+		for _, p := range t.sorted() {
+			changes = t.expire(p, now, changes)
+		}
+	}
+	return changes, t.expiresAt
 }
 
 // Doubt takes the news that another store has given up on one, which then gets no

@@ -21,8 +21,9 @@ const (
 	// timeout is the age of the last echo at which a peer is given up on, but
 	// for any slack. A healthy echo can be three intervals old.
 	timeout = 800 * time.Millisecond
-	// idleAfter ends the heartbeats with a peer that nobody asks about.
-	idleAfter = 40 * time.Second
+	// busySilence is how long a busy link may carry nothing. Its echoes are fresh, so
+	// the timeout alone would give it longer than an idle one.
+	busySilence = timeout - 2*Interval
 	// lagLasts is how long after the last sign of it a store is taken to lag.
 	lagLasts = 1500 * time.Millisecond
 	// maxWorkers is far more than a store has.
@@ -71,6 +72,8 @@ type Table struct {
 	verdict  verdict
 	// A store that was itself paused blames nobody until this time.
 	graceUntil time.Duration
+	// No peer that was heard by the last tick falls silent before expiresAt.
+	expiresAt time.Duration
 }
 
 type peer struct {
@@ -82,12 +85,15 @@ type peer struct {
 	disk                  DiskTimes
 	// uselessTicks is how long it has been watched, and silent or sick.
 	uselessTicks int
+	interest
 	path
 	timing
 	// heard is the latest reading of its clock, and echo the latest of ours that
 	// it has returned.
 	heard int64
 	echo  time.Duration
+	// nextBy is when its next batch must have come.
+	nextBy time.Duration
 	// delay is the worse of what it reports, and of how late its echoes are.
 	delay peak
 	// Only an echo from after refusedAt shows it to be alive.
@@ -95,8 +101,7 @@ type peer struct {
 	// doubtedEcho is what echo was when another store last gave up on it.
 	doubtedEcho time.Duration
 	word        word
-
-	sentAt, watchUntil, watchedUntil time.Duration
+	sentAt      time.Duration
 }
 
 // NewTable returns the table of one boot of one store.
@@ -112,7 +117,7 @@ func (t *Table) Health(store uint64) Health {
 	defer t.mu.Unlock()
 	if store != t.self {
 		p := t.peer(store)
-		p.watchUntil = t.lastTick + idleAfter
+		p.watch(t.lastTick)
 		return p.health
 	}
 	return t.own
@@ -127,7 +132,7 @@ func (t *Table) Incarnation(store uint64) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(store)
-	if p.watchUntil = t.lastTick + idleAfter; p.health == Silent {
+	if p.watch(t.lastTick); p.health == Silent {
 		return 0
 	}
 	return p.incarnation
@@ -181,7 +186,7 @@ func (t *Table) Address(b *wire.Batch) *wire.Batch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(b.To)
-	p.watchUntil = now + idleAfter
+	p.watch(now)
 	switch {
 	case b.ToBoot != 0 && b.ToBoot != p.boot:
 	case p.health != Silent:
@@ -197,7 +202,8 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.Sent, b.Echo, b.Workers = int64(now), p.heard, t.workers
 	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
 	b.DiskStall, b.DiskUsual = uint32(t.disk.Stall.Milliseconds()), uint32(t.disk.Usual.Milliseconds())
-	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), now < p.watchUntil
+	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), p.watching(now)
+	p.toldWatching = b.Watching
 	b.Delay, b.ClockFloor = int64(t.delay.Duration), t.clock.floor.Load()
 	t.clock.ownWord(t.self).putIn(b)
 	b.HighWater = t.HighWater()
@@ -239,16 +245,20 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 	p.noteTiming(b, now)
 	if b.Watching {
 		p.watchedUntil = now + idleAfter/4
+	} else if b.Sent >= p.heard && !b.Greeting {
+		p.watchedUntil = 0
 	}
 	before, said := p.health, p.word
 	if echo > p.echo && before != Silent && now >= t.graceUntil {
-		p.delay.raise((now - p.echo - usualEcho) / 2) // it has two legs
+		p.delay.raise((now - p.awaitedSince() - usualEcho) / 2) // it has two legs
 	}
 	p.delay.raise(min(time.Duration(b.Delay), maxDelay))
-	p.echo = max(p.echo, echo)
+	if p.echo, p.nextBy = max(p.echo, echo), never; p.busy {
+		p.nextBy = now + busySilence
+	}
 	if b.Sent >= p.heard {
 		p.heard = b.Sent
-		if !t.overdue(p, now) {
+		if p.echo >= p.refusedAt && now < p.echo+timeout+t.slackFor(p) {
 			p.health, p.lagging, p.word = Healthy, b.Lagging, wordOf(b, now)
 			p.disk = DiskTimes{time.Duration(b.DiskStall) * time.Millisecond, time.Duration(b.DiskUsual) * time.Millisecond}
 			if b.Sick {
@@ -280,7 +290,7 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 		t.graceUntil = now + timeout/2
 		t.NoteLag()
 	}
-	t.lastTick, t.own = now, own
+	t.lastTick, t.own, t.expiresAt = now, own, never
 	t.delay.fade()
 	anySick := false
 	all := t.sorted()
@@ -289,12 +299,12 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 	}
 	for _, p := range all {
 		p.delay.fade()
-		if p.health != Silent && t.overdue(p, now) && now >= t.graceUntil {
-			t.fallSilent(p)
-			changes = append(changes, Change{Store: p.id})
+		if p.unasked++; p.rests(now) {
+			p.restedAt, p.nextBy, p.lagging, p.report = now, never, false, nil
 		}
+		changes = t.expire(p, now, changes)
 		anySick = anySick || p.health == Sick
-		if t.countUseless(p); now >= max(p.watchUntil, p.watchedUntil) {
+		if t.countUseless(p); !p.beats(now) {
 			p.unechoed = 0
 			continue
 		}

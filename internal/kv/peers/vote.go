@@ -170,7 +170,7 @@ func (t *Table) ShortOfVotes() bool {
 	defer t.mu.Unlock()
 	machines := []uint64{t.clock.machine}
 	for _, p := range t.peers {
-		if m := p.word.machine; p.health != Silent && p.watchUntil > t.lastTick+idleAfter/2 && (m == 0 || !slices.Contains(machines, m)) {
+		if m := p.word.machine; p.health != Silent && p.watching(t.lastTick) && p.unasked < restAfter/3 && (m == 0 || !slices.Contains(machines, m)) {
 			machines = append(machines, m)
 		}
 	}

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -51,6 +50,7 @@ type Cluster struct {
 	ofFive   func() *Cluster
 
 	byID  map[uint64]*store
+	ids   []uint64
 	track track
 	ring  ring
 	// open is the stores that may be given replicas, and attainable is the best
@@ -83,8 +83,9 @@ func NewCluster(facts []Store) *Cluster {
 	stores := make([]store, len(facts))
 	for i, f := range facts {
 		stores[i] = store{Store: f, place: offRing}
-		c.clockFloor = max(c.clockFloor, f.ClockFloor)
+		c.ids, c.clockFloor = append(c.ids, f.ID), max(c.clockFloor, f.ClockFloor)
 	}
+	slices.Sort(c.ids)
 	slices.SortFunc(stores, func(a, b store) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))
 	})
@@ -202,7 +203,7 @@ func (c *Cluster) Zones() (zones []string) {
 }
 
 // IDs returns those of all the stores, in order.
-func (c *Cluster) IDs() []uint64 { return slices.Sorted(maps.Keys(c.byID)) }
+func (c *Cluster) IDs() []uint64 { return slices.Clone(c.ids) }
 
 // Roster is a hash of the stores that are not gone, by which two nodes can tell that they know of the same.
 func (c *Cluster) Roster() uint64 { return c.roster }

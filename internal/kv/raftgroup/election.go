@@ -16,8 +16,10 @@ const (
 	commitOverdue     = 500 * time.Millisecond
 	idleProbeInterval = 10 * time.Second
 	idleProbeQuiets   = 4
-	probeRetry        = 250 * time.Millisecond
-	probeTimeout      = time.Second
+	// Idle probes fall on a grid, so that they share their batches.
+	idleProbeGrid = time.Second
+	probeRetry    = 250 * time.Millisecond
+	probeTimeout  = time.Second
 
 	// CampaignRetry is the least time between campaigns.
 	CampaignRetry = 200 * time.Millisecond
@@ -78,12 +80,11 @@ func (g *Group) watchLeader() {
 	if g.sickPeer(g.storeOf(g.lead)) {
 		g.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
 	}
-	quiet := commitOverdue
+	probeAt := g.heardAt + commitOverdue
 	if g.log.LastIndex() <= g.meta.Commit && g.Recorded() {
-		quiet = max(idleProbeInterval, idleProbeQuiets*g.owner.QuietFor())
+		probeAt = (g.heardAt + max(idleProbeInterval, idleProbeQuiets*g.owner.QuietFor())).Truncate(idleProbeGrid)
 	}
-	if g.probedAt != 0 || g.clock.Due(g.heardAt+quiet) {
-		g.ReachableVoters() // keeps the heartbeats going that an election would need
+	if g.probedAt != 0 || g.clock.Due(probeAt) {
 		if g.Unrecorded() {
 			g.quorumReachable()
 		}

@@ -14,7 +14,7 @@ const (
 	// it can ride on the next frame.
 	followerCheck = 100 * time.Millisecond
 	// maxBeatSkip spaces out the heartbeats to a follower that never answers.
-	maxBeatSkip = 8
+	maxBeatSkip = 5
 	// neededFor is how long a follower is pressed at its own request, which it repeats while it is in the way.
 	neededFor = 5 * time.Second
 )

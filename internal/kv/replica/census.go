@@ -83,6 +83,15 @@ func (e *Env) Fellows() (list []*seampb.Process) {
 	return list
 }
 
+// WatchFellows keeps the heartbeats going with the voters of the store's ranges, however quiet those are.
+func (e *Env) WatchFellows() {
+	e.fellows.mu.Lock()
+	defer e.fellows.mu.Unlock()
+	for f := range e.fellows.replicas {
+		e.Peers.Health(f.store)
+	}
+}
+
 // countAlone counts the replica from the joint configuration on, so before it can commit anything by itself.
 func (c *counted) countAlone(env *Env, v *lifecycle.View) {
 	alone := v.State < lifecycle.Destroyed && v.RangeState.Initialized() &&

@@ -84,10 +84,14 @@ func (c *control) run() (next time.Duration) {
 		if c.tickAt != 0 {
 			c.pressure.note(c.now - c.tickAt)
 		}
-		c.tickAt = c.now + peers.Interval
+		c.tickAt = (c.now + peers.Interval).Round(peers.Interval) // when the replicas' timers ring too
 		c.tick()
 	}
-	return c.sender.Tick(c.endRests(c.store.confirmer.Chase(c.now, c.tickAt)))
+	changes, next := c.store.env.Peers.Expire(c.now)
+	for _, change := range changes {
+		c.store.announce(change)
+	}
+	return c.sender.Tick(c.endRests(c.store.confirmer.Chase(c.now, min(next, c.tickAt))))
 }
 
 func (c *control) tick() {
@@ -97,6 +101,7 @@ func (c *control) tick() {
 		s.env.Peers.NoteSync(c.now - since) // it may not end within the window
 	}
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
+	s.env.WatchFellows()
 	heartbeats, changes := s.env.Peers.Tick(c.health())
 	for _, b := range heartbeats {
 		s.network.Send(b)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ type Running struct {
 
 // Start opens a store and runs its loops. It supplies cfg.Runtime itself.
 func Start(cfg Config) (*Running, error) {
-	m := &machine{started: time.Now(), failed: make(chan error, 1), stop: make(chan struct{}), flushes: make(chan func())}
+	m := &machine{started: cmp.Or(cfg.Epoch, time.Now()), failed: make(chan error, 1), stop: make(chan struct{}), flushes: make(chan func())}
 	m.loops = make([]loopState, max(cfg.Workers, 1)+1)
 	for i := range m.loops {
 		m.loops[i].wake, m.loops[i].timer = make(chan struct{}, 1), time.NewTimer(0)

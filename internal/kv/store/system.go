@@ -109,7 +109,7 @@ func (s *Store) SystemStale() bool { return s.env.SystemStale() }
 func (s *Store) Settings() *settings.Settings { return s.env.Settings() }
 
 // Nodes is the size of the cluster, as far as the store knows.
-func (s *Store) Nodes() int { return len(s.env.Cluster().IDs()) }
+func (s *Store) Nodes() int { return s.env.Cluster().Len() }
 
 // Cluster is what the store has heard of the others.
 func (s *Store) Cluster() *placement.Cluster { return s.env.Cluster() }

@@ -21,6 +21,9 @@ const (
 	ackDelay     = 200 * time.Millisecond
 	stallTimeout = ackDelay + 600*time.Millisecond
 
+	// doubtsPerProbe is about a second of heartbeats, and no time at all under load.
+	doubtsPerProbe = 10
+
 	readBuffer = 64 << 10
 )
 
@@ -51,8 +54,9 @@ type session struct {
 	owedSince, owingSince time.Time
 	// busy is set if it has carried data since the last check, and wrote if it has ever written any.
 	busy, wrote bool
-	// doubted is set while a probe is wanted.
+	// doubted is set while a probe is wanted, and doubts counts the calls of doubt.
 	doubted bool
+	doubts  int
 	timer   *time.Timer
 	// awake is set while the timer is for less than idle.
 	awake, ended bool
@@ -79,12 +83,14 @@ func (s *session) write(frames []byte) error {
 	return err
 }
 
-// doubt has the session find out soon whether it still works, though it has nothing to carry.
+// doubt has the session find out now and then whether it still works, though it has nothing to carry.
 func (s *session) doubt() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.doubted = true
-	s.stir()
+	if s.doubts++; s.doubts%doubtsPerProbe == 1 {
+		s.doubted = true
+		s.stir()
+	}
 }
 
 // stir runs under mu.

@@ -77,7 +77,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	var owners sync.WaitGroup
 	defer owners.Wait()
-	for seen := map[string]sighting{}; sleep.For(ctx, lookEvery); {
+	for seen := map[string]sighting{}; sleep.About(ctx, lookEvery); {
 		st, err := s.cfg.Store()
 		if err != nil {
 			continue

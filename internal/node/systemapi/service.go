@@ -81,7 +81,7 @@ func (s *Service) Run(ctx context.Context) {
 		defer close(done)
 		s.writeTrail(ctx)
 	}()
-	for pause := time.Duration(0); sleep.For(ctx, pause); {
+	for pause := time.Duration(0); sleep.For(ctx, sleep.OnGrid(pause)); {
 		pause = 100 * time.Millisecond
 		if st, err := s.cfg.Store(); err == nil {
 			s.poll(ctx, st)

@@ -52,6 +52,8 @@ type Call struct {
 
 	read  *oracle.Read
 	write *oracle.Write
+	// refusal is the last reason that a range gave. It says more than a last attempt that went astray.
+	refusal *seampb.Response
 }
 
 // Do routes a request, and retries until it has an answer that retrying would not
@@ -207,7 +209,12 @@ func (call *Call) consider(response *seampb.Response) {
 		return
 	}
 	c.clients.routes.Learn(e.Route)
+	if e.Code == seampb.Error_UNAVAILABLE && e.Route != nil {
+		call.refusal = response
+	}
 	switch verdict := call.retry.Failed(call.Request, e); {
+	case verdict == retry.Again && c.now >= call.deadline && !call.retry.InDoubt() && call.refusal != nil:
+		call.finish(call.refusal)
 	case verdict != retry.Again, call.wanted != nil && !call.wanted(), c.now >= call.deadline && !call.retry.InDoubt():
 		call.finish(response)
 	case e.Code == seampb.Error_REDIRECT && call.attempts < 3:
