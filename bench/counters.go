@@ -51,7 +51,7 @@ func (c *counters) scrape(ctx context.Context) (failed error) {
 func (c *counters) observe(n *node, text string) {
 	now := map[string]float64{}
 	for line := range strings.Lines(text) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "seam_") || name == allocatedMetric {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "seam_") || strings.HasPrefix(name, "process_") || name == allocatedMetric {
 			now[name], _ = strconv.ParseFloat(value, 64)
 		}
 	}

@@ -35,7 +35,7 @@ type options struct {
 	nodeCPUs               []string
 	driverCPUs             string
 	accounts, ranges       int
-	duration               time.Duration
+	duration, timeline     time.Duration
 	hotRate                int
 	archive                bool
 	faultEvery, faultFor   time.Duration
@@ -92,6 +92,7 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.backupDir, "backup", "", "a folder in which a backup follows the traffic")
 	flag.IntVar(&o.port, "port", 0, "the first port to try for the nodes (default random)")
 	flag.BoolVar(&o.brief, "brief", false, "end with a short line for each run")
+	flag.DurationVar(&o.timeline, "timeline", 0, "also show what the nodes did in each stretch of this length, such as 10s")
 	flag.StringVar(&o.baseline, "baseline", "", "the seam program of another version, for the system \"baseline\"")
 	flag.Usage = func() {
 		log.Println("usage: go -C bench run . [FLAGS] [-- FLAGS FOR seam bench ledger]")
@@ -159,6 +160,9 @@ func (o *options) compare(ctx context.Context) error {
 	}
 	fmt.Println("\nLatencies are p50/p99/p99.9/max in ms.")
 	for _, res := range results {
+		if o.timeline > 0 {
+			fmt.Println(res.timeline(o.timeline))
+		}
 		if o.brief {
 			fmt.Println(res.brief())
 		} else {

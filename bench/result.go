@@ -42,6 +42,7 @@ type result struct {
 	peakRSS, disk                    int64         // of any one node
 	subsumed, snapshots, byFollowers float64
 	backup                           backedUp
+	moments                          []moment
 	peakStaged, staged               float64
 }
 

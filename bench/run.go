@@ -202,8 +202,9 @@ func (r *run) meter(ctx context.Context, driver int) {
 	serversBefore, driverBefore := spent(), cpuTime(driver)
 	ctx, cancel := context.WithTimeout(ctx, r.duration)
 	defer cancel()
-	for alive := true; alive; alive = sleep(ctx, scrapeEvery) {
+	for alive, began := true, time.Now(); alive; alive = sleep(ctx, scrapeEvery) {
 		_ = r.counters.scrape(ctx) // a node may be away
+		r.result.moments = append(r.result.moments, r.counters.moment(time.Since(began)))
 	}
 	r.result.serverCPU, r.result.driverCPU = spent()-serversBefore, cpuTime(driver)-driverBefore
 	_ = r.counters.scrape(context.WithoutCancel(ctx))
