@@ -158,6 +158,8 @@ type flushJob struct {
 	from, cutAt []byte
 	size        int
 	fleeting    map[string]bool
+	// last is the key that was last added. A table that went on from there to far would lie over much that it has nothing for.
+	last, far []byte
 }
 
 func (f *flushJob) write() error {
@@ -200,17 +202,18 @@ func (f *flushJob) add(it item) error {
 	if err := f.cutBefore(key); err != nil {
 		return err
 	}
-	f.size += int(it.size())
+	f.size, f.last = f.size+int(it.size()), key
 	return f.table.Raw().Add(pebble.MakeInternalKey(key, 0, kind), it.value(), false)
 }
 
-// cutBefore begins another table if that is due: where the last flush did, unless that makes one far too small or large.
+// cutBefore begins another table if that is due: at a leap, or where the last flush did, unless that makes one far too small or large.
 func (f *flushJob) cutBefore(key []byte) error {
 	target, atCut := int(f.e.tuning.TargetFileSizes[0]), f.cutAt != nil && bytes.Compare(key, f.cutAt) >= 0
+	leaps := f.size >= target/leapsInTable && f.leapsTo(key, target/leapsInTable)
 	if atCut {
 		key = f.aimBeyond(key)
 	}
-	if f.enclosing || f.size < target/4 || f.size < target && !atCut {
+	if f.enclosing || !leaps && (f.size < target/4 || f.size < target && !atCut) {
 		return nil
 	}
 	key = bytes.Clone(key)
@@ -219,6 +222,21 @@ func (f *flushJob) cutBefore(key []byte) error {
 		return err
 	}
 	return f.begin(key)
+}
+
+// leapsInTable is a whole table's size over the least that is cut off, and the least that is worth a cut.
+const leapsInTable = 16
+
+// leapsTo reports whether the tables have so many bytes between the last key and the next. Keys that are written in order,
+// as by a load or at a journal's tail, thus get tables that lie over nothing, and which Pebble takes in at a low level.
+func (f *flushJob) leapsTo(key []byte, size int) bool {
+	if bytes.Compare(key, f.far) < 0 {
+		return false
+	}
+	if f.far = f.e.tables.Beyond(f.last, size); f.far == nil {
+		f.far = []byte{0xff}
+	}
+	return bytes.Compare(key, f.far) >= 0
 }
 
 // aimBeyond aims at the last flush's first cut after a key, and returns the one before that.

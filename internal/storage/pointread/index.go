@@ -58,16 +58,23 @@ type indexCursor struct {
 	inRun int
 }
 
+// firstSeparator returns that of a run's first block, which is stored whole.
+func (x *index) firstSeparator(run int) []byte {
+	c := indexCursor{rest: x.entries[x.runs[run]:]}
+	c.number()
+	c.number()
+	size := c.number()
+	return c.rest[:size]
+}
+
+// runOf returns the run at which a search for a key begins.
+func (x *index) runOf(key []byte) int {
+	return sort.Search(len(x.runs)-1, func(i int) bool { return bytes.Compare(x.firstSeparator(i+1), key) >= 0 })
+}
+
 // seek moves to the first block that may have a key or a later one.
 func (c *indexCursor) seek(x *index, key []byte) bool {
-	later := sort.Search(len(x.runs)-1, func(i int) bool {
-		c.rest = x.entries[x.runs[i+1]:]
-		c.number()
-		c.number()
-		size := c.number()
-		return bytes.Compare(c.rest[:size], key) >= 0
-	})
-	c.rest, c.inRun = x.entries[x.runs[later]:], 0
+	c.rest, c.inRun = x.entries[x.runs[x.runOf(key)]:], 0
 	for c.next(x) {
 		if bytes.Compare(c.separator, key) >= 0 {
 			return true
