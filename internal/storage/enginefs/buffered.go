@@ -10,8 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// transferBytes is how much of a table is written, or read in sequence, at a time.
-const transferBytes = 256 << 10
+const (
+	// transferBytes is how much of a table is read in sequence at a time.
+	transferBytes = 256 << 10
+	// WriteBytes is how much of one is written, and is on its way to the disk, at a time.
+	// Each sync of the Raft log waits behind that much of every table (journal/sharing-the-disk.md).
+	WriteBytes = 128 << 10
+	// fullSyncBytes takes its place where the only way to write back is to sync.
+	fullSyncBytes = 512 << 10
+)
 
 // bufferedFS spares flushes and compactions a system call for each block.
 type bufferedFS struct{ vfs.FS }
@@ -44,7 +51,7 @@ func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 }
 
 var (
-	tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, transferBytes) }}
+	tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, WriteBytes) }}
 	tableReaders = sync.Pool{New: func() any { return new([transferBytes]byte) }}
 )
 
@@ -52,6 +59,8 @@ type tableWriter struct {
 	vfs.File
 	w    *bufio.Writer
 	size int64
+	// syncAt is the least length that is worth another SyncTo.
+	syncAt int64
 }
 
 func (f *tableWriter) Write(p []byte) (int, error) {
@@ -65,7 +74,12 @@ func (f *tableWriter) SyncData() error { return f.afterFlush(f.File.SyncData) }
 // SyncTo only starts writing back. It leaves the buffer alone, so that writes stay aligned,
 // and the kernel can keep the table in large pages.
 func (f *tableWriter) SyncTo(length int64) (fullSync bool, err error) {
-	_, err = f.File.SyncTo(min(length, f.size-int64(f.w.Buffered())))
+	if length < f.syncAt {
+		return false, nil
+	}
+	if fullSync, err = f.File.SyncTo(min(length, f.size-int64(f.w.Buffered()))); fullSync {
+		f.syncAt = length + fullSyncBytes
+	}
 	return false, err
 }
 

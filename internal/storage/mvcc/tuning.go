@@ -66,6 +66,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		LBaseMaxBytes:               4 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
+		BytesPerSync:                enginefs.WriteBytes,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, compactionsAtOnce(int(e.lastSublevels.Load())) },
 		EventListener: &pebble.EventListener{
