@@ -8,9 +8,6 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// gcStepKeys bounds one step of a collection.
-const gcStepKeys = 2048
-
 // A range that has span deletes all day is being counted for one part in
 // recountShare of the time, and at least once in longestRecountPause.
 const (
@@ -86,8 +83,8 @@ func (c *collector) start() storeenv.Job {
 	d := &r.machine.Data
 	r.machine.Counting, d.SizeStale = d.SizeStale, false
 	options := d.Thresholds()
-	options.MaxKeys = gcStepKeys
-	return &gcJob{View: data, replica: r, track: r.machine.Track, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
+	options.MaxKeys = storeenv.StepKeys
+	return &gcJob{View: data.Linger(), replica: r, track: r.machine.Track, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
 }
 
 type gcJob struct {

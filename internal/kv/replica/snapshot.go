@@ -21,7 +21,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 	}
 	r.machine.Describe(h, r.raft.Applied())
 	h.Sources, h.Compare = r.checker.Sources(), r.leading.NeedsWitness(store)
-	return h, data
+	return h, data.Linger()
 }
 
 // CompareWith includes the replica's data in a snapshot's comparison, if the snapshot must follow from it. Call it exclusively.

@@ -16,6 +16,9 @@ const (
 	Urgent
 )
 
+// StepKeys bounds one step of a job that goes through a range.
+const StepKeys = 2048
+
 // Job is blocking work, done off the worker one bounded step at a time.
 type Job interface {
 	Step() (done bool, err error)

@@ -37,13 +37,17 @@ func NewComparison(tombstones Tombstones, threshold int64) *Comparison {
 // Include takes over a view that has every write up to a timestamp, and a GC threshold no later than the export's.
 // The views must come in the order of their keys, and before the first chunk.
 func (c *Comparison) Include(v *View, complete int64) {
-	c.views = append(c.views, &comparedView{View: v, complete: complete, ours: lifetimes{tombstones: v.tombstones}})
+	c.views = append(c.views, &comparedView{View: v.Linger(), complete: complete, ours: lifetimes{tombstones: v.tombstones}})
 }
 
 // Add takes the export's next chunk, which an Import has accepted. It returns ErrDiffers, or the error of a read.
 func (c *Comparison) Add(chunk []byte) error {
 	if c.next == len(c.views) {
 		return nil
+	}
+	for _, v := range c.views[c.next:] {
+		v.using.Lock()
+		defer v.using.Unlock()
 	}
 	entries, last, err := openChunk(chunk, c.chunks)
 	if err != nil {

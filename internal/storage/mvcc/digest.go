@@ -10,29 +10,51 @@ import (
 // Digest hashes all that the view can still be asked for: each value that a read at or after
 // the GC threshold can see, with the time at which it ends, and each record that has not expired.
 // It does not depend on what has been collected, nor on whether keys were deleted one by one or
-// by a tombstone. Of the options it uses only the thresholds.
+// by a tombstone. It has no use for GCOptions.Closed.
 func (v *View) Digest(opts GCOptions) (sum uint64, err error) {
+	for done := false; !done && err == nil; {
+		sum, done, err = v.DigestStep(opts)
+	}
+	v.digest = digestPass{}
+	return sum, err
+}
+
+type digestPass struct {
+	next  []byte // the stored key to go on from
+	sum   uint64
+	lives lifetimes
+}
+
+// DigestStep takes the next step of a Digest, and returns that with the last.
+func (v *View) DigestStep(opts GCOptions) (sum uint64, done bool, err error) {
+	v.using.Lock()
+	defer v.using.Unlock()
 	var hashed []byte
-	lives := lifetimes{tombstones: v.tombstones}
-	for ok := v.it.First(); ok; ok = v.it.Next() {
+	d := &v.digest
+	d.lives.tombstones = v.tombstones
+	for n, ok := 0, v.resume(d.next); ok; n, ok = n+1, v.it.Next() {
+		if n == opts.MaxKeys && n > 0 {
+			d.next = append(d.next[:0], v.it.Key()...)
+			return 0, false, nil
+		}
 		e, err := parseEntry(v.it.Key())
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
-		end := lives.end(e)
+		end := d.lives.end(e)
 		if end <= opts.thresholdOf(e.kind) {
 			continue
 		}
 		value, err := v.it.ValueAndErr()
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		if isDeletion := e.kind == kindVersion && len(value) == nonceSize; !isDeletion {
 			hashed = binary.LittleEndian.AppendUint64(append(hashed[:0], v.it.Key()...), uint64(end))
-			sum += xxhash.Sum64(binary.LittleEndian.AppendUint64(hashed, xxhash.Sum64(value)))
+			d.sum += xxhash.Sum64(binary.LittleEndian.AppendUint64(hashed, xxhash.Sum64(value)))
 		}
 	}
-	return sum, v.it.Error()
+	return d.sum, true, v.it.Error()
 }
 
 // lifetimes is given a span's entries in order, and says until when each counts.

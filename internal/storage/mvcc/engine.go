@@ -94,6 +94,7 @@ type Engine struct {
 	// Upkeep.
 	removed, deleted removals
 	janitor          janitor
+	lingering        lingering
 	room             room
 	// recalled is set once the removals of earlier runs have been added.
 	recalled atomic.Bool

@@ -1,11 +1,13 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"sync"
 )
 
 // A chunk of an export is its format, whether it is the last, its number, some
@@ -31,6 +33,9 @@ func ChunkPayload(chunk []byte) int64 {
 	return int64(max(len(chunk)-2-max(number, 0)-checksumSize, 0))
 }
 
+// chunkDrafts spares each chunk from growing, which would leave four times its size in garbage.
+var chunkDrafts = sync.Pool{New: func() any { return new([]byte) }}
+
 // export is the progress of a view's export.
 type export struct {
 	next   []byte // the stored key to go on from
@@ -42,11 +47,15 @@ type export struct {
 // chunk ends with the entry that takes it to maxBytes. Every chunk must reach
 // Import.Add, in order, and that includes the one of an empty span.
 func (v *View) Export(maxBytes int) (chunk []byte, done bool, err error) {
+	v.using.Lock()
+	defer v.using.Unlock()
 	x := &v.export
 	if x.done {
 		return nil, true, errors.New("mvcc: the export is over")
 	}
-	chunk = binary.AppendUvarint([]byte{chunkFormat, 0}, uint64(x.chunks))
+	draft := chunkDrafts.Get().(*[]byte)
+	defer chunkDrafts.Put(draft)
+	chunk = binary.AppendUvarint(append((*draft)[:0], chunkFormat, 0), uint64(x.chunks))
 	ok := v.resume(x.next)
 	for full := false; ok && !full; ok = v.it.Next() {
 		chunk = appendBytes(appendBytes(chunk, v.it.Key()), v.it.Value())
@@ -61,7 +70,8 @@ func (v *View) Export(maxBytes int) (chunk []byte, done bool, err error) {
 		chunk[1], x.done = chunkLastFlag, true
 	}
 	x.chunks++
-	return binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli)), x.done, nil
+	*draft = binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli))
+	return bytes.Clone(*draft), x.done, nil
 }
 
 // openChunk checks a chunk's frame, and returns the entries inside it.

@@ -85,6 +85,8 @@ type gcPass struct {
 // that no read at or after the GC threshold can see, and the expired records. The
 // steps must be collected in order, but the pass may be dropped after any.
 func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
+	v.using.Lock()
+	defer v.using.Unlock()
 	s, g := &v.gc, new(Garbage)
 	if s.done {
 		return g, true, nil

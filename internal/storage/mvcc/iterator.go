@@ -60,23 +60,31 @@ func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebbl
 
 // lay puts the changes that are within the bounds on top.
 func (it *iterator) lay(cs *changes) {
+	if slices.ContainsFunc(cs.list, func(c change) bool { return it.concerns(cs, &c) }) {
+		it.layers = slices.Insert(it.layers, 0, it.bufferOf(cs).cursor(it.upper))
+	}
+}
+
+func (it *iterator) concerns(cs *changes, c *change) bool {
+	key := cs.key(c)
+	return c.op.clears() || bytes.Compare(key, it.lower) >= 0 && bytes.Compare(key, it.upper) < 0
+}
+
+// bufferOf returns a buffer with the changes that are within the bounds.
+func (it *iterator) bufferOf(cs *changes) *buffer {
 	var within []*change
 	size := 0
 	for i := range cs.list {
-		c := &cs.list[i]
-		if key := cs.key(c); c.op.clears() || bytes.Compare(key, it.lower) >= 0 && bytes.Compare(key, it.upper) < 0 {
+		if c := &cs.list[i]; it.concerns(cs, c) {
 			within, size = append(within, c), size+itemHeader+int(c.keySize+c.valueSize)
 		}
-	}
-	if len(within) == 0 {
-		return
 	}
 	b := newBuffer(size, len(within))
 	for _, c := range within {
 		b.add(c.op, c.hash, cs.key(c), cs.value(c))
 	}
 	b.publish()
-	it.layers = slices.Insert(it.layers, 0, b.cursor(it.upper))
+	return b
 }
 
 // cursor is for whoever keeps commits out meanwhile.

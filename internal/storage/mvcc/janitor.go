@@ -86,6 +86,8 @@ func (e *Engine) Tidy() {
 	e.tables.Refresh(e.db)
 	e.cache.Yield(e.tables.SummaryBytes())
 	e.janitor.tidy()
+	buffers := *e.behind.list.Load()
+	e.lingering.leaveBuffers(buffers[len(buffers)-1].number)
 	e.behind.free()
 	e.recentSublevels()
 	e.gaps.tidy()

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,7 +32,13 @@ type View struct {
 	export      export
 	gc          gcPass
 	// whole, if it is not nil, has the blocks that this view skips.
-	whole *View
+	whole  *View
+	digest digestPass
+
+	// If it lingers, whoever moves its iterator holds using. The last so many layers have been copied.
+	lingers bool
+	using   sync.Mutex
+	copied  int
 }
 
 // Pin opens a view, which must be closed.
@@ -75,6 +82,11 @@ func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes
 func (v *View) Close() {
 	if v.whole != nil {
 		v.whole.Close()
+	}
+	if v.lingers {
+		v.e.lingering.remove(v)
+		v.using.Lock()
+		defer v.using.Unlock()
 	}
 	if v.it != nil {
 		_ = v.it.Close() // the call that met an error has returned it

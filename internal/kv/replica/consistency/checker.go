@@ -123,7 +123,7 @@ func (c *Checker) TakeDigest() {
 	}
 	digest := &wire.Digest{Index: applied.Index, Sources: c.Sources()}
 	rest := c.machine.Data.Digest() + xxhash.Sum64(wire.Encode(c.machine.State.RangeState))
-	queued := c.host.Digest(urgency, &digestJob{View: data, thresholds: c.machine.Data.Thresholds(), report: func(sum uint64) {
+	queued := c.host.Digest(urgency, &digestJob{View: data.Linger(), thresholds: c.machine.Data.Thresholds(), report: func(sum uint64) {
 		c.host.Post(func() {
 			if c.digest != digest { // an urgent one has overtaken it
 				return
@@ -157,11 +157,12 @@ type digestJob struct {
 }
 
 func (j *digestJob) Step() (bool, error) {
-	sum, err := j.Digest(j.thresholds)
-	if err == nil {
+	j.thresholds.MaxKeys = storeenv.StepKeys
+	sum, done, err := j.DigestStep(j.thresholds)
+	if done && err == nil {
 		j.report(sum)
 	}
-	return true, err
+	return done, err
 }
 
 // TakeVerdict follows a verdict's being published. The gate is closed by then, and the verdict

@@ -1,0 +1,81 @@
+package mvcc
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// lingering is the views that may stay open for long. Each would keep whole buffers in memory for the little that it
+// needs of them. So once a buffer is in the tables, they are given copies of their own parts.
+type lingering struct {
+	mu    sync.Mutex
+	views map[*View]struct{}
+}
+
+// Linger says that the view may stay open for long. From then on it is only for Export, FindGarbage, a digest, or a Comparison.
+func (v *View) Linger() *View {
+	l := &v.e.lingering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.views == nil {
+		l.views = map[*View]struct{}{}
+	}
+	l.views[v], v.lingers = struct{}{}, true
+	return v
+}
+
+func (l *lingering) remove(v *View) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.views, v)
+}
+
+// leaveBuffers has the views let go of the buffers before one. A view that is in use waits for the next call.
+func (l *lingering) leaveBuffers(before uint64) {
+	l.mu.Lock()
+	views := slices.Collect(maps.Keys(l.views))
+	l.mu.Unlock()
+	for _, v := range views {
+		if !v.using.TryLock() {
+			continue
+		}
+		for ; v.it != nil && v.copied < len(v.it.layers); v.copied++ {
+			layer := len(v.it.layers) - 1 - v.copied
+			if v.it.layers[layer].number >= before {
+				break
+			}
+			v.it.copyLayer(layer)
+		}
+		v.using.Unlock()
+	}
+}
+
+// copyLayer replaces a layer by one that has only what is within the bounds. The iterator stays where it is.
+func (it *iterator) copyLayer(layer int) {
+	old := it.layers[layer]
+	defer old.unpin()
+	var cs changes
+	for span := range old.clearings.all.Spans {
+		if span = span.Intersect(keys.Span{Start: it.lower, End: it.upper}); !span.Empty() {
+			cs.add(opCleared, 0, span.Start, span.End)
+		}
+	}
+	c := old
+	for c.seek(it.lower); c.key != nil; c.step() {
+		if c.sets() {
+			cs.add(opSet, entryHash(c.key), c.key, c.current().value())
+		} else {
+			cs.add(opDiscard, 0, c.key, nil)
+		}
+	}
+	own := it.bufferOf(&cs).cursor(it.upper)
+	if old.key != nil {
+		own.seek(old.key)
+	}
+	if it.layers[layer] = own; it.key != nil && it.layer == layer {
+		it.key = own.key
+	}
+}
