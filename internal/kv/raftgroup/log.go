@@ -183,6 +183,12 @@ func (g *Group) raiseKept() {
 	g.kept = max(g.kept, kept)
 }
 
+// owesInVain reports whether room is getting short, and the replica that lags needs a snapshot whatever is kept.
+// Such a log goes first, so that other ranges need none.
+func (g *Group) owesInVain() bool {
+	return g.kept > 0 && g.kept+1 < g.log.FirstIndex() && g.env.Log.LiveBytes() > g.env.Settings().LogMaxBytes/4
+}
+
 // Truncate drops the entries that are durably applied here (R17), and that
 // every replica has or that are more than a lagging one is owed.
 func (g *Group) Truncate() {
@@ -203,7 +209,7 @@ func (g *Group) Truncate() {
 			}
 		}
 	}
-	if roomy {
+	if roomy && !g.owesInVain() {
 		owed := min(g.applied.Index, uint64(g.env.Settings().LogMaxEntries))
 		index = min(index, max(g.kept, g.applied.Index-owed))
 	}

@@ -29,6 +29,23 @@ func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	}
 }
 
+func TestLogThatServesNobodyGoesFirst(t *testing.T) {
+	const last, first = 100, 21
+	for match, want := range map[uint64]uint64{first - 1: first, first - 2: last + 1} {
+		g, host := runningGroup(t)
+		for index := g.log.LastIndex() + 1; index <= last; index++ {
+			host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
+		}
+		g.env.Log.Write(host.batch, nil)
+		g.log.Truncate(first - 1)
+		g.applied.Index, g.durable, g.meta.Commit, g.env.Settings().LogMaxBytes = last, last, last, 3*g.env.Log.LiveBytes()
+		g.leader = &leader{followers: []*follower{{flow: flow{match: match}}}}
+		if g.Truncate(); g.log.FirstIndex() != want {
+			t.Errorf("for a follower at %d, the log starts at %d", match, g.log.FirstIndex())
+		}
+	}
+}
+
 // A crash between an install and the reset of the log leaves the old log under the new state (R18).
 func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 	for name, ahead := range map[string]uint64{"ends before the state": 10, "has another entry in its place": 1} {
