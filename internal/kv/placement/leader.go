@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The gains mean what they do in balance.go.
 const (
@@ -67,7 +70,14 @@ func (p *plan) unfitToLead() string {
 // fit reports whether s, a voter, is worth handing over to when there is no need.
 func (p *plan) fit(s *store) bool {
 	m, _ := p.member(s)
-	return s.open() && p.ready(s) && !m.Lagging && !m.SlowToTakeOver && m.Shed == 0
+	return s.open() && p.ready(s) && (!m.Lagging || p.quickerThanLeader(m)) && !m.SlowToTakeOver && m.Shed == 0
+}
+
+// quickerThanLeader lets a store that is still catching up relieve an overworked leader. The snapshots that it
+// waits for give way to that leader's requests, so otherwise neither would recover (journal/coming-back.md).
+func (p *plan) quickerThanLeader(m Member) bool {
+	own, _ := p.member(p.leader)
+	return m.Wait > 0 && m.Wait+time.Millisecond < own.Wait
 }
 
 // leaveSlowStore hands the range over, if it is among those that its store sheds. It does not wait
