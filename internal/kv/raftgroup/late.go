@@ -8,6 +8,11 @@ func (g *Group) MayApplyLate() bool {
 	return g.CanApply() && g.leader == nil && g.lead != 0 && g.askedToLead == 0 && len(g.changes) == 0 && g.meta.Commit-g.applied.Index < maxLate
 }
 
+// HasBacklog reports whether a follower has many entries to apply, and has not been asked to lead.
+func (g *Group) HasBacklog() bool {
+	return g.CanApply() && g.leader == nil && g.askedToLead == 0 && min(g.meta.Commit, g.stable)-g.applied.Index >= maxLate/4
+}
+
 // NextEntries returns the next few to apply, if they are in memory, only to be prefetched for.
 func (g *Group) NextEntries() [][]byte {
 	if !g.CanApply() {

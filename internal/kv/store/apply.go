@@ -35,7 +35,8 @@ type applier struct {
 	windowAt time.Duration
 	wasBusy  bool
 
-	ahead mvcc.Lookahead
+	backlogs backlogs
+	ahead    mvcc.Lookahead
 }
 
 type lateReplica struct {
@@ -59,12 +60,18 @@ func (w *worker) applyActive() error {
 			rest = append(rest, r)
 		}
 	}
-	a.due = a.takeDue(rest, w.now)
+	a.due = slices.DeleteFunc(a.takeDue(rest, w.now), func(r *replica.Replica) bool { return a.backlogs.join(r, w.now) })
 	defer clear(a.due)
 	if err := w.apply(w.active[:awaited]); err != nil {
 		return err
 	}
-	return w.apply(a.due)
+	if err := w.apply(a.due); err != nil || len(a.backlogs.line) == 0 {
+		return err
+	}
+	if a.backlogs.lagging(w.now) {
+		w.store.env.Peers.NoteLag()
+	}
+	return w.apply(a.backlogs.take(nil)) // apart from the others, which may include the same replicas
 }
 
 func (a *applier) putOff(r *replica.Replica, now time.Duration) bool {
@@ -96,6 +103,9 @@ func (a *applier) takeDue(to []*replica.Replica, now time.Duration) []*replica.R
 
 // nextDue returns when a round is next needed, unless that is after a time.
 func (a *applier) nextDue(next time.Duration) time.Duration {
+	if len(a.backlogs.line) > 0 {
+		return a.backlogs.since
+	}
 	if len(a.late) > 0 {
 		return min(next, a.late[0].at+lateSlack)
 	}

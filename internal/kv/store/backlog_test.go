@@ -43,3 +43,44 @@ func TestSlowFollowersHoldFewUnappliedEntries(t *testing.T) {
 		t.Errorf("%d of %d writes were done, and a follower held %d KiB of them", done, writes, most>>10)
 	}
 }
+
+func TestReturningStoreAppliesItsBacklogOverManyRounds(t *testing.T) {
+	t.Parallel()
+	const ranges, entries = 48, 40
+	c := newStepped(t)
+	key := func(i int) string { return "k" + strconv.Itoa(i) }
+	for i := range ranges {
+		if !c.runUntil(time.Minute, func() bool { return c.ask(split(key(i))) }) {
+			t.Fatal("a split failed")
+		}
+	}
+	c.run(time.Second)
+	away := c.stores[2]
+	away.paused = true
+	c.run(5 * time.Second)
+	for range entries {
+		for i := range ranges {
+			for _, s := range c.stores[:2] {
+				s.Submit([]*seampb.Request{c.plainPut(key(i), "v")}, responder(func(*seampb.Response) {}))
+			}
+		}
+		c.run(5 * time.Millisecond)
+	}
+	applied := func(s *steppedStore) (sum uint64) {
+		for _, r := range s.index.all() {
+			sum += r.View().Applied()
+		}
+		return sum
+	}
+	want, most := applied(c.stores[0]), uint64(0)
+	for end := c.now + time.Minute; applied(away) < want && c.now < end; { // its leaders have many rounds for each of its own
+		before := applied(away)
+		away.paused = false
+		c.run(time.Millisecond)
+		away.paused, most = true, max(most, applied(away)-before)
+		c.run(30 * time.Millisecond)
+	}
+	if limit := uint64(len(away.workers) * (backlogEntries + 2*entries)); applied(away) < want || most > limit || most < backlogEntries {
+		t.Errorf("it applied %d entries of %d, and %d at once", applied(away), want, most)
+	}
+}
