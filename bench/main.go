@@ -28,7 +28,7 @@ type options struct {
 	backupDir              string
 	profile                string
 	port                   int
-	brief                  bool
+	brief, keep, cold      bool
 	systems, faults        []string
 	rates                  []int
 	repeats                int
@@ -92,6 +92,11 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.backupDir, "backup", "", "a folder in which a backup follows the traffic")
 	flag.IntVar(&o.port, "port", 0, "the first port to try for the nodes (default random)")
 	flag.BoolVar(&o.brief, "brief", false, "end with a short line for each run")
+	// It is off by default, so that no run depends on another. Give it to load a large ledger only once, which saves
+	// over four minutes a run at full size (journal/whole-job.md).
+	flag.BoolVar(&o.keep, "keep", false, "leave Seam's folders in --data, and go on with any that are there; needs --port")
+	// It is off by default, as the main job has the machine's memory. Give it to measure data beyond the caches (journal/whole-job.md).
+	flag.BoolVar(&o.cold, "cold", false, "keep the tables out of the kernel's cache during the traffic")
 	flag.DurationVar(&o.timeline, "timeline", 0, "also show what the nodes did in each stretch of this length, such as 10s")
 	flag.StringVar(&o.baseline, "baseline", "", "the seam program of another version, for the system \"baseline\"")
 	flag.Usage = func() {
@@ -133,6 +138,8 @@ func (o *options) validate() error {
 		return errors.New("--node-cpus needs three lists, such as 0-3/4-7/8-11")
 	case slices.Contains(o.systems, "baseline") != (o.baseline != ""):
 		return errors.New("--baseline and the system \"baseline\" go together")
+	case o.keep && (o.port == 0 || len(o.systems) > 1):
+		return errors.New("--keep needs --port, and one system")
 	case o.faultEvery <= o.faultFor:
 		return errors.New("--fault-every must be longer than --fault-for")
 	}

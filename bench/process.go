@@ -147,6 +147,17 @@ func (n *node) diskUsed() (size int64) {
 	return size
 }
 
+// forgetTables drops the node's tables from the kernel's cache.
+func (n *node) forgetTables() {
+	tables, _ := filepath.Glob(filepath.Join(n.dir, "store/state/*.sst"))
+	for _, table := range tables {
+		if f, err := os.Open(table); err == nil {
+			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+			f.Close()
+		}
+	}
+}
+
 // sleep waits for d, and reports whether ctx is still alive.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {

@@ -33,6 +33,7 @@ type run struct {
 	system   system
 	program  string // the seam that drives, which is also the one that serves
 	security string // the flag of Seam's commands
+	seed     string // of a ledger that is kept
 	nodes    []*node
 	counters *counters
 	result   *result
@@ -61,7 +62,10 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 		for _, n := range r.nodes {
 			n.end(syscall.SIGKILL)
 			res.peakRSS, res.disk = max(res.peakRSS, n.peakRSS), max(res.disk, n.diskUsed())
-			void = errors.Join(n.crashes, void, os.RemoveAll(n.dir))
+			if void = errors.Join(n.crashes, void); o.keep {
+				void = errors.Join(void, os.Rename(n.dir, filepath.Join(o.data, n.name)))
+			}
+			void = errors.Join(void, os.RemoveAll(n.dir))
 		}
 		switch {
 		case o.out != "":
@@ -73,13 +77,24 @@ func (o *options) measure(ctx context.Context, name string, res *result) (void e
 			void = os.RemoveAll(dir)
 		}
 	}()
+	kept := false
 	for _, n := range r.nodes {
+		kept = o.keep && os.Rename(filepath.Join(o.data, n.name), n.dir) == nil
 		n.args = r.system.command(n, r.nodes)
 		if err := n.start(); err != nil {
 			return err
 		}
 	}
-	if err := r.system.form(ctx, r.nodes); err != nil {
+	if !kept {
+		err = r.system.form(ctx, r.nodes)
+	}
+	for i := 0; kept && i < len(r.nodes) && err == nil; i++ {
+		err = r.system.undrain(ctx, r.nodes[i])
+	}
+	if err == nil && o.keep {
+		r.seed, err = keptSeed(filepath.Join(o.data, "seed"))
+	}
+	if err != nil {
 		return err
 	}
 	if err := r.drive(ctx, filepath.Join(dir, "report.json")); err != nil {
@@ -142,7 +157,19 @@ func (r *run) driverCommand() []string {
 	if r.hotRate > 0 { // an older driver lacks the flag
 		args = append(args, "--hot-rate", strconv.Itoa(r.hotRate))
 	}
+	if r.keep {
+		args = append(args, "--reuse", "--seed", r.seed)
+	}
 	return append(args, r.driverFlags...)
+}
+
+// keptSeed draws a seed, unless a file has one.
+func keptSeed(file string) (string, error) {
+	if seed, err := os.ReadFile(file); err == nil {
+		return string(seed), nil
+	}
+	seed := fmt.Sprint(rand.Uint32())
+	return seed, os.WriteFile(file, []byte(seed), 0o644)
 }
 
 // drive runs the driver to its end, and follows its phases by their progress lines.
@@ -175,6 +202,9 @@ func (r *run) drive(ctx context.Context, reportFile string) error {
 				for _, n := range r.nodes {
 					traffic.Go(func() { r.takeProfiles(ctx, n) })
 				}
+			}
+			if r.cold {
+				traffic.Go(func() { r.evict(ctx) })
 			}
 			if r.backupDir != "" {
 				traffic.Go(func() { backupErr = r.backUp(ctx) })
@@ -209,6 +239,17 @@ func (r *run) meter(ctx context.Context, driver int) {
 	r.result.serverCPU, r.result.driverCPU = spent()-serversBefore, cpuTime(driver)-driverBefore
 	_ = r.counters.scrape(context.WithoutCancel(ctx))
 	r.result.allocated = r.counters.grown[allocatedMetric]
+}
+
+// evict leaves the nodes with no cache of their tables but their own, as on machines with no memory to spare.
+func (r *run) evict(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.duration)
+	defer cancel()
+	for alive := true; alive; alive = sleep(ctx, time.Second) {
+		for _, n := range r.nodes {
+			n.forgetTables()
+		}
+	}
 }
 
 // takeProfiles saves what a node does during the traffic. A node that is restarted meanwhile has none.
