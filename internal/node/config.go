@@ -127,8 +127,8 @@ func (c *Config) complete() error {
 		c.Settings = settings.Default()
 	}
 	if c.Workers == 0 {
-		// The other cores go to reads, the network and the engine.
-		c.Workers = min(max(cores/2, 1), 8)
+		// They must keep up while a peer is away, and this node leads half as much again (journal/steady-tail.md).
+		c.Workers = min(max(cores/2, cores-2, 1), 8)
 	}
 	if c.FS == nil {
 		c.FS = pacedelete.New()
