@@ -31,8 +31,9 @@ type writeBehind struct {
 	tracks
 	// sealed is the size of those, and written that of all that this run has buffered.
 	sealed, written int
-	// spare is the next buffer, in the memory of an earlier one.
-	spare *buffer
+	// spare is the next buffer, which has its memory already. preparing is set while one is being given that.
+	spare     *buffer
+	preparing bool
 	// retired buffers are in the tables, but may still be read.
 	retired []*buffer
 	// tended is the size at which the filling buffer was last tended.
@@ -47,6 +48,9 @@ func (w *writeBehind) filling() *buffer { return (*w.list.Load())[0] }
 // bufferBytes is the size of a buffer. Commits wait once the buffers hold maxBuffered.
 func (o Options) bufferBytes() int { return int(2 * o.MemTableBytes) }
 func (o Options) maxBuffered() int { return o.bufferBytes() * 7 / 4 }
+
+// readyAhead is how far beyond a busy buffer's end its memory is ready.
+func (o Options) readyAhead() int { return max(readyBytes/2, o.bufferBytes()/16) }
 
 // buffer commits changes. The sections are in order, and may leave some at the end.
 func (e *Engine) buffer(cs *changes, sections []section) error {
@@ -124,21 +128,23 @@ func (e *Engine) tend() {
 	b.pin()
 	defer b.unpin()
 	size, from := b.size(), max(b.ready, b.size())
-	needsSlots, needsSpare := b.ready == 0, w.spare == nil
-	if size > readyBytes/2 && b.ready < size+readyBytes/2 {
+	needsSlots := b.ready == 0
+	if size > readyBytes/2 && b.ready < size+e.opts.readyAhead() {
 		b.ready = min((from+readyBytes*3/2)/readyBytes*readyBytes, len(b.memory))
 	}
 	to := b.ready
+	needsSpare := from < to && w.spare == nil && !w.preparing
+	w.preparing = w.preparing || needsSpare
 	w.mu.Unlock()
 
+	if needsSpare {
+		e.opts.Go(e.prepareSpare)
+	}
 	b.lockOrder(b.end.Load())
 	b.order.mu.Unlock()
 	if from < to {
 		if offheap.PrefaultHuge(b.memory[from:to]); needsSlots {
 			offheap.MakeHuge(b.slots)
-		}
-		if needsSpare {
-			e.prepareSpare()
 		}
 	}
 
@@ -153,12 +159,12 @@ func (e *Engine) tend() {
 // prepareSpare makes the next buffer ready to begin. Its first commits would otherwise fault in its hash table, under the lock.
 func (e *Engine) prepareSpare() {
 	w, b := &e.behind, newBuffer(e.opts.bufferBytes(), 0)
-	b.ready = min(readyBytes, len(b.memory))
+	b.ready = min(max(readyBytes, e.opts.readyAhead()), len(b.memory))
 	offheap.PrefaultHuge(b.slots)
 	offheap.PrefaultHuge(b.memory[:b.ready])
 	w.mu.Lock()
 	wanted := w.spare == nil
-	if wanted {
+	if w.preparing = false; wanted {
 		w.spare = b
 	}
 	w.mu.Unlock()
