@@ -95,7 +95,12 @@ func (b *Batch) Flush() {
 		cn.flushNow()
 	}
 	clear(b.conns)
-	if b.conns = b.conns[:0]; len(b.reqs) == 0 {
+	b.conns = b.conns[:0]
+	b.submitLocal()
+}
+
+func (b *Batch) submitLocal() {
+	if len(b.reqs) == 0 {
 		return
 	}
 	b.c.config.Local.Submit(b.reqs, b.calls)

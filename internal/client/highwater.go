@@ -156,7 +156,7 @@ func (c *Client) attemptAll(calls []*call) {
 	var from *Batch
 	for _, k := range calls {
 		if k.batch == nil || k.batch != from {
-			b.Flush()
+			b.submitLocal()
 		}
 		from = k.batch
 		b.attempt(k)
