@@ -58,7 +58,7 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 		return false, a.load(out)
 	}
 	if w.Step != nil {
-		return false, a.step(out)
+		return false, new(a).step(out) // a copy, or every write's would be on the heap
 	}
 	if s.Locks != nil && s.Locks.Earliest(ExtentOf(w)) != nil {
 		if repeat, err := a.repeatsPiece(); !repeat {

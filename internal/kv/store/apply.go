@@ -27,9 +27,9 @@ const (
 // entries in one turn, and in a group with others whose memory is fetched together. It applies
 // at once whatever a read, a change of the range, or an election is waiting for.
 type applier struct {
-	// late is in the order of the times.
-	late []lateReplica
-	due  []*replica.Replica
+	// late is in the order of the times, and moves through lateRoom.
+	late, lateRoom []lateReplica
+	due            []*replica.Replica
 	// turns counts those of followers since windowAt, and wasBusy is about the window before.
 	turns    int
 	windowAt time.Duration
@@ -79,9 +79,22 @@ func (a *applier) putOff(r *replica.Replica, now time.Duration) bool {
 		return false
 	}
 	if a.turns++; a.wasBusy && !r.Late {
+		if len(a.late) == cap(a.late) {
+			a.moveLateToFront()
+		}
 		a.late, r.Late = append(a.late, lateReplica{r, now + lateBy}), true
 	}
 	return r.Late
+}
+
+func (a *applier) moveLateToFront() {
+	n := len(a.late)
+	if 2*n >= len(a.lateRoom) {
+		a.lateRoom = make([]lateReplica, 3*n+maxLate)
+	}
+	copy(a.lateRoom, a.late)
+	clear(a.late)
+	a.late = a.lateRoom[:n]
 }
 
 func (a *applier) takeDue(to []*replica.Replica, now time.Duration) []*replica.Replica {

@@ -21,25 +21,43 @@ type Network struct {
 // Store is what a Network serves.
 type Store interface {
 	Judge
-	// Deliver may keep the messages within the batch. The batch and its lists are used again.
+	// Deliver may keep the messages within the batch. The batch, its lists and its ReadIndexRequest are used again.
 	// It may return an errand for the reader, which is relieved within ackDelay if that blocks.
 	Deliver(*wire.Batch) (errand func())
 }
 
-var received = sync.Pool{New: func() any { return new(wire.Batch) }}
+// An arrival is the memory that a batch is decoded into.
+type arrival struct {
+	batch    wire.Batch
+	question wire.ReadIndexRequest
+}
+
+var arrivals = sync.Pool{New: func() any { return new(arrival) }}
+
+func (a *arrival) decode(frame []byte) error {
+	a.batch.ReadIndexRequest = &a.question
+	err := a.batch.UnmarshalVT(frame)
+	if len(a.question.Claims) == 0 {
+		a.batch.ReadIndexRequest = nil
+	}
+	return err
+}
+
+func (a *arrival) release() {
+	clear(a.batch.Frames)
+	*a = arrival{wire.Batch{Frames: a.batch.Frames[:0]}, wire.ReadIndexRequest{Claims: a.question.Claims[:0]}}
+	arrivals.Put(a)
+}
 
 // NewNetwork opens the store's lanes.
 func NewNetwork(e *Endpoint, st Store) *Network {
 	deliver := func(from uint64, frame []byte) (func(), error) {
-		b := received.Get().(*wire.Batch)
-		defer func() {
-			clear(b.Frames)
-			*b = wire.Batch{Frames: b.Frames[:0]}
-			received.Put(b)
-		}()
-		if err := b.UnmarshalVT(frame); err != nil {
+		a := arrivals.Get().(*arrival)
+		defer a.release()
+		if err := a.decode(frame); err != nil {
 			return nil, err
 		}
+		b := &a.batch
 		if sender, receiver := b.Hop(); sender != from || receiver != e.store {
 			return nil, fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
 		}

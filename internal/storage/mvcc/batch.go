@@ -17,7 +17,7 @@ import (
 const maxPointClear = 2048
 
 // maxIdleBatch is the most memory that a batch keeps for its next use.
-const maxIdleBatch = 1 << 20
+const maxIdleBatch = 2 << 20
 
 // Batch is a set of changes that commit atomically. Its reads see its own
 // writes. It is used by one goroutine; batches that are open at the same time
@@ -56,7 +56,7 @@ func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
 func (b *Batch) Empty() bool { return len(b.list)+len(b.sections) == 0 }
 
 // Large reports whether the batch had better be committed before it takes more.
-func (b *Batch) Large() bool { return b.size() > maxIdleBatch }
+func (b *Batch) Large() bool { return b.size() > maxIdleBatch/2 }
 
 // Grown is the size, as an export would carry them, of all the versions and
 // records that the batch has ever been given.

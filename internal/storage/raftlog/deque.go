@@ -23,7 +23,11 @@ func (d *deque[T]) dropFront(n int) {
 	if d.head < len(rest) {
 		return
 	}
-	if cap(d.buf) > 64+8*len(rest) {
+	needed := len(rest)
+	if needed > 0 { // it will grow as far again
+		needed = len(d.buf)
+	}
+	if cap(d.buf) > 64+8*needed {
 		d.buf = append([]T(nil), rest...)
 	} else {
 		d.buf = d.buf[:copy(d.buf, rest)]
