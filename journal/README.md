@@ -83,6 +83,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [whole-job](whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [failover](failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
 | [transaction-api](transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
+| [etcd-watch](etcd-watch.md) | How do thousands of etcd watches share feeds, and what does `Compact` do? |
 | [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
 | [overload](overload.md) | Where is the queue when a node is offered too much? |
 

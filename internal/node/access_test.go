@@ -108,6 +108,13 @@ func TestCertificatesLimitWhatTheirHoldersMayDo(t *testing.T) {
 			stream, err := etcd.RangeStream(ctx, &pb.RangeRequest{Key: mine, RangeEnd: end})
 			must(t, err)
 			expect("etcd's stream", mayRead)(stream.Recv())
+			expect("etcd's compaction", false)(etcd.Compact(ctx, &pb.CompactionRequest{Revision: 1}))
+			watch, err := pb.NewWatchClient(conn).Watch(ctx)
+			must(t, err)
+			must(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: mine, RangeEnd: end}}}))
+			if resp, err := watch.Recv(); err != nil || resp.Canceled == mayRead || strings.Contains(resp.CancelReason, "the certificate") == mayRead {
+				t.Errorf("etcd's watch up to %q, a %s limited to %q: %v, %v", end, test.role, test.prefix, resp, err)
+			}
 		}
 		_, err := seampb.NewAdminClient(conn).Inspect(ctx, &seampb.InspectRequest{})
 		if code, _ := fetch(t, s.Node(0), config, "/"); (err == nil) != (test.prefix == nil) || (code == 200) != (err == nil) {

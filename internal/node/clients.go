@@ -94,7 +94,8 @@ func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
 // serveClients adds the public API and etcd's to the node's services, and opens them.
 func (n *Node) serveClients() error {
 	publicapi.Register(n.server.RPC(), n.client)
-	etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
+	n.serveSystem()
+	n.watches = etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, MaxResponse: n.server.Pool().Largest(),
 		IDs: func() (cluster, store uint64) {
 			if in := n.instance.Load(); in != nil {
@@ -103,10 +104,10 @@ func (n *Node) serveClients() error {
 			return 0, 0
 		},
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
+		History:   n.system, Stopping: n.server.Stopping(), CutOff: n.server.CutOff,
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
 	restore.RegisterRestoreServer(n.server.ForAdmins(), &restoreService{n: n})
-	n.serveSystem()
 	n.serveBackups()
 	n.wg.Go(func() {
 		defer close(n.allTaken)

@@ -66,6 +66,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.flag("draining", "Whether the node is shedding its leaders.", c.n.server.Draining())
 	s.flag("disk_full", "Whether the disk is nearly full.", full)
 	s.flag("disk_hung", "Whether the disk has stopped answering. The engine's metrics may then be stale.", running && in.store.Stalled())
+	s.gauge("etcd_watches", "Watches that are open through the etcd API.", float64(c.n.watches.Count()))
 	coordinated := c.n.transactions.Stats()
 	s.counter("txn_coordinated_total", "Transactions that this node's coordinator has committed.", coordinated.Transactions)
 	s.counter("txn_batches_total", "The batches that they were in.", coordinated.Batches)

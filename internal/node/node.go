@@ -28,6 +28,7 @@ import (
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node/backupapi"
+	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/node/systemapi"
@@ -57,6 +58,7 @@ type Node struct {
 	client       *client.Client // behind both APIs, relayed reads and transactions
 	transactions *transactions.Service
 	system       *systemapi.Service
+	watches      *etcdapi.Watches
 	surveyor     *admin.Client // behind the console
 	web          *preauth.Listener
 	http         *http.Server

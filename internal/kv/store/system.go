@@ -55,7 +55,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Swap(false) {
 		horizon = 0
 	}
-	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey}}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.CompactedKey}}
 }
 
 // AdoptSystem takes the answer to a poll that began at a time of the cluster's clock.

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	SettingsKey = "settings"
 	PinsKey     = "pins"
+	// CompactedKey has a revision as a varint.
+	CompactedKey = "compacted"
 )
 
 // pollsPerSecond bounds what all the nodes together ask of the first range's leader.
@@ -33,6 +36,8 @@ type Copy struct {
 	Pins     []*seampb.Pin
 	Horizon  int64
 	Backups  []*seampb.BackupJob
+	// Compacted is the revision before which the etcd API serves no history.
+	Compacted int64
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
 	AskedAt, FreshUntil int64
 }
@@ -49,7 +54,16 @@ func Decode(r Records) (*Copy, error) {
 		backups.UnmarshalVT(r.Get(BackupsKey))); err != nil {
 		return nil, err
 	}
-	return &Copy{Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon, Backups: backups.Jobs}, nil
+	compacted, _ := binary.Varint(r.Get(CompactedKey))
+	return &Copy{Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon, Backups: backups.Jobs, Compacted: compacted}, nil
+}
+
+// Compact returns the update that raises Compacted to a revision, or nil if it is no lower.
+func (c *Copy) Compact(revision int64) *seampb.SystemUpdate {
+	if revision <= c.Compacted {
+		return nil
+	}
+	return &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{c.Records.Replace(CompactedKey, binary.AppendVarint(nil, revision))}}
 }
 
 // Fresh takes the cluster's clock, and whether the store is sure of it.

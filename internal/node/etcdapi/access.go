@@ -40,6 +40,8 @@ func allows(g *certs.Grant, req any) (err error) {
 		return g.Allows(keys.Only(r.GetKey()), true)
 	case *pb.DeleteRangeRequest:
 		return g.Allows(keys.Span(spanOf(r.GetKey(), r.GetRangeEnd())), true)
+	case *pb.CompactionRequest:
+		return g.Allows(keys.Span{}, true)
 	case *pb.TxnRequest:
 		for _, c := range r.GetCompare() {
 			err = cmp.Or(err, g.Allows(keys.Span(spanOf(c.GetKey(), c.GetRangeEnd())), false))

@@ -139,12 +139,8 @@ func TestErrors(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, err, test.want)
 		}
 	}
-	_, compact := c.Compact(ctx, 1)
-	_, lease := c.Grant(ctx, 10)
-	for i, err := range []error{compact, lease} {
-		if status.Code(err) != codes.Unimplemented {
-			t.Errorf("call %d gave %v", i, err)
-		}
+	if _, err := c.Grant(ctx, 10); status.Code(err) != codes.Unimplemented {
+		t.Errorf("a lease gave %v", err)
 	}
 	if _, err := c.Put(ctx, strings.Repeat("k", client.MaxKeySize+1), ""); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("a long key gave %v", err)
@@ -313,12 +309,9 @@ func TestComparesAreCurrentThoughTheRangeIsSerializable(t *testing.T) {
 	}
 }
 
-func TestWatchIsRefusedAndThereAreNoAlarms(t *testing.T) {
+func TestThereAreNoAlarms(t *testing.T) {
 	t.Parallel()
 	c := dial(t, startCluster(t).Endpoints()[0])
-	if err := new(<-c.Watch(t.Context(), "k")).Err(); err == nil || !strings.Contains(err.Error(), "not supported") {
-		t.Errorf("a watch gave %v", err)
-	}
 	if alarms, err := c.AlarmList(t.Context()); err != nil || len(alarms.Alarms) > 0 {
 		t.Errorf("got %v, %v", alarms, err)
 	}

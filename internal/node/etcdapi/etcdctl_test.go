@@ -3,6 +3,9 @@
 package etcdapi_test
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -40,6 +43,49 @@ func TestEtcdctl(t *testing.T) {
 		out, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil || !regexp.MustCompile(step.want).Match(out) {
 			t.Errorf("etcdctl %s: %v\n%s\nwant %s", step.args, err, out, step.want)
+		}
+	}
+}
+
+func TestEtcdctlWatchesAndCompacts(t *testing.T) {
+	cluster := startCluster(t)
+	split(t, cluster, "k/2")
+	c := dial(t, cluster.Endpoints()...)
+	first, second := put(t, c, "k/1", "a"), put(t, c, "k/2", "b")
+	etcdctl := func(args ...any) *exec.Cmd {
+		cmd := exec.CommandContext(patient(t), "etcdctl", strings.Fields(fmt.Sprintln(args...))...)
+		cmd.Env = []string{"ETCDCTL_ENDPOINTS=" + cluster.Endpoints()[1]}
+		return cmd
+	}
+	watch := etcdctl("watch k/ --prefix --prev-kv --rev", first)
+	out, err := watch.StdoutPipe()
+	check(t, errors.Join(err, watch.Start()))
+	defer watch.Wait()
+	defer watch.Process.Kill()
+	expect := func(want string) {
+		got := make([]byte, len(want))
+		if _, err := io.ReadFull(out, got); string(got) != want {
+			t.Fatalf("etcdctl watch printed %q, not %q: %v", got, want, err)
+		}
+	}
+	expect("PUT\nk/1\na\nPUT\nk/2\nb\n")
+	cluster.Kill(1)
+	cluster.Restart(1)
+	cluster.WaitHealthy()
+	_, err = dial(t, cluster.Endpoints()[0]).Delete(t.Context(), "k/1")
+	check(t, err)
+	expect("DELETE\nk/1\na\nk/1\n\n")
+
+	for _, step := range []struct {
+		*exec.Cmd
+		want string
+	}{
+		{etcdctl("compact --command-timeout 1m", second), fmt.Sprint("compacted revision ", second)},
+		{etcdctl("get k/1 --rev", first), "required revision has been compacted"},
+		{etcdctl("watch k/1 --rev", first), "required revision has been compacted"},
+	} {
+		if out, err := step.CombinedOutput(); !strings.Contains(string(out), step.want) {
+			t.Errorf("%v: %v\n%s\nwant %s", step.Args, err, out, step.want)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (in inline) startGet(call *rpc.Call, request []byte) bool {
 	}
 	g.s, g.call, g.encoded = in.s, call, append(g.encoded, request...)
 	r := &g.request
-	if !decodeRange(g.encoded, r) || checkRange(r) != nil || !isOneKey(r.Key, r.RangeEnd) {
+	if !decodeRange(g.encoded, r) || checkRange(r) != nil || !isOneKey(r.Key, r.RangeEnd) || in.s.compacted(r) {
 		g.release()
 		return false
 	}

@@ -84,6 +84,8 @@ func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 // read answers a Range that has been checked, with options that say when and where.
 func (s *kvServer) read(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption) (*pb.RangeResponse, error) {
 	switch {
+	case s.compacted(r):
+		return nil, rpctypes.ErrGRPCCompacted
 	case isOneKey(r.Key, r.RangeEnd):
 		got, err := s.c.Do(ctx, client.OpGet(r.Key, when...))
 		return new(oneKey).answer(ctx, s.node, r, got, err)
@@ -113,7 +115,7 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 // stream is read, in parts if it can be.
 func (s *kvServer) stream(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption, send func(*pb.RangeResponse) error) (err error) {
 	var last *pb.RangeResponse
-	if isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r) {
+	if s.compacted(r) || isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r) {
 		last, err = s.read(ctx, r, when)
 	} else {
 		last, err = s.scan(ctx, r, when, send)

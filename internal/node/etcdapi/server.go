@@ -31,11 +31,16 @@ type Node struct {
 	IDs       func() (cluster, store uint64)
 	DiskBytes func() int64
 	Members   func() []*seampb.Address
+	History   History
+	// Stopping is closed when the node takes no more requests.
+	Stopping <-chan struct{}
+	// CutOff says why the node cannot serve, where another might, or returns nil.
+	CutOff func() error
 }
 
-// Register adds the KV service to a server, and the parts of the Maintenance,
+// Register adds the KV and Watch services to a server, and the parts of the Maintenance,
 // Auth and Cluster services that tools call before they start.
-func Register(s *rpc.Server, c *client.Client, node Node) {
+func Register(s *rpc.Server, c *client.Client, node Node) *Watches {
 	kv := &kvServer{c: c, node: node, budget: &budget{most: min(node.MaxResponse, 1<<30)}}
 	pb.RegisterKVServer(s.Through(guard), kv)
 	s.RegisterInline(pb.KV_ServiceDesc.ServiceName, func(ctx context.Context) rpc.Inline {
@@ -45,9 +50,11 @@ func Register(s *rpc.Server, c *client.Client, node Node) {
 		return inline{kv, c.NewBatch()}
 	})
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
-	pb.RegisterWatchServer(s, &watchServer{node: node})
 	pb.RegisterAuthServer(s, authServer{})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
+	watches := &Watches{cluster: c, node: node, readers: map[topic][]*reader{}}
+	pb.RegisterWatchServer(s, watches)
+	return watches
 }
 
 type kvServer struct {
@@ -55,11 +62,6 @@ type kvServer struct {
 	c      *client.Client
 	node   Node
 	budget *budget
-}
-
-// Compact refuses rather than pretends: old versions would still be there.
-func (*kvServer) Compact(context.Context, *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "seam: history is dropped by age, not by request; see the history.keep setting")
 }
 
 // raftTerm stands in for what each range has its own of. Clients expect a term

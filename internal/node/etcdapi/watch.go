@@ -1,32 +1,250 @@
 package etcdapi
 
+// etcd's Watch is served from the feed of changes (journal/etcd-watch.md). Each watch has a cursor, through which its
+// events have been put in its stream's outbox. A reader follows the feed for all the watches that want the same,
+// and never waits for a client. A watch whose outbox is full is paused, and later goes on from its cursor.
+
 import (
+	"context"
 	"errors"
 	"io"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
-type watchServer struct {
+const (
+	// noWatch is the ID of a refusal, and of progress that speaks for a whole stream.
+	noWatch = -1
+	// watchBytes is what a watch takes, besides its keys and its events.
+	watchBytes = 512
+)
+
+// The first two are worded as in etcd.
+var (
+	errEmptyWatch     = errors.New("mvcc: watcher range is empty")
+	errDuplicateWatch = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+	errLongBound      = errors.New("seam: a bound of the span is longer than a key may be")
+	errNoRoomForWatch = errors.New("seam: the node has no memory for another watch of this connection")
+)
+
+// Watches is the Watch service.
+type Watches struct {
 	pb.UnimplementedWatchServer
-	node Node
+	cluster watchedCluster
+	node    Node
+	// unfinished is the size of the events that readers have yet to deliver.
+	unfinished atomic.Int64
+
+	// mu guards all streams, watches and readers. Nothing waits while it is held.
+	mu      sync.Mutex
+	count   int
+	readers map[topic][]*reader
 }
 
-// Watch refuses each watch within the stream, as etcd does a bad one. Node's client takes the
-// end of a stream for a lost connection, whatever its code, and would open another for ever.
-func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
-	const noWatch = -1
-	for {
-		req, err := stream.Recv()
-		if err == nil && req.GetCreateRequest() != nil {
-			err = stream.Send(&pb.WatchResponse{
-				Header: s.node.header(0), WatchId: noWatch, Created: true, Canceled: true, CancelReason: "seam: watches are not supported",
-			})
+// watchedCluster is the node's own client.
+type watchedCluster interface {
+	Watch(ctx context.Context, start, end []byte, options client.WatchOptions) iter.Seq2[client.ChangeBatch, error]
+	Now() int64
+	CoveringTimestamp(context.Context) (int64, error)
+	CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor
+}
+
+// Count returns the number of open watches.
+func (s *Watches) Count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.count
+}
+
+type watch struct {
+	stream *watchStream
+	id     int64
+	span   keys.Span
+	// These are its request's options.
+	previous, noPut, noDelete, notify, fragment bool
+
+	cursor int64
+	// proven is set once the feed has reached the cursor. Until then that is only the client's word, and may be in the future.
+	proven bool
+	// told is the latest revision that its responses have had. Its client would resume after that.
+	told int64
+	// eventful is set if it has had events since progress was last due.
+	eventful bool
+	// alone is set if a reader that it shared has failed, until one of its own gets on.
+	alone bool
+	// reader is nil while it is paused.
+	reader *reader
+}
+
+func (w *watch) footprint() int64 { return int64(watchBytes + len(w.span.Start) + len(w.span.End)) }
+
+// Watch serves one stream. That ends with Unavailable if the node stops or is cut off, and the client resumes elsewhere.
+func (s *Watches) Watch(call pb.Watch_WatchServer) error {
+	ctx, end := context.WithCancelCause(call.Context())
+	st := &watchStream{s: s, call: call, ctx: ctx, end: end, account: memory.AccountOf(ctx), watches: map[int64]*watch{}, wake: make(chan struct{}, 1)}
+	defer st.close()
+	go func() { end(st.send()) }()
+	go func() {
+		if err := st.receive(); !errors.Is(err, io.EOF) { // a client that has no more to say may still listen
+			end(err)
 		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+	}()
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.node.Stopping:
+			return status.Error(codes.Unavailable, "seam: the node is stopping")
+		case <-ticker.C:
+			if err := s.node.CutOff(); err != nil {
+				return status.Error(codes.Unavailable, "seam: "+status.Convert(err).Message())
+			}
+		}
+	}
+}
+
+// receive takes requests one at a time, since clients know which watch was created only by the order of the responses.
+func (st *watchStream) receive() error {
+	for {
+		req, err := st.call.Recv()
+		if err != nil {
+			return err
+		}
+		switch r := req.RequestUnion.(type) {
+		case *pb.WatchRequest_CreateRequest:
+			if err := st.create(r.CreateRequest); err != nil {
+				st.refuse(err)
+			}
+		case *pb.WatchRequest_CancelRequest:
+			st.cancel(r.CancelRequest.GetWatchId())
+		case *pb.WatchRequest_ProgressRequest:
+			st.askProgress()
+		}
+		if err := st.flush(); err != nil { // or a client that never reads could fill the outbox with answers
 			return err
 		}
 	}
+}
+
+func (st *watchStream) create(r *pb.WatchCreateRequest) (err error) {
+	key := r.Key
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	w := &watch{
+		stream: st, id: r.WatchId, span: keys.Span(spanOf(slices.Clone(key), slices.Clone(r.RangeEnd))), cursor: max(r.StartRevision-1, 1),
+		previous: r.PrevKv, notify: r.ProgressNotify, fragment: r.Fragment,
+		noPut: slices.Contains(r.Filters, pb.WatchCreateRequest_NOPUT), noDelete: slices.Contains(r.Filters, pb.WatchCreateRequest_NODELETE),
+	}
+	switch {
+	case max(len(w.span.Start), len(w.span.End)) > keys.MaxKeySize+1:
+		return errLongBound
+	case w.span.Empty():
+		return errEmptyWatch
+	case r.StartRevision < 0:
+		return rpctypes.ErrCompacted
+	}
+	if err := certs.GrantIn(st.ctx).Allows(w.span, false); err != nil {
+		return errors.New("seam: " + err.Error())
+	}
+	if w.proven = r.StartRevision == 0; w.proven {
+		if w.cursor, err = st.s.present(st.ctx, w.span); err != nil {
+			return errors.New("seam: " + err.Error())
+		}
+	}
+	return st.add(w)
+}
+
+func (st *watchStream) add(w *watch) error {
+	s := st.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.id == 0 {
+		for st.watches[st.nextID] != nil {
+			st.nextID++
+		}
+		w.id, st.nextID = st.nextID, st.nextID+1
+	}
+	switch {
+	case st.ctx.Err() != nil:
+		return st.ctx.Err()
+	case w.id == noWatch || st.watches[w.id] != nil:
+		return errDuplicateWatch
+	case !st.account.TakeSpare(w.footprint()):
+		return errNoRoomForWatch
+	}
+	st.watches[w.id] = w
+	s.count++
+	// Some clients resume after this revision, so it is never past the cursor, where etcd gives its latest.
+	if w.told = w.cursor; !w.proven {
+		w.told = min(w.cursor, s.cluster.Now())
+	}
+	st.post(&pb.WatchResponse{Header: s.node.header(w.told), WatchId: w.id, Created: true})
+	if floor := s.node.History.Compacted(); !w.proven && w.cursor+1 < floor {
+		w.compacted(floor)
+	} else {
+		s.join(w)
+	}
+	return nil
+}
+
+// refuse answers within the stream, as etcd does. Node's client takes the end of a
+// stream for a lost connection, whatever its code, and would open another for ever.
+func (st *watchStream) refuse(why error) {
+	st.s.mu.Lock()
+	defer st.s.mu.Unlock()
+	if st.ctx.Err() == nil {
+		st.post(&pb.WatchResponse{Header: st.s.node.header(0), WatchId: noWatch, Created: true, Canceled: true, CancelReason: why.Error()})
+	}
+}
+
+func (st *watchStream) cancel(id int64) {
+	st.s.mu.Lock()
+	defer st.s.mu.Unlock()
+	if w := st.watches[id]; w != nil {
+		w.remove()
+		st.post(&pb.WatchResponse{Header: st.s.node.header(w.told), WatchId: id, Canceled: true})
+	}
+}
+
+// compacted cancels a watch that cannot go on, and names a revision from which another can. It runs under mu.
+func (w *watch) compacted(revision int64) {
+	w.remove()
+	w.stream.post(&pb.WatchResponse{Header: w.stream.s.node.header(w.told), WatchId: w.id, Canceled: true, CompactRevision: revision})
+}
+
+// remove runs under mu.
+func (w *watch) remove() {
+	st := w.stream
+	st.s.leave(w)
+	st.s.count--
+	delete(st.watches, w.id)
+	st.account.Release(w.footprint())
+}
+
+// askProgress has progress sent once it covers every write that has been acknowledged. If that cannot be known, any will do.
+func (st *watchStream) askProgress() {
+	ctx, cancel := context.WithTimeout(st.ctx, 3*time.Second)
+	defer cancel()
+	target, _ := st.s.cluster.CoveringTimestamp(ctx)
+	st.s.mu.Lock()
+	defer st.s.mu.Unlock()
+	// The oldest request keeps its target, so that a stream of them cannot put off the answer. The rest share one.
+	st.asked = append(st.asked[:min(len(st.asked), 1)], target)
 }

@@ -267,6 +267,21 @@ func (s *Server) introduce() (cluster string, _ *seampb.Process) {
 	return "", nil
 }
 
+// Stopping is closed when the node takes no more requests.
+func (s *Server) Stopping() <-chan struct{} { return s.closing.Done() }
+
+// CutOff says why the node's clients would do better at another, or returns nil.
+func (s *Server) CutOff() error {
+	members, err := s.cluster()
+	if err != nil {
+		return err
+	}
+	var self uint64
+	var fellows []*seampb.Process
+	s.withStore(func(st Store) { self, fellows = st.ID(), st.Fellows() })
+	return s.serving(members, self, fellows)
+}
+
 // Ready says why the node should get no new clients, or returns nil.
 func (s *Server) Ready() error {
 	members, err := s.cluster()
@@ -294,8 +309,5 @@ func (s *Server) Ready() error {
 	case s.cfg.Directory.Lookup(nil) == nil && !members.Informed():
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
-	var self uint64
-	var fellows []*seampb.Process
-	s.withStore(func(st Store) { self, fellows = st.ID(), st.Fellows() })
-	return s.serving(members, self, fellows)
+	return s.CutOff()
 }

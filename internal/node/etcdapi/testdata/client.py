@@ -28,6 +28,11 @@ assert etcd.replace("k", "v", "w") and not etcd.put_if_not_exists("k", "x")
 assert etcd.get("k")[0] == b"w"
 assert etcd.status().leader and list(etcd.members)
 
+events, cancel = etcd.watch("k", start_revision=etcd.get("k")[1].create_revision)
+etcd.put("k", "x")
+assert [next(events).value for _ in range(3)] == [b"v", b"w", b"x"]
+cancel()
+
 kv, large = etcd.kvstub, os.urandom(1 << 20)
 puts = [pb.PutRequest(key=b"large%d" % i, value=large) for i in range(20)]
 puts += [pb.PutRequest(key=b"small%d" % i) for i in range(2000)]

@@ -1,0 +1,230 @@
+package etcdapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/client"
+)
+
+const (
+	// near is how far a reader may be behind a watch that joins it.
+	near = int64(time.Second / 2)
+	// Beyond so many topics, a watch that lies in one range shares the feed of that whole range.
+	exactTopics = 32
+	// retryAfter is about the pause after a failure that may pass.
+	retryAfter = 200 * time.Millisecond
+	// overloadPatience is how long a reader may be refused before a client is told.
+	overloadPatience = 30 * time.Second
+)
+
+// A topic is what a reader asks the feed for.
+type topic struct {
+	start, end string
+	previous   bool
+}
+
+// A reader follows a topic for as long as it has watches. None of their cursors is before its own.
+type reader struct {
+	topic
+	stop    context.CancelFunc
+	cursor  int64
+	watches map[*watch]bool
+}
+
+// present returns a timestamp that parts the writes to a span that have been acknowledged from those that have yet to be sent.
+func (s *Watches) present(ctx context.Context, span keys.Span) (int64, error) {
+	for {
+		for batch, err := range s.cluster.Watch(ctx, span.Start, span.End, client.WatchOptions{}) {
+			if !errors.Is(err, client.ErrUnavailable) || !sleep.For(ctx, retryAfter) {
+				return batch.Checkpoint, err
+			}
+		}
+	}
+}
+
+// join, leave and readerNear run under mu.
+func (s *Watches) join(w *watch) {
+	t := topic{string(w.span.Start), string(w.span.End), w.previous}
+	if !w.alone && s.readers[t] == nil && len(s.readers) >= exactTopics {
+		if d := s.cluster.CachedRange(w.span.Start, nil); d != nil && d.Span().Covers(w.span) {
+			t.start, t.end = string(d.Start), string(d.End)
+		}
+	}
+	if w.reader = s.readerNear(t, w.cursor, nil); w.reader == nil || w.alone && w.reader.cursor != w.cursor {
+		ctx, stop := context.WithCancel(context.Background())
+		w.reader = &reader{topic: t, stop: stop, cursor: w.cursor, watches: map[*watch]bool{}}
+		s.readers[t] = append(s.readers[t], w.reader)
+		go s.read(ctx, w.reader)
+	}
+	w.reader.watches[w] = true
+}
+
+func (s *Watches) leave(w *watch) {
+	r := w.reader
+	if w.reader = nil; r == nil {
+		return
+	}
+	if delete(r.watches, w); len(r.watches) > 0 {
+		return
+	}
+	r.stop()
+	if s.readers[r.topic] = slices.DeleteFunc(s.readers[r.topic], func(other *reader) bool { return other == r }); len(s.readers[r.topic]) == 0 {
+		delete(s.readers, r.topic)
+	}
+}
+
+// readerNear returns a reader that has not passed a cursor and soon will, or nil.
+func (s *Watches) readerNear(t topic, cursor int64, except *reader) *reader {
+	for _, r := range s.readers[t] {
+		if r != except && r.cursor <= cursor && cursor-r.cursor <= near {
+			return r
+		}
+	}
+	return nil
+}
+
+// read runs a reader, and alone changes its cursor. The feed's memory counts for the stream of one of its watches.
+func (s *Watches) read(ctx context.Context, r *reader) {
+	for admitted := time.Now(); ctx.Err() == nil; sleep.For(ctx, rand.N(2*retryAfter)) {
+		payer := s.anyStreamOf(r)
+		if payer == nil {
+			return
+		}
+		switch err := s.follow(ctx, r, payer); {
+		case errors.Is(err, client.ErrOverloaded):
+			if time.Since(admitted) > overloadPatience {
+				payer.end(statusOf(ctx, err))
+			}
+		case err == nil, client.IsRetryable(err), errors.Is(err, client.ErrFuture), ctx.Err() != nil:
+			admitted = time.Now()
+		case errors.Is(err, client.ErrTooOld): // history goes all the time, so the revision to name is well inside it
+			s.giveUp(r, max(r.cursor+2, s.cluster.Now()-int64(s.node.History.Kept()/2)))
+		default:
+			payer.end(statusOf(ctx, err))
+		}
+	}
+}
+
+func (s *Watches) anyStreamOf(r *reader) *watchStream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for w := range r.watches {
+		return w.stream
+	}
+	return nil
+}
+
+// giveUp ends a reader that cannot get to a revision. A watch that wants less than the reader may fare better by itself.
+func (s *Watches) giveUp(r *reader, revision int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for w := range r.watches {
+		if w.alone = w.cursor > r.cursor || !r.isFor(w); w.alone {
+			w.pause()
+		} else {
+			w.compacted(max(seampb.Round(revision), s.node.History.Compacted()))
+		}
+	}
+}
+
+// follow gives a reader's watches whole revisions. Those that come in parts may take half of the largest response, in all readers together.
+// It returns nil if the reader should open the feed anew.
+func (s *Watches) follow(ctx context.Context, r *reader, payer *watchStream) error {
+	if r.cursor-s.cluster.Now() > int64(time.Minute) {
+		return client.ErrFuture
+	}
+	var events []*mvccpb.Event
+	var held int64
+	defer func() { s.unfinished.Add(-held) }()
+	options := client.WatchOptions{After: r.cursor, Previous: r.previous}
+	for batch, err := range s.cluster.Watch(memory.WithAccount(ctx, payer.account), []byte(r.start), []byte(r.end), options) {
+		if err != nil {
+			return err
+		}
+		var size int64
+		for _, change := range batch.Changes {
+			events = append(events, eventOf(change))
+			size += footprintOf(events[len(events)-1])
+		}
+		held += size
+		switch all, most := s.unfinished.Add(size), s.node.MaxResponse/2; {
+		case batch.Checkpoint != 0:
+			s.deliver(r, events, batch.Checkpoint)
+			s.unfinished.Add(-held)
+			events, held = nil, 0
+		case held > most:
+			s.giveUp(r, events[len(events)-1].Kv.ModRevision+1)
+			return nil
+		case all > most:
+			return nil
+		}
+		if payer.ctx.Err() != nil {
+			return nil
+		}
+	}
+	return nil
+}
+
+// deliver also hands the watches to another reader, if one is just behind.
+func (s *Watches) deliver(r *reader, events []*mvccpb.Event, checkpoint int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var byKey []*mvccpb.Event
+	r.cursor = checkpoint
+	other := s.readerNear(r.topic, checkpoint, r)
+	for w := range r.watches {
+		own := events
+		if len(events) > 0 && !r.isFor(w) {
+			if byKey == nil {
+				byKey = slices.SortedFunc(slices.Values(events), func(a, b *mvccpb.Event) int { return bytes.Compare(a.Kv.Key, b.Kv.Key) })
+			}
+			own = within(byKey, w.span)
+		}
+		if w.offer(own, checkpoint); other != nil && w.reader == r && !w.alone {
+			s.leave(w)
+			w.reader, other.watches[w] = other, true
+		}
+	}
+}
+
+// isFor reports whether a topic is a watch's own span, and no wider.
+func (t topic) isFor(w *watch) bool {
+	return t.start == string(w.span.Start) && t.end == string(w.span.End)
+}
+
+// within takes events in key order, and returns those of a span, by revision and key.
+func within(events []*mvccpb.Event, span keys.Span) []*mvccpb.Event {
+	events = events[sort.Search(len(events), func(i int) bool { return bytes.Compare(events[i].Kv.Key, span.Start) >= 0 }):]
+	events = slices.Clone(events[:sort.Search(len(events), func(i int) bool { return !span.Contains(events[i].Kv.Key) })])
+	slices.SortStableFunc(events, func(a, b *mvccpb.Event) int { return cmp.Compare(a.Kv.ModRevision, b.Kv.ModRevision) })
+	return events
+}
+
+// eventOf copies the keys and values, or an event in an outbox would keep a whole page of the feed alive.
+func eventOf(change client.Change) *mvccpb.Event {
+	copied := func(item client.Item) *mvccpb.KeyValue {
+		item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
+		return keyValueOf(item)
+	}
+	event := &mvccpb.Event{Kv: copied(change.Item)}
+	if change.Deleted {
+		event.Type = mvccpb.DELETE
+	}
+	if change.Previous != nil {
+		event.PrevKv = copied(*change.Previous)
+	}
+	return event
+}

@@ -1,0 +1,54 @@
+package systemapi
+
+// This is the etcd API's History.
+
+import (
+	"context"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/system"
+)
+
+// Kept is the setting history.keep.
+func (s *Service) Kept() time.Duration {
+	if st, err := s.cfg.Store(); err == nil {
+		return st.Settings().HistoryKeep
+	}
+	return settings.Default().HistoryKeep
+}
+
+// Compacted is the revision before which the etcd API serves no history, by this node's copy.
+func (s *Service) Compacted() int64 {
+	if st, err := s.cfg.Store(); err == nil {
+		return st.System().Compacted
+	}
+	return 0
+}
+
+// Compact raises that revision, and then gives every node time to poll. One that misses it still gives right answers.
+func (s *Service) Compact(ctx context.Context, revision int64) (raised bool, _ error) {
+	st, err := s.cfg.Store()
+	if err != nil || revision <= s.Compacted() {
+		return false, err
+	}
+	// An idle range would go on giving current reads a revision that is then refused, for some seconds. So may one that is down now.
+	soon, cancel := context.WithTimeout(ctx, pollWithin)
+	defer cancel()
+	_ = s.cfg.Cluster.ReadBounds(soon, revision)
+	for update := (*seampb.SystemUpdate)(nil); ; raised = true {
+		c, err := s.ask(ctx, update, system.CompactedKey)
+		if err != nil {
+			return false, err
+		}
+		if update = c.Compact(revision); update == nil {
+			break
+		}
+	}
+	if s.poll(ctx, st); raised {
+		sleep.For(ctx, system.PollEvery(st.Nodes(), s.Kept())*5/4)
+	}
+	return raised, nil
+}
