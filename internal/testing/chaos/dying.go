@@ -83,6 +83,7 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	const noStore = 1 // so nobody can remind it
 	service := transactions.New(transactions.Config{
 		Client:    (*impl.Client)(c),
+		Now:       c.Now,
 		Home:      func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
 		Route:     func([]byte) *seampb.Route { return nil },
 		Outranked: func() bool { return false },
