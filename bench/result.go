@@ -25,6 +25,7 @@ type result struct {
 		Answered     float64  `json:"follower_reads_answered"`
 		ByFollowers  *float64 `json:"follower_reads_by_followers"`
 		Write, Read  latency
+		Feeds        *struct{ All, House latency }
 		HotAdd       latency                   `json:"hot_add"`
 		FollowerRead latency                   `json:"follower_read"`
 		SendLag      latency                   `json:"send_lag"`
@@ -96,7 +97,14 @@ func (r *result) brief() string {
 	median, worst := r.seconds()
 	return fmt.Sprintf("ops/s=%.0f cpu/op=%sus alloc/op=%.0fB write=%v seconds=%s/%s read99=%s follower99=%s errors=%d wrong=%d subsumed=%.0f disk=%dMiB driver=%sus/%.0fB%v%s",
 		p.OpsPerSecond, short(r.perOp(r.serverCPU)), r.allocated/r.served(), p.Write, short(median), short(worst), short(p.Read.P99), short(p.FollowerRead.P99),
-		p.Errors, p.Wrong, r.subsumed, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.backup, r.verdict())
+		p.Errors, p.Wrong, r.subsumed, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.backup, r.feeds()+r.verdict())
+}
+
+func (r *result) feeds() string {
+	if f := r.report.Feeds; f != nil {
+		return fmt.Sprintf(" feed=%v feed-of-one=%v", f.All, f.House)
+	}
+	return ""
 }
 
 func (r *result) verdict() string {
@@ -114,7 +122,7 @@ func (r *result) String() string {
 	if p.ByFollowers != nil {
 		text += fmt.Sprintf(" by-followers=%.3f%%", 100**p.ByFollowers)
 	}
-	if p.HotAdd.Max > 0 {
+	if text += r.feeds(); p.HotAdd.Max > 0 {
 		text += fmt.Sprintf(" hot=%v", p.HotAdd)
 	}
 	if r.system != "etcd" {

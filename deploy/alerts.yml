@@ -212,6 +212,13 @@ groups:
           summary: A pin has kept all history for {{ $value | humanizeDuration }}.
           action: Run "seam pin list", and drop what is not needed. "seam status" shows how much space the history takes.
 
+      - alert: SeamFeedBehind
+        expr: max by (job) (seam_feed_lag_seconds) > 30
+        labels: {severity: warning}
+        annotations:
+          summary: A feed of changes is {{ $value | humanizeDuration }} behind.
+          action: Run "seam status" to see whose it is. It fails once its history is gone, so raise history.keep if its reader needs time.
+
       - alert: SeamBackupFailing
         expr: max by (job) (seam_backups_failing) > 0
         for: 5m

@@ -51,6 +51,20 @@ tests:
               summary: The write p99 is 12.5ms.
               action: Sort the console's nodes by write p99 to find a slow disk, and look for a hot range on its map.
 
+  - name: a feed that falls behind is reported before its history is gone
+    interval: 1m
+    input_series:
+      - {series: 'seam_feed_lag_seconds{job="seam"}', values: 0 5 60}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: SeamFeedBehind}
+      - eval_time: 2m
+        alertname: SeamFeedBehind
+        exp_alerts:
+          - exp_labels: {job: seam, severity: warning}
+            exp_annotations:
+              summary: A feed of changes is 1m 0s behind.
+              action: Run "seam status" to see whose it is. It fails once its history is gone, so raise history.keep if its reader needs time.
+
   - name: a following backup may be late for a moment
     interval: 1m
     input_series:

@@ -768,7 +768,9 @@ type NodeStatus struct {
 	// Its --set, each as NAME=VALUE.
 	OwnSettings []string `protobuf:"bytes,140,rep,name=own_settings,json=ownSettings,proto3" json:"own_settings,omitempty"`
 	// About how much of what its replicas store is history.
-	HistoryBytes  int64 `protobuf:"varint,141,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	HistoryBytes int64 `protobuf:"varint,141,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// The slowest feed that it knows of, if that is some seconds behind.
+	LaggingFeed   *Feed `protobuf:"bytes,460,opt,name=lagging_feed,json=laggingFeed,proto3" json:"lagging_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1006,13 @@ func (x *NodeStatus) GetHistoryBytes() int64 {
 		return x.HistoryBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLaggingFeed() *Feed {
+	if x != nil {
+		return x.LaggingFeed
+	}
+	return nil
 }
 
 // Slowness is why a node is avoided.
@@ -2113,7 +2122,7 @@ var File_api_seampb_admin_proto protoreflect.FileDescriptor
 
 const file_api_seampb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x13api/seampb/kv.proto\x1a\x1fapi/seampb/system_records.proto\")\n" +
+	"\x16api/seampb/admin.proto\x12\aseam.v1\x1a\x18api/seampb/changes.proto\x1a\x13api/seampb/kv.proto\x1a\x1fapi/seampb/system_records.proto\")\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05forceJ\x04\b\x02\x10\x03\"|\n" +
 	"\fInitResponse\x12\x18\n" +
@@ -2171,7 +2180,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\aNO_COPY\x10\n" +
 	"\x12\f\n" +
 	"\bIN_DOUBT\x10n\x12\x0e\n" +
-	"\tRESTARTED\x10\xaa\x01\"\x83\a\n" +
+	"\tRESTARTED\x10\xaa\x01\"\xb6\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2208,7 +2217,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\vwritten_off\x18e \x01(\bR\n" +
 	"writtenOff\x12\"\n" +
 	"\fown_settings\x18\x8c\x01 \x03(\tR\vownSettings\x12$\n" +
-	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\"1\n" +
+	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\x121\n" +
+	"\flagging_feed\x18\xcc\x03 \x01(\v2\r.seam.v1.FeedR\vlaggingFeed\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +
@@ -2354,7 +2364,8 @@ var file_api_seampb_admin_proto_goTypes = []any{
 	(*RemoveRequest)(nil),   // 25: seam.v1.RemoveRequest
 	(*RemoveResponse)(nil),  // 26: seam.v1.RemoveResponse
 	(*SystemStatus)(nil),    // 27: seam.v1.SystemStatus
-	(*ReplicaInfo)(nil),     // 28: seam.v1.ReplicaInfo
+	(*Feed)(nil),            // 28: seam.v1.Feed
+	(*ReplicaInfo)(nil),     // 29: seam.v1.ReplicaInfo
 }
 var file_api_seampb_admin_proto_depIdxs = []int32{
 	10, // 0: seam.v1.StatusResponse.nodes:type_name -> seam.v1.NodeStatus
@@ -2365,33 +2376,34 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	1,  // 5: seam.v1.Trouble.kind:type_name -> seam.v1.Trouble.Kind
 	2,  // 6: seam.v1.NodeStatus.state:type_name -> seam.v1.NodeStatus.State
 	11, // 7: seam.v1.NodeStatus.slowness:type_name -> seam.v1.Slowness
-	3,  // 8: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
-	28, // 9: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
-	19, // 10: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
-	14, // 11: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
-	17, // 12: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
-	18, // 13: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
-	20, // 14: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
-	20, // 15: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	4,  // 16: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	6,  // 17: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	12, // 18: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	15, // 19: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	23, // 20: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	25, // 21: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	21, // 22: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
-	5,  // 23: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	7,  // 24: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	13, // 25: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	16, // 26: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	24, // 27: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	26, // 28: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	22, // 29: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	28, // 8: seam.v1.NodeStatus.lagging_feed:type_name -> seam.v1.Feed
+	3,  // 9: seam.v1.Slowness.cause:type_name -> seam.v1.Slowness.Cause
+	29, // 10: seam.v1.InspectResponse.replicas:type_name -> seam.v1.ReplicaInfo
+	19, // 11: seam.v1.InspectResponse.activity:type_name -> seam.v1.Activity
+	14, // 12: seam.v1.InspectResponse.hot_keys:type_name -> seam.v1.HotKey
+	17, // 13: seam.v1.HistoryResponse.samples:type_name -> seam.v1.Sample
+	18, // 14: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
+	20, // 15: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
+	20, // 16: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
+	4,  // 17: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	6,  // 18: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	12, // 19: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	15, // 20: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	23, // 21: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	25, // 22: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	21, // 23: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
+	5,  // 24: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	7,  // 25: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	13, // 26: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	16, // 27: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	24, // 28: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	26, // 29: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	22, // 30: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }
@@ -2399,6 +2411,7 @@ func file_api_seampb_admin_proto_init() {
 	if File_api_seampb_admin_proto != nil {
 		return
 	}
+	file_api_seampb_changes_proto_init()
 	file_api_seampb_kv_proto_init()
 	file_api_seampb_system_records_proto_init()
 	type x struct{}

@@ -204,6 +204,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.OtherCluster = m.OtherCluster
 	r.WrittenOff = m.WrittenOff
 	r.HistoryBytes = m.HistoryBytes
+	r.LaggingFeed = m.LaggingFeed.CloneVT()
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -957,6 +958,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		}
 	}
 	if this.HistoryBytes != that.HistoryBytes {
+		return false
+	}
+	if !this.LaggingFeed.EqualVT(that.LaggingFeed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1955,6 +1959,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LaggingFeed != nil {
+		size, err := m.LaggingFeed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.HistoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
@@ -3561,6 +3577,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.HistoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
+	}
+	if m.LaggingFeed != nil {
+		l = m.LaggingFeed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5810,6 +5830,42 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LaggingFeed == nil {
+				m.LaggingFeed = &Feed{}
+			}
+			if err := m.LaggingFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10159,6 +10215,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LaggingFeed == nil {
+				m.LaggingFeed = &Feed{}
+			}
+			if err := m.LaggingFeed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,6 +143,7 @@ func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.Float64Var(&c.House, "house", c.House, "the fraction of writes that add to the one house account")
 	f.Float64Var(&c.HotRate, "hot-rate", c.HotRate, "adds a second to the house account on top of --rate, measured apart")
 	f.BoolVar(&c.RequestIDs, "request-ids", c.RequestIDs, "give every write a request ID; the house account's are dated")
+	f.BoolVar(&c.Feed, "feed", c.Feed, "follow the traffic with a feed, check it, and report its delay")
 	f.DurationVar(&c.MinAge, "min-age", c.MinAge, "the least age of a follower read")
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "the greatest age of a follower read")
 	f.BoolVar(&c.Archive, "archive", c.Archive, "archive old journal spans, each of which is given a range")
@@ -274,6 +275,10 @@ func describeReport(w io.Writer, r *ledger.Report) {
 	row("follower read", r.FollowerRead)
 	if r.HotAdd.Count > 0 {
 		row("add to the hot key", r.HotAdd)
+	}
+	if r.Feeds != nil {
+		row("feed of all keys", r.Feeds.All)
+		row("feed of the house account", r.Feeds.House)
 	}
 	row("driver's own lag", r.SendLag)
 	t.Flush()

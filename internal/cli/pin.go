@@ -90,6 +90,8 @@ type systemJSON struct {
 	Policies []policyJSON  `json:"policies,omitempty"`
 	Pins     []pinJSON     `json:"pins,omitempty"`
 	Backups  []backupJSON  `json:"backups,omitempty"`
+	// LaggingFeeds has a sentence for each.
+	LaggingFeeds []string `json:"lagging_feeds,omitempty"`
 	// HistoryBytes is about how much of all the live nodes' replicas is old versions.
 	HistoryBytes int64 `json:"history_bytes"`
 	// SystemStale is set if the node that answered cannot read the settings and pins just now.
@@ -98,6 +100,7 @@ type systemJSON struct {
 
 func describeSystem(r *seampb.StatusResponse) systemJSON {
 	s := systemJSON{Settings: notableSettings(r), Policies: describePolicies(r.System.GetPolicies()), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
+	s.LaggingFeeds = admin.LaggingFeeds(r)
 	for _, j := range r.System.GetBackups() {
 		s.Backups = append(s.Backups, describeBackup(j))
 	}
@@ -116,6 +119,9 @@ func (s systemJSON) writeSystem(w io.Writer) {
 	}
 	for _, b := range s.Backups {
 		b.writeStatus(w)
+	}
+	for _, line := range s.LaggingFeeds {
+		fmt.Fprintln(w, line)
 	}
 	if len(s.Pins) > 0 {
 		oldest := s.Pins[0]

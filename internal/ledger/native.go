@@ -13,6 +13,8 @@ import (
 // cost more than the request, so the client's own Timeout must be the run's.
 type native struct {
 	clients []*client.Client
+	// watcher follows the feeds, if the run has them.
+	watcher *client.Client
 }
 
 // Sender implements Store.

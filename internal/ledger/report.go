@@ -35,6 +35,9 @@ type Report struct {
 	// Periods has those of each Config.Period by itself.
 	Periods []Latencies `json:"periods,omitempty"`
 
+	// Feeds is nil without Config.Feed.
+	Feeds *Feeds `json:"feeds,omitempty"`
+
 	// Driver is what the driver spent during the traffic: the client's work, and checking the answers.
 	Driver Cost `json:"driver"`
 
@@ -112,12 +115,15 @@ func (l *Latencies) byClass() [classes]*Latency {
 
 func (t *tally) latencies() (all Latencies) {
 	for c, l := range all.byClass() {
-		h := t.micros[c]
-		ms := func(percentile float64) float64 { return float64(h.ValueAtPercentile(percentile)) / 1000 }
-		text, _ := h.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // fails only for another version
-		*l = Latency{h.TotalCount(), t.failed[c], ms(50), ms(99), ms(99.9), ms(100), string(text)}
+		*l = latencyOf(t.micros[c], t.failed[c])
 	}
 	return all
+}
+
+func latencyOf(h *hdrhistogram.Histogram, failed int64) Latency {
+	ms := func(percentile float64) float64 { return float64(h.ValueAtPercentile(percentile)) / 1000 }
+	text, _ := h.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // fails only for another version
+	return Latency{h.TotalCount(), failed, ms(50), ms(99), ms(99.9), ms(100), string(text)}
 }
 
 // pool combines one set of latencies from each report.

@@ -40,6 +40,8 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 	}
 	if t.Etcd && cfg.RequestIDs {
 		return nil, errors.New("the etcd API has no request IDs")
+	} else if t.Etcd && cfg.Feed {
+		return nil, errors.New("a feed can be checked only with the native API")
 	}
 	lister := &lister{target: t}
 	defer lister.close()
@@ -65,6 +67,12 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 			}
 			defer c.Close()
 			n.clients = append(n.clients, c)
+		}
+		if cfg.Feed {
+			if n.watcher, err = client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS}); err != nil {
+				return nil, err
+			}
+			defer n.watcher.Close()
 		}
 		store, ranges = n, seamRanges{n, lister}
 	}

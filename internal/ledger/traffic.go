@@ -262,6 +262,9 @@ func (r *run) saw(read oracle.Read, item Item) error {
 
 func (o *op) wrote(res Result) error {
 	l := o.lane
+	if l.feed != nil {
+		l.feed.wrote(&o.Request, res)
+	}
 	switch {
 	case res.Err != nil && res.Unknown:
 		if o.key == houseKey {

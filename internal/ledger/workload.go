@@ -58,6 +58,10 @@ type Config struct {
 	// It is off by default, as the client's retries apply once without them. Set it to measure their records, which
 	// raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md).
 	RequestIDs bool
+	// Feed follows the traffic with a feed of all its keys, checks that against the acknowledged writes, and reports its delay.
+	//
+	// It is off by default, as the main job has no feed. Set it to measure what one costs (journal/feed.md).
+	Feed bool
 
 	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
 	// requests are kept in flight.
@@ -142,6 +146,7 @@ func (c Config) Validate() error {
 		{0 <= c.House && c.House <= 1-journalShare, "the house account's share of the writes must be from 0 to 0.6"},
 		{0 <= c.Rate && c.Rate <= 1e9, "the rate must be from 0 to a billion"},
 		{0 <= c.HotRate && c.HotRate <= 1e9, "the hot key's rate must be from 0 to a billion"},
+		{!c.Feed || c.Shards == 1 && !c.RequestIDs, "a feed can be checked only with one shard, and without request IDs"},
 		{c.Concurrency > 0, "the concurrency must be positive"},
 		{c.Duration > 0 && c.Timeout > 0, "the duration and the timeout must be positive"},
 		{c.Period == 0 || c.Period >= time.Second, "a period must last a second or more"},
@@ -169,6 +174,7 @@ type run struct {
 	archive      *archive
 	mergeCounter *mergeCounter
 	monitor      monitor
+	feed         *feedCheck // nil without Feed
 
 	entries, tail         atomic.Int64 // how many of each kind of journal entry were begun
 	houseAdded, houseOpen atomic.Int64 // the sums of acknowledged adds, and of those in doubt
@@ -203,10 +209,9 @@ func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, 
 	if err := r.rendezvous(ctx); err != nil {
 		return nil, fmt.Errorf("waiting for the other shards: %w", err)
 	}
-	r.drive(ctx, report)
-	err := r.verify(ctx, report)
-	if err != nil {
-		err = fmt.Errorf("verifying: %w", err)
+	err := r.driveWithFeeds(ctx, report)
+	if failure := r.verify(ctx, report); failure != nil {
+		err = errors.Join(err, fmt.Errorf("verifying: %w", failure))
 	}
 	report.WrongAnswers, report.Wrong = r.wrongs.list()
 	_, report.Failures = r.failures.list()

@@ -26,6 +26,7 @@ type clusterView struct {
 	Ranges          []rangeView   `json:"ranges"`
 	HotKeys         []hotKeyView  `json:"hotKeys"`
 	Backups         []backupView  `json:"backups"`
+	LaggingFeeds    []string      `json:"laggingFeeds,omitempty"`
 }
 
 type backupView struct {
@@ -105,7 +106,7 @@ type replicaView struct {
 func viewCluster(s *admin.Survey, at time.Time) clusterView {
 	v := clusterView{Time: at.UnixMilli(), Interval: interval(s).Milliseconds(), Cluster: s.Status.Cluster, Via: s.Addr(s.Status.Store),
 		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}, HotKeys: hottest(s),
-		Backups: viewBackups(s.Status.System.GetBackups(), at)}
+		Backups: viewBackups(s.Status.System.GetBackups(), at), LaggingFeeds: admin.LaggingFeeds(s.Status)}
 	for _, f := range s.Status.Findings {
 		v.Findings = append(v.Findings, findingView{admin.Effect(f), f.Reason, f.Count})
 	}

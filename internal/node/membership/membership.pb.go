@@ -420,6 +420,8 @@ type Usage struct {
 	FreeBytes int64 `protobuf:"varint,42,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// The bytes that are history.
 	HistoryBytes int64 `protobuf:"varint,141,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// The slowest feed that it knows of, if that is some seconds behind.
+	LaggingFeed *seampb.Feed `protobuf:"bytes,460,opt,name=lagging_feed,json=laggingFeed,proto3" json:"lagging_feed,omitempty"`
 	// Its node's --set, each as NAME=VALUE.
 	OwnSettings []string `protobuf:"bytes,140,rep,name=own_settings,json=ownSettings,proto3" json:"own_settings,omitempty"`
 	// The store's clock, if committed timestamps hold that ahead of the wall clocks.
@@ -579,6 +581,13 @@ func (x *Usage) GetHistoryBytes() int64 {
 		return x.HistoryBytes
 	}
 	return 0
+}
+
+func (x *Usage) GetLaggingFeed() *seampb.Feed {
+	if x != nil {
+		return x.LaggingFeed
+	}
+	return nil
 }
 
 func (x *Usage) GetOwnSettings() []string {
@@ -1855,7 +1864,7 @@ var File_internal_node_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x13api/seampb/kv.proto\"\xa6\x01\n" +
+	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x18api/seampb/changes.proto\x1a\x13api/seampb/kv.proto\"\xa6\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1879,7 +1888,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0efolder_version\x18n \x01(\rR\rfolderVersion\x12\x14\n" +
 	"\x05build\x18o \x01(\tR\x05build\x12\x13\n" +
-	"\x04shut\x18\xb8\x03 \x01(\bR\x04shut\"\xc1\x06\n" +
+	"\x04shut\x18\xb8\x03 \x01(\bR\x04shut\"\xf4\x06\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12)\n" +
@@ -1899,7 +1908,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"disk_bytes\x18) \x01(\x03R\tdiskBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18* \x01(\x03R\tfreeBytes\x12$\n" +
-	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\x12\"\n" +
+	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\x121\n" +
+	"\flagging_feed\x18\xcc\x03 \x01(\v2\r.seam.v1.FeedR\vlaggingFeed\x12\"\n" +
 	"\fown_settings\x18\x8c\x01 \x03(\tR\vownSettings\x12\x1f\n" +
 	"\vclock_floor\x182 \x01(\x10R\n" +
 	"clockFloor\x12,\n" +
@@ -2061,39 +2071,41 @@ var file_internal_node_membership_membership_proto_goTypes = []any{
 	(*Cursor)(nil),          // 17: seam.membership.v1.Cursor
 	(*News)(nil),            // 18: seam.membership.v1.News
 	(*seampb.Slowness)(nil), // 19: seam.v1.Slowness
-	(*seampb.Trouble)(nil),  // 20: seam.v1.Trouble
-	(*seampb.Route)(nil),    // 21: seam.v1.Route
+	(*seampb.Feed)(nil),     // 20: seam.v1.Feed
+	(*seampb.Trouble)(nil),  // 21: seam.v1.Trouble
+	(*seampb.Route)(nil),    // 22: seam.v1.Route
 }
 var file_internal_node_membership_membership_proto_depIdxs = []int32{
 	4,  // 0: seam.membership.v1.Facts.usage:type_name -> seam.membership.v1.Usage
 	19, // 1: seam.membership.v1.Usage.slowness:type_name -> seam.v1.Slowness
-	20, // 2: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
-	0,  // 3: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
-	8,  // 4: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
-	7,  // 5: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
-	10, // 6: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
-	3,  // 7: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
-	5,  // 8: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
-	7,  // 9: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
-	8,  // 10: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
-	12, // 11: seam.membership.v1.Record.trusts:type_name -> seam.membership.v1.Trust
-	6,  // 12: seam.membership.v1.Record.write_off:type_name -> seam.membership.v1.WriteOff
-	1,  // 13: seam.membership.v1.Trust.kind:type_name -> seam.membership.v1.Trust.Kind
-	11, // 14: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
-	2,  // 15: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
-	11, // 16: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
-	11, // 17: seam.membership.v1.Greeting.trusts:type_name -> seam.membership.v1.Record
-	2,  // 18: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
-	11, // 19: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
-	11, // 20: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
-	17, // 21: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
-	21, // 22: seam.membership.v1.News.routes:type_name -> seam.v1.Route
-	11, // 23: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 2: seam.membership.v1.Usage.lagging_feed:type_name -> seam.v1.Feed
+	21, // 3: seam.membership.v1.Usage.troubles:type_name -> seam.v1.Trouble
+	0,  // 4: seam.membership.v1.Mark.kind:type_name -> seam.membership.v1.Mark.Kind
+	8,  // 5: seam.membership.v1.Tenure.ended:type_name -> seam.membership.v1.Ended
+	7,  // 6: seam.membership.v1.Credentials.tenure:type_name -> seam.membership.v1.Tenure
+	10, // 7: seam.membership.v1.Credentials.terms:type_name -> seam.membership.v1.Terms
+	3,  // 8: seam.membership.v1.Record.facts:type_name -> seam.membership.v1.Facts
+	5,  // 9: seam.membership.v1.Record.mark:type_name -> seam.membership.v1.Mark
+	7,  // 10: seam.membership.v1.Record.tenure:type_name -> seam.membership.v1.Tenure
+	8,  // 11: seam.membership.v1.Record.lost:type_name -> seam.membership.v1.Ended
+	12, // 12: seam.membership.v1.Record.trusts:type_name -> seam.membership.v1.Trust
+	6,  // 13: seam.membership.v1.Record.write_off:type_name -> seam.membership.v1.WriteOff
+	1,  // 14: seam.membership.v1.Trust.kind:type_name -> seam.membership.v1.Trust.Kind
+	11, // 15: seam.membership.v1.Records.records:type_name -> seam.membership.v1.Record
+	2,  // 16: seam.membership.v1.Greeting.identity:type_name -> seam.membership.v1.Identity
+	11, // 17: seam.membership.v1.Greeting.yours:type_name -> seam.membership.v1.Record
+	11, // 18: seam.membership.v1.Greeting.trusts:type_name -> seam.membership.v1.Record
+	2,  // 19: seam.membership.v1.Welcome.identity:type_name -> seam.membership.v1.Identity
+	11, // 20: seam.membership.v1.Welcome.yours:type_name -> seam.membership.v1.Record
+	11, // 21: seam.membership.v1.Welcome.records:type_name -> seam.membership.v1.Record
+	17, // 22: seam.membership.v1.News.reached:type_name -> seam.membership.v1.Cursor
+	22, // 23: seam.membership.v1.News.routes:type_name -> seam.v1.Route
+	11, // 24: seam.membership.v1.News.records:type_name -> seam.membership.v1.Record
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_membership_membership_proto_init() }

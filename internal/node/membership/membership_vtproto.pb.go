@@ -124,6 +124,13 @@ func (m *Usage) CloneVT() *Usage {
 		copy(tmpContainer, rhs)
 		r.Missed = tmpContainer
 	}
+	if rhs := m.LaggingFeed; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Feed }); ok {
+			r.LaggingFeed = vtpb.CloneVT()
+		} else {
+			r.LaggingFeed = proto.Clone(rhs).(*seampb.Feed)
+		}
+	}
 	if rhs := m.OwnSettings; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -775,6 +782,13 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		return false
 	}
 	if this.ZonedLeaders != that.ZonedLeaders {
+		return false
+	}
+	if equal, ok := interface{}(this.LaggingFeed).(interface{ EqualVT(*seampb.Feed) bool }); ok {
+		if !equal.EqualVT(that.LaggingFeed) {
+			return false
+		}
+	} else if !proto.Equal(this.LaggingFeed, that.LaggingFeed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1650,6 +1664,30 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LaggingFeed != nil {
+		if vtmsg, ok := interface{}(m.LaggingFeed).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.LaggingFeed)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.ZonedLeaders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZonedLeaders))
@@ -3256,6 +3294,16 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.ZonedLeaders != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZonedLeaders))
+	}
+	if m.LaggingFeed != nil {
+		if size, ok := interface{}(m.LaggingFeed).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.LaggingFeed)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5115,6 +5163,50 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LaggingFeed == nil {
+				m.LaggingFeed = &seampb.Feed{}
+			}
+			if unmarshal, ok := interface{}(m.LaggingFeed).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.LaggingFeed); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9221,6 +9313,50 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LaggingFeed == nil {
+				m.LaggingFeed = &seampb.Feed{}
+			}
+			if unmarshal, ok := interface{}(m.LaggingFeed).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.LaggingFeed); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

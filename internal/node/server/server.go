@@ -105,6 +105,7 @@ type Server struct {
 	overloadedUntil, shutUntil atomic.Int64
 
 	hot     hotKeys
+	feeds   feedReports
 	readers chan lentReads
 	large   largeReads
 	// refusals limits the lines of the log about admin actions by those who are no admins.

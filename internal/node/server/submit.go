@@ -277,6 +277,7 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 	if err != nil {
 		return nil, err
 	}
+	s.noteFeed(ctx, req.SlowestFeed)
 	resp := &seampb.RoutesResponse{
 		Routes:  s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
 		Now:     s.sureTime(),

@@ -110,6 +110,8 @@ type Log struct {
 type Cluster struct {
 	// follower is set if a backup follows the storms.
 	follower *follower
+	// watched is set if feeds do.
+	watched bool
 
 	// corrupted is set once replicas have been given a reason to disagree.
 	corrupted bool

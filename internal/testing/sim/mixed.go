@@ -11,7 +11,7 @@ const FirstMixedSeed = 6_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -36,6 +36,8 @@ func mixOf(seed uint64) mix {
 		return policyMixes[seed%uint64(len(policyMixes))]
 	case seed/1e9 == FirstBackupSeed/1e9:
 		return mix{backup: true, transactions: seed%4 != 0, cold: seed%5 == 4}
+	case seed/1e9 == FirstFeedSeed/1e9:
+		return mix{feeds: true, transactions: seed%4 != 0, cold: seed%5 == 4, clock: seed%7 == 6}
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):

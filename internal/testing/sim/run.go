@@ -42,7 +42,7 @@ func Run(seed uint64, log Log) Result {
 	c.config.Pace = rough
 	c.Logf("%d nodes of %d workers, %+v, %+v", config.Nodes, config.Workers, config.Settings, rough)
 	backups := make(map[*identity]*disk.Disk)
-	if mix.backup {
+	if c.watched = mix.feeds; mix.backup {
 		c.follower = &follower{c: c, bucket: backup.InMemory()}
 	}
 	for storms := pick(c, 1, 1, 2); storms > 0 && c.err == nil; storms-- {
@@ -75,7 +75,9 @@ func (c *Cluster) runStorm(s *storm, length time.Duration) {
 		length += 20 * time.Second
 	}
 	w := newWorkload(c)
-	w.start()
+	if w.start(); c.watched {
+		w.startFeeds()
+	}
 	c.spy, c.young = s.ambush, len(c.Nodes) < placement.Replication
 	if c.terms == nil && !c.young && !c.config.Mistakes {
 		c.terms = termWatch{}

@@ -105,6 +105,7 @@ function renderHealth(view) {
     ...view.findings.map((f) => `${plural(f.count, "range")} ${f.effect}: ${f.reason}`),
     ...present.filter((n) => n.avoided).map((n) => `${n.addr} is avoided: ${n.avoided}`),
     ...view.backups.filter((b) => b.error).map((b) => `The backup to ${b.to} is failing: ${b.error}`),
+    ...(view.laggingFeeds ?? []),
   ];
   $("#findings").hidden = !findings.length;
   $("#findings").replaceChildren(...findings.slice(0, 6).map((text) => element("li", "", text)));
