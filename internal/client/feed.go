@@ -28,6 +28,9 @@ const (
 	feedRetryAfter  = 200 * time.Millisecond
 )
 
+// errNoRoomForFeed ends a feed in a node, so that those which hold memory do not wait for each other.
+var errNoRoomForFeed = fmt.Errorf("%w: the node has no room for this feed now", ErrOverloaded)
+
 // Change is what one write did to one key. Modified is the write's timestamp.
 type Change struct {
 	Item
@@ -94,7 +97,7 @@ type follower struct {
 func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBatch) bool) error {
 	if account := f.c.accountOf(ctx); account != nil {
 		if !account.TakeSpare(leastFeedBytes + feedPageBytes) {
-			return fmt.Errorf("%w: the node has no room for another feed", ErrOverloaded)
+			return errNoRoomForFeed
 		}
 		defer account.Release(leastFeedBytes + feedPageBytes)
 	}
@@ -111,7 +114,7 @@ func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBat
 				return ctx.Err()
 			} else if errors.Is(err, ErrTooOld) {
 				return fmt.Errorf("the feed has fallen behind, at %d: %w", f.cursor.Through(), err)
-			} else if !IsRetryable(err) && !errors.Is(err, ErrFuture) { // a clock may have been set back
+			} else if errors.Is(err, errNoRoomForFeed) || !IsRetryable(err) && !errors.Is(err, ErrFuture) { // a clock may have been set back
 				return err
 			}
 			sleep.For(ctx, feedRetryAfter)
@@ -223,8 +226,11 @@ func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response
 		}
 		r.mu.Lock()
 		read = r.Take(read, page)
+		fits := r.fits(r.Size())
 		r.mu.Unlock()
-		if read != nil && page.RangeEnds {
+		if !fits {
+			return nil, errNoRoomForFeed
+		} else if read != nil && page.RangeEnds {
 			return &seampb.Response{Resume: read.Key}, nil
 		}
 	}

@@ -129,11 +129,14 @@ func (r *Round) Take(read *seampb.Read, page *seampb.Changes) *seampb.Read {
 		}
 		r.changes, r.size = append(r.changes, change), r.size+change.size()
 	}
-	if len(r.changes) > 1 && !r.fits(r.size) {
+	for len(r.changes) > 1 && !r.fits(r.size) {
 		r.shorten()
 	}
 	return r.bound(read.NextPage(page))
 }
+
+// Size is what it holds. That fits, unless it is one change.
+func (r *Round) Size() int64 { return r.size }
 
 // shorten keeps the earlier half at most, and at least one change. It ends between two timestamps unless the first alone is too large.
 func (r *Round) shorten() {

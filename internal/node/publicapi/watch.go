@@ -38,13 +38,23 @@ func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) er
 			return failureOf(err)
 		}
 		for resp := range responsesOf(batch) {
-			if err := stream.Send(resp); err != nil {
+			if err := sendCounted(stream, resp); err != nil {
 				return err
 			}
 		}
 		stalled.Reset(watchPatience)
 	}
 	return nil
+}
+
+// sendCounted counts the encoded response, which waits while the reader is slow.
+func sendCounted(stream apipb.Seam_WatchServer, resp *apipb.WatchResponse) error {
+	held := claimFor(stream.Context())
+	defer held.release()
+	if err := held.take(2 * int64(resp.SizeVT())); err != nil {
+		return err
+	}
+	return stream.Send(resp)
 }
 
 func responsesOf(batch client.ChangeBatch) iter.Seq[*apipb.WatchResponse] {

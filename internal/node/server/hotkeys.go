@@ -33,8 +33,9 @@ type hotKeys struct {
 // note costs most groups of requests one random number.
 func (h *hotKeys) note(reqs []room.Request, now time.Duration) {
 	for i := rand.IntN(hotSample); i < len(reqs); i += hotSample {
-		key := reqs[i].Key()
-		h.count(string(key[:min(len(key), hotKeyBytes)]), now)
+		if key := reqs[i].Key(); reqs[i].Read.GetChanges() == nil { // a feed asks for the first key of every range
+			h.count(string(key[:min(len(key), hotKeyBytes)]), now)
+		}
 	}
 }
 

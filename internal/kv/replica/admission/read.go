@@ -175,7 +175,9 @@ func (r *Reader) earliestFor(read *seampb.Read, now int64) int64 {
 }
 
 func (r *Reader) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
-	r.meter.Count(read.Key)
+	if read.Shape != seampb.Read_CHANGES { // a feed asks every range, so a split would only add to its load, and a merge lessens it
+		r.meter.Count(read.Key)
+	}
 	r.env.Counters.Reads.Add(1)
 	if read.Mode == seampb.Read_CURRENT {
 		return

@@ -1,0 +1,138 @@
+package publicapi_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// watch returns a feed with its first response.
+func watch(t *testing.T, conn *grpc.ClientConn, r *apipb.WatchRequest) (apipb.Seam_WatchClient, *apipb.WatchResponse, error) {
+	stream, err := apipb.NewSeamClient(conn).Watch(t.Context(), r)
+	must(t, err)
+	first, err := stream.Recv()
+	return stream, first, err
+}
+
+func TestWatchSplitsALargeTimestampAndGivesNoCheckpointWithin(t *testing.T) {
+	const count = 6 // of the largest values, which is more than a gRPC client takes at once
+	c := start(t, testcluster.Config{Nodes: 1})
+	var last int64
+	for i := range count {
+		put, err := apipb.NewSeamClient(c.Conn(0)).Put(t.Context(), &apipb.PutRequest{Key: fmt.Sprint("k/", i), ValueBytes: make([]byte, client.MaxValueSize)})
+		must(t, err)
+		last = put.Timestamp
+	}
+	c.play(`commit {"operations":[{"delete_span":{"prefix":"k/"}}]}`, `200 timestamp`)
+	stream, first, err := watch(t, c.Conn(0), &apipb.WatchRequest{Prefix: "k/", After: &last, ReturnPrevious: true})
+	if must(t, err); first.Checkpoint != last || len(first.Changes) > 0 {
+		t.Fatalf("the feed after %d began with %v", last, first)
+	}
+	for seen := 0; seen < count; {
+		resp, err := stream.Recv()
+		must(t, err)
+		for _, change := range resp.Changes {
+			if !change.Deleted || change.Item.GetKey() != fmt.Sprint("k/", seen) || change.Item.Value != nil || len(change.Previous.GetValue()) != client.MaxValueSize {
+				t.Fatalf("change %d is %.200v", seen, change)
+			}
+			seen++
+		}
+		if within := 0 < seen && seen < count; within != (resp.Checkpoint == 0) {
+			t.Fatalf("after %d deletions the checkpoint is %d", seen, resp.Checkpoint)
+		}
+	}
+	for _, bad := range []*apipb.WatchRequest{{After: new(int64(0))}, {Start: "b", End: "a"}, {Start: "a", End: "a"}} {
+		if _, _, err := watch(t, c.Conn(0), bad); status.Code(err) != codes.InvalidArgument {
+			t.Errorf("%v: %v", bad, err)
+		}
+	}
+}
+
+func TestCertificatesLimitFeeds(t *testing.T) {
+	c, dir := start(t, testcluster.Config{Nodes: 1, Secure: true}), t.TempDir()
+	must(t, certs.Issue(c.certsDir, dir, certs.Grant{Role: certs.Reader, Name: "shop", Prefixes: [][]byte{[]byte("s/")}}))
+	config, err := certs.ClientTLS(dir)
+	must(t, err)
+	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(credentials.NewTLS(config)))
+	must(t, err)
+	defer conn.Close()
+	direct, err := client.New(client.Config{Endpoints: c.Endpoints(), TLS: config})
+	must(t, err)
+	defer direct.Close()
+	for end, want := range map[string]codes.Code{"s0": codes.OK, "t": codes.PermissionDenied, "": codes.PermissionDenied} {
+		if _, _, err := watch(t, conn, &apipb.WatchRequest{Start: "s/", End: end}); status.Code(err) != want {
+			t.Errorf("up to %q, through gRPC: %v", end, err)
+		}
+		for _, err := range direct.Watch(t.Context(), []byte("s/"), []byte(end), client.WatchOptions{After: direct.Now()}) {
+			if (err == nil) != (want == codes.OK) || client.IsRetryable(err) {
+				t.Errorf("up to %q, in Go: %v", end, err)
+			}
+			break
+		}
+	}
+}
+
+func TestFeedsThatNobodyReadsAreRefusedBeforeTheyFillTheNode(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMemory = memory.Smallest }})
+	api := apipb.NewSeamClient(c.Conn(0))
+	_, first, err := watch(t, c.Conn(0), &apipb.WatchRequest{Prefix: "other"})
+	must(t, err)
+	for range 8 {
+		_, err := api.Put(t.Context(), &apipb.PutRequest{Key: "k", ValueBytes: make([]byte, client.MaxValueSize)})
+		must(t, err)
+	}
+	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	defer conn.Close()
+	// Each that has been sent one value is left with the next.
+	for open := int64(0); err == nil; open++ {
+		if open*client.MaxValueSize > memory.Overdraft*memory.PlanFor(memory.Smallest).Clients {
+			t.Fatalf("the node holds a value for each of %d feeds", open)
+		}
+		var stream apipb.Seam_WatchClient
+		var resp *apipb.WatchResponse
+		for stream, resp, err = watch(t, conn, &apipb.WatchRequest{After: &first.Checkpoint}); err == nil && len(resp.Changes) == 0; {
+			resp, err = stream.Recv()
+		}
+	}
+	t.Log(err)
+	c.play(`put {"key":"a","value":"b"}`, `200 timestamp`)
+}
+
+func TestASlowFeedShowsInStatusAndThenFailsWithoutAGap(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.HistoryKeep = 3 * time.Second }})
+	direct, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	must(t, err)
+	defer direct.Close()
+	began := false
+	for batch, err := range direct.Watch(t.Context(), []byte("a"), []byte("b"), client.WatchOptions{}) {
+		if began && errors.Is(err, client.ErrTooOld) {
+			return
+		} else if began || err != nil {
+			t.Fatalf("got %v and %v", batch, err)
+		}
+		began = true
+		c.play(`put {"key":"a","value":"b"}`, `200 timestamp`, `delete {"key":"a"}`, `200 timestamp`)
+		c.WaitStatus("the feed lags", func(s *seampb.StatusResponse) bool { return string(s.Nodes[0].LaggingFeed.GetEnd()) == "b" })
+		c.WaitStatus("its history is gone", func(*seampb.StatusResponse) bool {
+			r, _ := direct.Describe(t.Context(), []byte("a"))
+			return r.GCThreshold > batch.Checkpoint
+		})
+	}
+	t.Error("the feed ended with no error")
+}
