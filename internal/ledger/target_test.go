@@ -34,6 +34,17 @@ func TestAgainstSeam(t *testing.T) {
 	}
 }
 
+func TestTheFeedHasEveryAcknowledgedWrite(t *testing.T) {
+	c := small()
+	c.Rate, c.Duration, c.Ranges, c.ArchiveRate, c.Timeout, c.Feed = 500, 2*time.Second, 3, 2, time.Minute, true
+	r, err := Target{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints()}.Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	} else if r.WrongAnswers != 0 || r.Feeds.All.Count == 0 {
+		t.Errorf("wrong: %q, in a feed of %d changes", r.Wrong, r.Feeds.All.Count)
+	}
+}
+
 func TestRangesAreListedWithoutThoseMergedAway(t *testing.T) {
 	route := func(id uint64, start, end string, generation uint64) *seampb.Route {
 		return &seampb.Route{Range: &seampb.Descriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: generation}}

@@ -102,6 +102,7 @@ func TestACopyFromTheFeedEqualsTheStore(t *testing.T) {
 			}
 		},
 		func() { must(c.DeleteSpan(ctx, []byte("j/"), numbered("j", 99))) },
+		func() { must(c.Put(ctx, numbered("j", 7), []byte("again"))) },
 		func() { must(c.Merge(ctx, []byte("j"))) },
 		func() { m.follow(c, m.checkpoint) },
 		func() {
