@@ -114,7 +114,7 @@ func (t *Transaction) answer(outcome *seampb.Outcome, replayed bool) {
 }
 
 var (
-	errUnfit     = &seampb.Error{Message: "the node leads no range, and so coordinates no transaction", Unfit: true}
+	errUnfit     = &seampb.Error{Message: "the node leads no range that has its majority, and so coordinates no transaction", Unfit: true}
 	errOutranked = &seampb.Error{Message: "another node coordinates transactions on its keys", Unfit: true}
 	errStopping  = &seampb.Error{Message: "the node is stopping", Unfit: true}
 	errCrowded   = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "too many transactions are waiting"}

@@ -3,16 +3,14 @@ package store
 import (
 	"bytes"
 
-	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/replica"
 )
 
-// LedKey returns a key of some range that the store leads and serves. That is the last one if it will do, unless the
+// LedKey returns a key of some range in which the store can commit. That is the last one if it will do, unless the
 // caller would move on. Otherwise it is the start of the next such range, going round.
 func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
-	serves := func(v *lifecycle.View) bool {
-		return v.State.HasData() && v.Leader == s.env.Store && v.Serving && v.Halted == ""
-	}
-	if r := s.index.holder(last); r != nil && serves(r.View()) && !moveOn {
+	if r := s.index.holder(last); r != nil && !moveOn && s.canCommit(r) {
 		return last, true
 	}
 	// sooner orders the keys after the last one before the rest.
@@ -23,9 +21,18 @@ func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
 		return bytes.Compare(a, b) < 0
 	}
 	for _, r := range s.index.unordered() {
-		if v := r.View(); serves(v) && (!ok || sooner(v.Span.Start, key)) {
+		if v := r.View(); (!ok || sooner(v.Span.Start, key)) && s.canCommit(r) {
 			key, ok = v.Span.Start, true
 		}
 	}
 	return key, ok
+}
+
+// canCommit asks for more than leadership, since a leader that has lost its majority does not step down until it has tried.
+func (s *Store) canCommit(r *replica.Replica) bool {
+	v := r.View()
+	if !v.State.HasData() || v.Leader != s.env.Store || !v.Serving || v.Halted != "" || len(r.Raft().WaitingFor()) > 0 {
+		return false
+	}
+	return v.Members.Majority(v.Members.Where(func(m quorum.Member) bool { return s.env.Peers.Incarnation(m.Store) != 0 }))
 }
