@@ -522,6 +522,11 @@ func KeysOnly() ReadOption {
 	return impl.KeysOnly()
 }
 
+// Reverse makes a scan go from the last key of its span to the first. With a [Limit] it returns the last so many.
+func Reverse() ReadOption {
+	return impl.Reverse()
+}
+
 // ForPaging makes the timestamp of a current scan with a [Limit] current for
 // the whole span, not only for the keys returned, so that later pages read at
 // it miss no write that was acknowledged before the first. It costs requests
@@ -747,6 +752,7 @@ func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) 
 //		Timestamp int64
 //		// More says that the Limit was reached and that Next is the next key. To go
 //		// on in the same snapshot, scan from Next [AtConfirmed] Timestamp.
+//		// In [Reverse], Next is the end to give the next scan.
 //		More bool
 //		Next []byte
 //	}

@@ -528,7 +528,9 @@ type ScanRequest struct {
 	// Shows every write that was acknowledged before the call, and holds back none, but is not linearizable.
 	Snapshot bool `protobuf:"varint,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The next_page_token of the page before. Keep the other fields as they were.
-	PageToken     string `protobuf:"bytes,11,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,11,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Goes from the last key to the first. The span is the same.
+	Reverse       bool `protobuf:"varint,12,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +640,13 @@ func (x *ScanRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -2889,7 +2898,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x03_at\"_\n" +
 	"\x10BatchGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
-	"\aresults\x18\x02 \x03(\v2\x13.seam.api.v1.ResultR\aresults\"\xad\x02\n" +
+	"\aresults\x18\x02 \x03(\v2\x13.seam.api.v1.ResultR\aresults\"\xc7\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x1f\n" +
 	"\vstart_bytes\x18\x02 \x01(\fR\n" +
@@ -2904,7 +2913,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\bsnapshot\x18\n" +
 	" \x01(\bR\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\v \x01(\tR\tpageTokenB\x05\n" +
+	"page_token\x18\v \x01(\tR\tpageToken\x12\x18\n" +
+	"\areverse\x18\f \x01(\bR\areverseB\x05\n" +
 	"\x03_at\"}\n" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12'\n" +

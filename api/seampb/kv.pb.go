@@ -1326,7 +1326,10 @@ type Read struct {
 	NotBefore int64 `protobuf:"fixed64,81,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	// Has a current read of data answer as of timestamp, and say whether what it covers has been
 	// written to since. If not, the answer is current too. The timestamp is judged as for AT.
-	IfUnchanged   bool          `protobuf:"varint,82,opt,name=if_unchanged,json=ifUnchanged,proto3" json:"if_unchanged,omitempty"`
+	IfUnchanged bool `protobuf:"varint,82,opt,name=if_unchanged,json=ifUnchanged,proto3" json:"if_unchanged,omitempty"`
+	// Has a SCAN or KEYS go from the last key to the first. After a limit, resume is the end of what is left.
+	// If the span goes on past the range of its key, the answer has no items, and resume is that range's end.
+	Reverse       bool          `protobuf:"varint,480,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	Changes       *ChangesQuery `protobuf:"bytes,300,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1477,6 +1480,13 @@ func (x *Read) GetNotBefore() int64 {
 func (x *Read) GetIfUnchanged() bool {
 	if x != nil {
 		return x.IfUnchanged
+	}
+	return false
+}
+
+func (x *Read) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
 	}
 	return false
 }
@@ -2667,6 +2677,8 @@ type RoutesRequest struct {
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The most routes to return; 0 is no limit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Counts those from the end.
+	FromEnd bool `protobuf:"varint,480,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
 	// Asks whether the node has admitted this one.
 	Vouch *Process `protobuf:"bytes,4,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Also give the addresses of the stores that are not gone and hold no replica.
@@ -2733,6 +2745,13 @@ func (x *RoutesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *RoutesRequest) GetFromEnd() bool {
+	if x != nil {
+		return x.FromEnd
+	}
+	return false
 }
 
 func (x *RoutesRequest) GetVouch() *Process {
@@ -3290,7 +3309,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\xa9\x05\n" +
+	"\x06_floor\"\xc4\x05\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3309,7 +3328,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05fresh\x18P \x01(\bR\x05fresh\x12\x1d\n" +
 	"\n" +
 	"not_before\x18Q \x01(\x10R\tnotBefore\x12!\n" +
-	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\x120\n" +
+	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\x12\x19\n" +
+	"\areverse\x18\xe0\x03 \x01(\bR\areverse\x120\n" +
 	"\achanges\x18\xac\x02 \x01(\v2\x15.seam.v1.ChangesQueryR\achanges\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
@@ -3480,11 +3500,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
 	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
 	"\ano_copy\x18Q \x01(\bR\x06noCopy\x12\x19\n" +
-	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xb2\x02\n" +
+	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xce\x02\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bfrom_end\x18\xe0\x03 \x01(\bR\afromEnd\x12&\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x10.seam.v1.ProcessR\x05vouch\x12\x1a\n" +
 	"\beveryone\x182 \x01(\bR\beveryone\x12\"\n" +
 	"\n" +

@@ -299,6 +299,7 @@ func (m *Read) CloneVT() *Read {
 	r.Fresh = m.Fresh
 	r.NotBefore = m.NotBefore
 	r.IfUnchanged = m.IfUnchanged
+	r.Reverse = m.Reverse
 	r.Changes = m.Changes.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -630,6 +631,7 @@ func (m *RoutesRequest) CloneVT() *RoutesRequest {
 	}
 	r := new(RoutesRequest)
 	r.Limit = m.Limit
+	r.FromEnd = m.FromEnd
 	r.Vouch = m.Vouch.CloneVT()
 	r.Everyone = m.Everyone
 	r.Gather = m.Gather
@@ -1263,6 +1265,9 @@ func (this *Read) EqualVT(that *Read) bool {
 	if !this.Changes.EqualVT(that.Changes) {
 		return false
 	}
+	if this.Reverse != that.Reverse {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1819,6 +1824,9 @@ func (this *RoutesRequest) EqualVT(that *RoutesRequest) bool {
 		return false
 	}
 	if !this.SlowestFeed.EqualVT(that.SlowestFeed) {
+		return false
+	}
+	if this.FromEnd != that.FromEnd {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2866,6 +2874,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reverse {
+		i--
+		if m.Reverse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Changes != nil {
 		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
@@ -4183,6 +4203,18 @@ func (m *RoutesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromEnd {
+		i--
+		if m.FromEnd {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SlowestFeed != nil {
 		size, err := m.SlowestFeed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5058,6 +5090,9 @@ func (m *Read) SizeVT() (n int) {
 		l = m.Changes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Reverse {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5527,6 +5562,9 @@ func (m *RoutesRequest) SizeVT() (n int) {
 	if m.SlowestFeed != nil {
 		l = m.SlowestFeed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FromEnd {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7992,6 +8030,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reverse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reverse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11166,6 +11224,26 @@ func (m *RoutesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromEnd", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromEnd = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14516,6 +14594,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reverse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reverse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17690,6 +17788,26 @@ func (m *RoutesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromEnd", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromEnd = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

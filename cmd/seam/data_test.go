@@ -78,6 +78,7 @@ func testSpans(s shell) {
 	s.ok("range", "split", "span/c")
 	s.prints("span/b\tb\nspan/c\tc\n", "scan", "span/b", "span/d")
 	s.prints("span/a\nspan/b\nspan/c\n", "scan", "span/", "", "--keys-only", "--limit", "3")
+	s.prints("span/c\tc\nspan/b\tb\n", "scan", "span/", "span/d", "--reverse", "--limit", "02")
 	s.prints("4\n", "scan", "span/", "span0", "--count")
 	s.prints("4\n", "scan", "span/", "span0", "--count", "--snapshot")
 	s.fails(2, "--from-start", "del-range", "", "")

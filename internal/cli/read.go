@@ -70,11 +70,12 @@ The keys were all as they are shown at one instant while the command ran. To fin
 such an instant it may hold back writes to the span for some milliseconds. With
 --snapshot it never does, and still shows every write that was acknowledged before
 it began; but of two writes made in turn while it runs, it may show only the second.`,
-		Example: "  seam scan account/ account0\n  seam scan --prefix account/\n  seam scan '' '' --limit 10",
+		Example: "  seam scan account/ account0\n  seam scan --prefix account/\n  seam scan '' '' --limit 10\n  seam scan --prefix journal/ --reverse --limit 10",
 	}
 	at := addAtFlag(cmd)
 	limit := cmd.Flags().Uint32("limit", 0, "print at most `N` keys; 0 is all")
 	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
+	reverse := cmd.Flags().Bool("reverse", false, "go from the last key to the first")
 	count := cmd.Flags().Bool("count", false, "print only how many keys there are")
 	// --snapshot is off by default, for the reasons at client.Snapshot (journal/scans.md).
 	snapshot := cmd.Flags().Bool("snapshot", false, "make a cheaper scan, which is not linearizable")
@@ -94,6 +95,9 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 		}
 		if *keysOnly {
 			options = append(options, client.KeysOnly())
+		}
+		if *reverse {
+			options = append(options, client.Reverse())
 		}
 		items := scanItems(ctx, c, span.Start, span.End, int(*limit), options)
 		out := bufio.NewWriter(s.out)

@@ -17,6 +17,7 @@ type readOptions struct {
 	target    target
 	limit     int
 	keysOnly  bool
+	reverse   bool
 	forPaging bool
 	snapshot  bool
 	covering  bool
@@ -136,6 +137,14 @@ func Limit(n int) ReadOption {
 func KeysOnly() ReadOption {
 	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
 		o.keysOnly = true
+		return o
+	}}
+}
+
+// Reverse makes a scan go from the last key of its span to the first. With a [Limit] it returns the last so many.
+func Reverse() ReadOption {
+	return ReadOption{apply: func(o readOptions, _ ReadOption) readOptions {
+		o.reverse = true
 		return o
 	}}
 }

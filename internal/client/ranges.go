@@ -120,7 +120,7 @@ func (c *Client) Ranges(ctx context.Context, start, end []byte) ([]Range, error)
 	}
 	routes := newest.Span(span, 0)
 	if slices.ContainsFunc(routes, c.lacksAddress) {
-		c.checkRoutes(ctx, span)
+		c.checkRoutes(ctx, span, walkRoutes, false)
 	}
 	ranges := make([]Range, len(routes))
 	for i, route := range routes {
@@ -177,7 +177,7 @@ func (c *Client) changeRange(ctx context.Context, op *seampb.RangeOp) (Range, er
 		return Range{}, err
 	}
 	if c.lacksAddress(info.Route) {
-		c.checkRoutes(ctx, info.Route.Range.Span())
+		c.checkRoutes(ctx, info.Route.Range.Span(), walkRoutes, false)
 	}
 	return c.rangeOf(info), nil
 }

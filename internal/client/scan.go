@@ -18,6 +18,7 @@ type Page struct {
 	Timestamp int64
 	// More says that the Limit was reached and that Next is the next key. To go
 	// on in the same snapshot, scan from Next [AtConfirmed] Timestamp.
+	// In [Reverse], Next is the end to give the next scan.
 	More bool
 	Next []byte
 }
@@ -50,6 +51,9 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOpt
 	page.Items, page.Timestamp = itemsOf(parts...), s.Timestamp
 	if limit > 0 && len(page.Items) > limit {
 		page.Items, page.More, page.Next = page.Items[:limit], true, page.Items[limit].Key
+		if o.reverse {
+			page.Next = keys.Next(page.Next)
+		}
 	}
 	return page, nil
 }
@@ -61,7 +65,7 @@ func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOp
 	if err != nil {
 		return 0, 0, err
 	}
-	s.Shape = seampb.Read_COUNT
+	s.Shape, s.Reverse = seampb.Read_COUNT, false
 	s.Begin = func() { count = 0 }
 	s.Take = func(resp *seampb.Response) bool {
 		count += int64(resp.Count)
@@ -137,7 +141,7 @@ func (c *Client) newScan(ctx context.Context, start, end []byte, options []ReadO
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
 	s := &scan.Scan{
-		Cluster: scanner{c: c, ctx: ctx, target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN,
+		Cluster: scanner{c: c, ctx: ctx, target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
 		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging,
 	}
 	if o.keysOnly {

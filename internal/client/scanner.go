@@ -58,7 +58,7 @@ func (s scanner) Ask(reads ...*seampb.Read) (responses []*seampb.Response, first
 }
 
 func (s scanner) Walk(plan scan.Walk) error {
-	w := walk{c: s.c, width: plan.Width, bytes: plan.Bytes, relayed: plan.Relay && s.target.addr == "", take: plan.Take}
+	w := walk{c: s.c, reverse: plan.Reverse, width: plan.Width, bytes: plan.Bytes, relayed: plan.Relay && s.target.addr == "", take: plan.Take}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
 		read := plan.Read(piece)
 		if w.relayed {
@@ -73,6 +73,8 @@ func (s scanner) Walk(plan scan.Walk) error {
 func (s scanner) Routes(span keys.Span, limit int) []*seampb.Route {
 	return s.c.routes.Span(span, limit)
 }
+func (s scanner) Tail(span keys.Span, ranges int) keys.Span { return s.c.tail(s.ctx, span, ranges) }
+
 func (s scanner) Now() int64     { return s.c.estimate() }
 func (s scanner) Random() uint64 { return rand.Uint64() }
 

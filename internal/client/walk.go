@@ -24,14 +24,15 @@ const (
 )
 
 // A walk covers a span with requests, several at a time, and takes the
-// responses in key order.
+// responses in key order, or in reverse.
 //
 // The span is cut into pieces by the cached routes, which may be wrong: a
 // response that stops short of its piece says where to resume, and the rest is
 // walked in turn. So the responses tile the span whatever splits and merges
 // happen meanwhile.
 type walk struct {
-	c *Client
+	c       *Client
+	reverse bool
 	// width is how many requests are in flight. It grows as responses are taken.
 	width int
 	// bytes is the most that a response may hold in items.
@@ -72,7 +73,7 @@ func (r *reply) await(account Account) {
 func (w *walk) run(ctx context.Context, span keys.Span) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cut := cutter{c: w.c, rest: span, relayed: w.relayed, trusting: w.trusting}
+	cut := cutter{c: w.c, rest: span, relayed: w.relayed, reverse: w.reverse, trusting: w.trusting}
 	var queue []*reply
 	account := w.c.accountOf(ctx)
 	if account != nil {
@@ -124,19 +125,21 @@ func (w *walk) run(ctx context.Context, span keys.Span) error {
 }
 
 // finishPiece takes the first response for a piece, and whatever must follow it.
-func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Response) (err error) {
+func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Response) error {
 	for {
 		if w.ended = !w.take(piece, resp); w.ended {
 			return nil
 		}
-		var more bool
-		if piece, more, err = scan.Remainder(piece, resp); !more {
+		left, err := scan.Remainders(piece, resp, w.reverse)
+		if len(left) == 0 {
 			return err
 		}
-		if !resp.More {
+		if piece = left[0]; !resp.More {
 			// A boundary that the cache lacks: there may be many more.
-			w.c.checkRoutes(ctx, piece)
-			return w.run(ctx, piece)
+			for w.c.checkRoutes(ctx, piece, walkRoutes, w.reverse); len(left) > 0 && err == nil; left = left[1:] {
+				err = w.run(ctx, left[0])
+			}
+			return err
 		}
 		if resp, err = w.ask(ctx, piece); err != nil {
 			return err
@@ -144,11 +147,21 @@ func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Re
 	}
 }
 
-// checkRoutes brings a span's cached routes up to date, if that is quick.
-func (c *Client) checkRoutes(ctx context.Context, span keys.Span) {
+// checkRoutes brings so many of a span's cached routes up to date, if that is quick.
+func (c *Client) checkRoutes(ctx context.Context, span keys.Span, limit int, fromEnd bool) {
 	ctx, cancel := context.WithTimeout(ctx, walkRoutesWait)
 	defer cancel()
-	_, _ = c.fetchRoutes(ctx, span, walkRoutes, 0) // routes only make a walk faster
+	_, _ = c.ask(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit), FromEnd: fromEnd}, 0) // routes only make a walk faster
+}
+
+// tail returns the part of a span that seems to be in its last so many ranges.
+func (c *Client) tail(ctx context.Context, span keys.Span, ranges int) keys.Span {
+	tail, known := c.routes.Tail(span, ranges)
+	if !known {
+		c.checkRoutes(ctx, span, min(max(ranges, trustedRoutes), walkRoutes), true)
+		tail, _ = c.routes.Tail(span, ranges)
+	}
+	return tail
 }
 
 // A cutter cuts a span at the cached boundaries of ranges.
@@ -156,6 +169,7 @@ type cutter struct {
 	c        *Client
 	rest     keys.Span
 	relayed  bool
+	reverse  bool
 	trusting bool
 	count    int
 	done     bool
@@ -163,7 +177,12 @@ type cutter struct {
 
 func (ct *cutter) next(ctx context.Context) keys.Span {
 	if ct.count++; ct.count%walkRoutes == trustedRoutes && !ct.trusting {
-		ct.c.checkRoutes(ctx, ct.rest)
+		ct.c.checkRoutes(ctx, ct.rest, walkRoutes, ct.reverse)
+	}
+	if ct.reverse {
+		piece := ct.c.tail(ctx, ct.rest, 1)
+		ct.rest.End, ct.done = piece.Start, bytes.Equal(piece.Start, ct.rest.Start)
+		return piece
 	}
 	piece := ct.rest
 	if route := ct.c.routes.Lookup(piece.Start); route != nil {

@@ -82,8 +82,11 @@ func (x *Map[V]) AtEach(keys [][]byte, values []V) {
 	}
 }
 
-// Before returns the piece that holds the keys just before key, which must not be empty.
+// Before returns the piece that holds the keys just before the end of a span.
 func (x *Map[V]) Before(key []byte) Piece[V] {
+	if last := len(x.leaves) - 1; len(key) == 0 {
+		return x.piece(last, len(x.leaves[last].values)-1)
+	}
 	i := x.firsts.floor(key, true)
 	return x.piece(i, x.leaves[i].starts.floor(key, true))
 }

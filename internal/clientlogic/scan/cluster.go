@@ -35,6 +35,8 @@ type Cluster interface {
 	Walk(Walk) error
 	// Routes returns the first cached routes of a span, which are only hints.
 	Routes(span keys.Span, limit int) []*seampb.Route
+	// Tail returns the part of a span that seems to be in its last so many ranges. It is never empty.
+	Tail(span keys.Span, ranges int) keys.Span
 	// Pause waits for up to that long.
 	Pause(time.Duration) error
 	// Now is the cluster's clock. No answer depends on it.
@@ -42,9 +44,10 @@ type Cluster interface {
 	Random() uint64
 }
 
-// Walk covers a span with reads, whose responses tile it in key order.
+// Walk covers a span with reads, whose responses tile it in key order, or in reverse.
 type Walk struct {
-	Span keys.Span
+	Span    keys.Span
+	Reverse bool
 	// Width is how many reads to begin with at once.
 	Width int
 	// Relay lets one node answer for a run of ranges.
@@ -66,6 +69,21 @@ func Remainder(piece keys.Span, resp *seampb.Response) (rest keys.Span, more boo
 		return keys.Span{}, false, fmt.Errorf("%w: a node made no progress in %v", ErrUnavailable, piece)
 	}
 	return keys.Span{Start: resp.Resume, End: piece.End}, true, nil
+}
+
+// Remainders is Remainder in either direction. It returns the parts in the order in which they must be read.
+func Remainders(piece keys.Span, resp *seampb.Response, reverse bool) ([]keys.Span, error) {
+	after, more, err := Remainder(piece, resp)
+	switch before := (keys.Span{Start: piece.Start, End: resp.Resume}); {
+	case !more:
+		return nil, err
+	case !reverse:
+		return []keys.Span{after}, nil
+	case resp.Whole:
+		return []keys.Span{before}, nil
+	default:
+		return []keys.Span{after, before}, nil
+	}
 }
 
 func askOne(c Cluster, read *seampb.Read) (*seampb.Response, error) {

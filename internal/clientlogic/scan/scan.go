@@ -30,6 +30,8 @@ type Scan struct {
 	Span    keys.Span
 	Shape   seampb.Read_Shape
 	Mode    seampb.Read_Mode
+	// Reverse has items or keys come last first.
+	Reverse bool
 	// Timestamp is given if Mode is AT. Otherwise it is set before each Take.
 	Timestamp int64
 	Confirmed bool
@@ -48,7 +50,6 @@ type Scan struct {
 	Begin func()
 	Take  func(*seampb.Response) (more bool)
 
-	rest  keys.Span // still to be read at Timestamp
 	taken atomic.Int64
 	done  bool
 }
@@ -57,7 +58,7 @@ type Scan struct {
 func (s *Scan) Run() error {
 	if s.Span.Empty() {
 		// There is nothing to read, but the timestamp must still be a real one.
-		s.Shape = seampb.Read_BOUNDS
+		s.Shape, s.Reverse = seampb.Read_BOUNDS, false
 		resp, err := askOne(s.Cluster, s.request(keys.Span{Start: s.Span.Start}))
 		s.Timestamp = resp.GetTimestamp()
 		if u, ok := errors.AsType[Uncovered](err); ok {
@@ -66,8 +67,7 @@ func (s *Scan) Run() error {
 		return err
 	}
 	if s.Mode == seampb.Read_AT {
-		s.rest = s.Span
-		return s.read(s.Span.End)
+		return s.read(s.Span)
 	}
 	for restarts := 0; ; restarts++ {
 		err := s.pickAndRead(restarts == 0)
@@ -88,38 +88,52 @@ func (s *Scan) pickAndRead(first bool) error {
 	s.restart(0)
 	recent := s.Mode == seampb.Read_RECENT
 	if first && (recent || s.Partial || len(s.Cluster.Routes(s.Span, 2)) < 2) {
-		resp, err := askOne(s.Cluster, s.request(s.Span))
+		piece := s.Span
+		if s.Reverse {
+			piece = s.Cluster.Tail(piece, 1)
+		}
+		resp, err := askOne(s.Cluster, s.request(piece))
 		if err != nil {
 			return err
 		}
-		rest, more, err := Remainder(s.Span, resp)
+		left, err := Remainders(piece, resp, s.Reverse)
 		if err != nil {
 			return err
+		}
+		if !piece.Covers(s.Span) {
+			left = append(left, keys.Span{Start: s.Span.Start, End: piece.Start})
 		}
 		// One range's timestamp is current for its own keys alone.
-		if enough := s.Partial && len(resp.Items) >= s.Want; recent || resp.Whole || enough {
-			if s.Timestamp, s.rest = resp.Timestamp, rest; !s.absorb(resp) || !more {
-				return nil
+		if enough := s.Partial && len(resp.Items) >= s.Want; recent || resp.Whole && piece.Covers(s.Span) || enough {
+			s.Timestamp = resp.Timestamp
+			for s.absorb(resp); len(left) > 0 && !s.done && err == nil; left = left[1:] {
+				err = s.read(left[0])
 			}
-			return s.read(s.Span.End)
+			return err
 		}
 	}
 	// A partial scan takes in ever more ranges, and starts over, until it has read enough.
-	for ranges := 2; !s.done; ranges *= 4 {
-		part := s.Span
-		if routes := s.Cluster.Routes(part, ranges); s.Partial && len(routes) == ranges {
-			part = part.Intersect(keys.Span{End: routes[ranges-1].Range.End})
-		}
+	for ranges := 2; ; ranges *= 4 {
+		part := s.first(ranges)
 		timestamp, err := s.pick(part)
 		if err != nil {
 			return err
 		}
 		s.restart(timestamp)
-		if err := s.read(part.End); err != nil {
+		if err := s.read(part); err != nil || s.done || part.Covers(s.Span) {
 			return err
 		}
 	}
-	return nil
+}
+
+// first returns the part of the span that an attempt at so many ranges reads.
+func (s *Scan) first(ranges int) keys.Span {
+	if s.Partial && s.Reverse {
+		return s.Cluster.Tail(s.Span, ranges)
+	} else if routes := s.Cluster.Routes(s.Span, ranges); s.Partial && len(routes) == ranges {
+		return s.Span.Intersect(keys.Span{End: routes[ranges-1].Range.End})
+	}
+	return s.Span
 }
 
 // readProvisionally takes the place of an attempt whose first read could not cover all writes.
@@ -129,7 +143,7 @@ func (s *Scan) readProvisionally(u Uncovered) error {
 		return err
 	}
 	s.restart(timestamp)
-	return s.read(s.Span.End)
+	return s.read(s.Span)
 }
 
 // pick finds the timestamp for a part of the span. A snapshot scan's is the largest
@@ -154,14 +168,14 @@ func (s *Scan) pick(part keys.Span) (latest int64, err error) {
 }
 
 func (s *Scan) restart(timestamp int64) {
-	s.Timestamp, s.rest, s.done = timestamp, s.Span, false
+	s.Timestamp, s.done = timestamp, false
 	s.taken.Store(0)
 	s.Begin()
 }
 
-// read goes on at the timestamp, up to end.
-func (s *Scan) read(end []byte) error {
-	w := Walk{Span: keys.Span{Start: s.rest.Start, End: end}, Width: firstWidth}
+// read takes a part of the span at the timestamp.
+func (s *Scan) read(part keys.Span) error {
+	w := Walk{Span: part, Reverse: s.Reverse, Width: firstWidth}
 	if s.Shape != seampb.Read_COUNT {
 		w.Bytes = pageBytes
 	}
@@ -177,14 +191,12 @@ func (s *Scan) read(end []byte) error {
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool { return s.absorb(resp) }
-	err := s.Cluster.Walk(w)
-	s.done = s.done || bytes.Equal(end, s.Span.End)
-	return err
+	return s.Cluster.Walk(w)
 }
 
 // request makes a read of as much of a piece as the range of its start will give.
 func (s *Scan) request(piece keys.Span) *seampb.Read {
-	read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: s.Shape, Mode: s.Mode, MaxBytes: chunkBytes}
+	read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: s.Shape, Mode: s.Mode, Reverse: s.Reverse, MaxBytes: chunkBytes}
 	if read.Fresh = s.Fresh && s.Mode == seampb.Read_CURRENT; s.Mode == seampb.Read_AT {
 		read.Timestamp, read.Confirmed = s.Timestamp, s.Confirmed
 	}

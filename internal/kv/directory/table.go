@@ -210,6 +210,19 @@ func (t *Table) Span(span keys.Span, limit int) (routes []*seampb.Route) {
 	return routes
 }
 
+// Tail returns the part of a span that its last so many routes cover. Keys with no known route count as one, and make known false.
+func (t *Table) Tail(span keys.Span, routes int) (tail keys.Span, known bool) {
+	index, rest, known := t.index.Load(), span, true
+	for range max(routes, 1) {
+		p := index.Before(rest.End)
+		if known = known && p.Value != nil; bytes.Compare(p.Start, span.Start) <= 0 {
+			return span, known
+		}
+		rest.End = p.Start
+	}
+	return keys.Span{Start: rest.End, End: span.End}, known
+}
+
 // Gaps returns the parts of a span that no known route covers, in order.
 func (t *Table) Gaps(span keys.Span) (gaps []keys.Span) {
 	for p := range t.index.Load().Overlapping(span) {

@@ -77,7 +77,7 @@ func (r *replica) read(at int64, read *seampb.Read) *seampb.Response {
 		check(r.t, err)
 		return &seampb.Response{Timestamp: at, Item: item}
 	}
-	v, err := r.engine.Pin(SpanOf(read).Intersect(r.bounds), r.Tombstones)
+	v, err := r.engine.PinForScan(SpanOf(read).Intersect(r.bounds), r.Tombstones)
 	check(r.t, err)
 	defer v.Close()
 	check(r.t, Scan(v, r.bounds, at, read, out))

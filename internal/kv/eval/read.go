@@ -29,9 +29,15 @@ func SpanOf(read *seampb.Read) keys.Span {
 // and may be nil for BOUNDS. A GET seldom needs one, and is quicker without.
 func Scan(v *mvcc.View, bounds keys.Span, at int64, read *seampb.Read, out *seampb.Response) (err error) {
 	out.Timestamp, out.Resume = at, resumeAfter(bounds, SpanOf(read))
-	out.Whole = out.Resume == nil
+	if out.Whole = out.Resume == nil; read.Reverse && !out.Whole {
+		return nil // another range has the keys that come first
+	}
 	if err = gather(v, at, read, out); err == nil && read.IfUnchanged {
-		out.Changed, err = v.WrittenAfter(at, out.Resume)
+		covered := keys.Span{End: out.Resume}
+		if read.Reverse {
+			covered = keys.Span{Start: out.Resume}
+		}
+		out.Changed, err = v.WrittenAfter(at, covered)
 	}
 	return err
 }
@@ -67,9 +73,13 @@ func list(v *mvcc.View, at int64, read *seampb.Read, out *seampb.Response) error
 	room := roomFor(read)
 	var kept itemArena
 	out.Items = slices.Grow(out.Items, min(int(read.Limit), 128))
-	return v.Scan(at, func(item *seampb.Item) bool {
+	scan, resume := v.Scan, bytes.Clone
+	if read.Reverse {
+		scan, resume = v.ReverseScan, keys.Next
+	}
+	return scan(at, func(item *seampb.Item) bool {
 		if room <= 0 || read.Limit > 0 && out.Count == uint64(read.Limit) {
-			out.Resume, out.More = bytes.Clone(item.Key), true
+			out.Resume, out.More = resume(item.Key), true
 			return false
 		}
 		if read.Shape == seampb.Read_KEYS {

@@ -19,15 +19,18 @@ func TestScans(t *testing.T) {
 
 	const a, c = `key: "a" modified: 2 created: 2 version: 1`, `key: "c" modified: 4 created: 4 version: 1`
 	for text, want := range map[string]string{
-		`shape: SCAN`:                   `items [{` + a + ` value: "v"}, {` + c + ` value: "v"}] count: 2 resume: "m"`,
-		`shape: KEYS key: "b" end: "m"`: `items {` + c + `} count: 1 whole: true`,
-		`shape: KEYS limit: 1`:          `items {` + a + `} count: 1 resume: "c" more: true`,
-		`shape: KEYS max_bytes: 1`:      `items {` + a + `} count: 1 resume: "c" more: true`,
-		`shape: KEYS limit: 2`:          `items [{` + a + `}, {` + c + `}] count: 2 resume: "m"`,
-		`shape: KEYS limit: 1 end: "c"`: `items {` + a + `} count: 1 whole: true`,
-		`shape: KEYS key: "a" end: "a"`: `whole: true`,
-		`shape: COUNT limit: 1`:         `count: 2 resume: "m"`,
-		`shape: BOUNDS end: "n"`:        `resume: "m"`,
+		`shape: SCAN`:                                 `items [{` + a + ` value: "v"}, {` + c + ` value: "v"}] count: 2 resume: "m"`,
+		`shape: KEYS key: "b" end: "m"`:               `items {` + c + `} count: 1 whole: true`,
+		`shape: KEYS limit: 1`:                        `items {` + a + `} count: 1 resume: "c" more: true`,
+		`shape: KEYS max_bytes: 1`:                    `items {` + a + `} count: 1 resume: "c" more: true`,
+		`shape: KEYS limit: 2`:                        `items [{` + a + `}, {` + c + `}] count: 2 resume: "m"`,
+		`shape: KEYS limit: 1 end: "c"`:               `items {` + a + `} count: 1 whole: true`,
+		`shape: KEYS key: "a" end: "a"`:               `whole: true`,
+		`shape: KEYS reverse: true`:                   `resume: "m"`,
+		`shape: KEYS reverse: true end: "m"`:          `items [{` + c + `}, {` + a + `}] count: 2 whole: true`,
+		`shape: KEYS reverse: true end: "m" limit: 1`: `items {` + c + `} count: 1 resume: "a\x00" more: true whole: true`,
+		`shape: COUNT limit: 1`:                       `count: 2 resume: "m"`,
+		`shape: BOUNDS end: "n"`:                      `resume: "m"`,
 	} {
 		read := new(seampb.Read)
 		check(t, prototext.Unmarshal([]byte(text), read))

@@ -130,6 +130,8 @@ func validateRead(r *seampb.Read) *seampb.Error {
 	switch {
 	case r.Mode < seampb.Read_CURRENT || r.Mode > seampb.Read_RECENT:
 		return invalid("unknown mode of read %d", r.Mode)
+	case r.Reverse && r.Shape != seampb.Read_SCAN && r.Shape != seampb.Read_KEYS:
+		return invalid("only a scan of items or of keys can be reversed")
 	case r.Shape == seampb.Read_CHANGES || r.Changes != nil:
 		return validateChanges(r)
 	case r.Shape < seampb.Read_GET || r.Shape > seampb.Read_BOUNDS:

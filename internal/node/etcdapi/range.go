@@ -115,7 +115,7 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 // stream is read, in parts if it can be.
 func (s *kvServer) stream(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption, send func(*pb.RangeResponse) error) (err error) {
 	var last *pb.RangeResponse
-	if s.compacted(r) || isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !inKeyOrder(r) {
+	if s.compacted(r) || isOneKey(r.Key, r.RangeEnd) || r.CountOnly || !byKey(r) {
 		last, err = s.read(ctx, r, when)
 	} else {
 		last, err = s.scan(ctx, r, when, send)
@@ -126,16 +126,17 @@ func (s *kvServer) stream(ctx context.Context, r *pb.RangeRequest, when []client
 	return send(last)
 }
 
-// scan answers a Range of a span. If the result is in key order, flush may take its
+// scan answers a Range of a span. If the result is sorted by key, flush may take its
 // items as they come. The last of them are always left for the response, since a caller
 // whose page is full looks no further for the revision, or for whether there is more.
 func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.ReadOption, flush func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
 	sel := newSelection(r)
-	options := slices.Clip(when)
+	sel.inOrder = byKey(r)
+	options := append(slices.Clip(when), direction(r))
 	if r.KeysOnly && r.SortTarget != pb.RangeRequest_VALUE {
 		options = append(options, client.KeysOnly())
 	}
-	stopsEarly := r.Limit > 0 && inKeyOrder(r) && !hasFilters(r)
+	stopsEarly := r.Limit > 0 && byKey(r) && !hasFilters(r)
 	if stopsEarly {
 		options = append(options, client.Limit(sel.room+1))
 	}
@@ -188,9 +189,13 @@ func (s *kvServer) countBeyond(ctx context.Context, r *pb.RangeRequest, page *pb
 	if r.Revision <= 0 && !r.Serializable { // the page's revision is current for the whole span, even if it is provisional
 		when = nil
 	}
-	after := append(slices.Clip(page.Kvs[len(page.Kvs)-1].Key), 0)
-	options := slices.Concat(when, []client.ReadOption{client.AtConfirmed(page.Header.Revision), client.KeysOnly(), client.Limit(maxBeyond)})
-	for p, err := range s.c.Pages(ctx, after, endOf(r.Key, r.RangeEnd), options...) {
+	last := page.Kvs[len(page.Kvs)-1].Key
+	start, end := append(slices.Clip(last), 0), endOf(r.Key, r.RangeEnd)
+	if r.SortOrder == pb.RangeRequest_DESCEND {
+		start, end = r.Key, last
+	}
+	options := slices.Concat(when, []client.ReadOption{client.AtConfirmed(page.Header.Revision), client.KeysOnly(), client.Limit(maxBeyond), direction(r)})
+	for p, err := range s.c.Pages(ctx, start, end, options...) {
 		if err != nil {
 			return 0, err
 		}
@@ -207,6 +212,8 @@ type selection struct {
 	kvs   []*mvccpb.KeyValue
 	bytes int
 	more  bool // some were dropped for the limit
+	// inOrder is set if they arrive in the order that was asked for instead.
+	inOrder bool
 }
 
 func newSelection(r *pb.RangeRequest) selection {
@@ -231,7 +238,7 @@ func (s *selection) add(items []client.Item) {
 
 // trim keeps the items that come first in the requested order.
 func (s *selection) trim() {
-	if !inKeyOrder(s.r) {
+	if !s.inOrder {
 		slices.SortStableFunc(s.kvs, s.compare)
 	}
 	if len(s.kvs) > s.room {
@@ -272,8 +279,13 @@ func (s *selection) compare(a, b *mvccpb.KeyValue) int {
 	return bytes.Compare(a.Key, b.Key)
 }
 
-func inKeyOrder(r *pb.RangeRequest) bool {
-	return r.SortTarget == pb.RangeRequest_KEY && r.SortOrder != pb.RangeRequest_DESCEND
+func byKey(r *pb.RangeRequest) bool { return r.SortTarget == pb.RangeRequest_KEY }
+
+func direction(r *pb.RangeRequest) (forward client.ReadOption) {
+	if byKey(r) && r.SortOrder == pb.RangeRequest_DESCEND {
+		return client.Reverse()
+	}
+	return forward
 }
 
 func hasFilters(r *pb.RangeRequest) bool {

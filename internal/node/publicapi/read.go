@@ -100,14 +100,14 @@ func (s *service) Scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 		p.refuse("the limit is %d, and must be from 1 to %d", limit, maxPage)
 	}
 	if r.PageToken != "" {
-		span.Start, when = p.pageToken(r.PageToken, span)
+		span, when = p.pageToken(r.PageToken, span, r.Reverse)
 	}
 	if p.err != nil {
 		return nil, p.err
 	}
 	resp, size, held := new(apipb.ScanResponse), 0, claimFor(ctx)
 	defer held.release()
-	options := []client.ReadOption{when, client.Limit(limit + 1), onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot())}
+	options := []client.ReadOption{when, client.Limit(limit + 1), onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot()), onlyIf(r.Reverse, client.Reverse())}
 	for page, err := range s.c.Pages(ctx, span.Start, span.End, options...) {
 		if err != nil {
 			return nil, failureOf(err)
@@ -135,11 +135,15 @@ func pageTokenOf(timestamp int64, next []byte) string {
 	return base64.RawURLEncoding.EncodeToString(append(binary.BigEndian.AppendUint64(nil, uint64(timestamp)), next...))
 }
 
-func (p *parser) pageToken(token string, span keys.Span) (next []byte, when client.ReadOption) {
+func (p *parser) pageToken(token string, span keys.Span, reverse bool) (rest keys.Span, when client.ReadOption) {
 	b, err := base64.RawURLEncoding.DecodeString(token)
 	if err != nil || len(b) <= 8 || !span.Contains(b[8:]) {
 		p.refuse("page_token is not from a scan of this span")
-		return nil, when
+		return span, when
+	} else if reverse {
+		span.End = keys.Next(b[8:])
+	} else {
+		span.Start = b[8:]
 	}
-	return b[8:], client.AtConfirmed(int64(binary.BigEndian.Uint64(b)))
+	return span, client.AtConfirmed(int64(binary.BigEndian.Uint64(b)))
 }

@@ -278,8 +278,12 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 		return nil, err
 	}
 	s.noteFeed(ctx, req.SlowestFeed)
+	span := keys.Span{Start: req.Start, End: req.End}
+	if req.FromEnd && req.Limit > 0 {
+		span, _ = s.cfg.Directory.Tail(span, int(req.Limit))
+	}
 	resp := &seampb.RoutesResponse{
-		Routes:  s.cfg.Directory.Span(keys.Span{Start: req.Start, End: req.End}, int(req.Limit)),
+		Routes:  s.cfg.Directory.Span(span, int(req.Limit)),
 		Now:     s.sureTime(),
 		Cluster: members.ClusterID(),
 		Process: members.Process(),

@@ -2,89 +2,96 @@ package mvcc
 
 import (
 	"bytes"
-	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 const (
 	// minGap is how many dead entries a scan must step over for their span to be remembered.
-	minGap  = 48
-	maxGaps = 1024
+	minGap = 48
+	// maxGapBytes bounds all the gaps, each of which takes gapBytes beside its first key.
+	maxGapBytes, gapBytes = 4 << 20, 96
+	// maxAdjacent is how many gaps of different ages a scan leaves side by side.
+	maxAdjacent = 64
+	// To part a gap costs a commit about as much as so many steps cost a scan.
+	stepsPerCut, maxCuts = 16, 8192
 	// gapLasts is how many calls of Tidy a gap outlasts when no scan uses it.
 	gapLasts = 600
 )
 
-// gaps remembers the spans in which scans have found only deleted keys, so that
-// a scan of a queue need not step over all that was ever trimmed.
+// gaps remembers the spans in which scans have found only dead keys, so that later scans need not step over those.
 //
-// One scan cannot know what was written behind its back, so it only has the span
-// watched: from then on, every commit cuts the span short at its keys. A later scan
-// that finds it dead again has seen all the earlier commits, and makes it proven.
+// One scan cannot know what was written behind its back, so it only has the span watched: from then on, every commit
+// cuts its keys out of the span. A later scan that finds it dead again has seen all the earlier commits, and makes it proven.
 //
 // The bounds are stored keys. It is all in memory, and may be forgotten at any time.
 type gaps struct {
-	mu sync.Mutex
-	// list is replaced, never changed. Its watched spans are in order, and apart.
-	list  atomic.Pointer[[]*gap]
-	ticks atomic.Int64
+	mu      sync.Mutex
+	present atomic.Pointer[gapMap]
+	ticks   atomic.Int64
+}
+
+// A gapMap is immutable. Where there is no gap it has nil.
+type gapMap struct {
+	*keys.Map[*gap]
+	version, bytes int
 }
 
 // A gap is immutable.
 type gap struct {
-	start, watched []byte
-	// proofs rise in both their ends and their times.
-	proofs []gapProof
-	// used is the tick at which a scan last began in it. A gap has the same one for
-	// as long as it is watched without a break, and so is known by it.
-	used *atomic.Int64
+	// watched is the first version of the map that had it.
+	watched int
+	// None of its keys has a value at or after since, which is never until that is proven. Some have had none since oldest.
+	since, oldest int64
+	*gapUse
 }
 
-// gapProof says that no key before end has a value at or after a timestamp.
-type gapProof struct {
-	end   []byte
-	since int64
+// A gapUse is shared by the gaps that one scan has passed in a row.
+type gapUse struct {
+	// tick is when a scan last met one.
+	tick atomic.Int64
+	// They save about so many steps, which pays for the cuts since they were learned. Both are under gaps.mu.
+	steps, cuts int
 }
 
-func (gs *gaps) load() []*gap {
-	if list := gs.list.Load(); list != nil {
-		return *list
+var noGaps = &gapMap{Map: keys.NewMap[*gap]()}
+
+func (gs *gaps) load() *gapMap {
+	if m := gs.present.Load(); m != nil {
+		return m
 	}
-	return nil
+	return noGaps
 }
 
-// firstGapAfter returns the position of the first gap that is watched beyond a key.
-func firstGapAfter(list []*gap, key []byte) int {
-	return sort.Search(len(list), func(i int) bool { return bytes.Compare(key, list[i].watched) < 0 })
-}
+func (g *gap) holdsAt(at int64) bool { return g != nil && g.since != never && g.since <= at }
 
-// at returns the gap that a key is in, or nil.
-func (gs *gaps) at(key []byte) *gap { return gapAt(gs.load(), key) }
-
-func gapAt(list []*gap, key []byte) *gap {
-	if i := firstGapAfter(list, key); i < len(list) && bytes.Compare(list[i].start, key) <= 0 {
-		return list[i]
-	}
-	return nil
-}
-
-// skip returns where a scan at a timestamp may go on from a key in the gap, which may be
-// nil. known reports whether the gap is then proven all the way from its start.
-func (g *gap) skip(key []byte, at int64) (to []byte, known bool) {
-	if g == nil {
-		return key, false
-	}
-	to = g.start
-	for _, p := range g.proofs {
-		if p.since <= at {
-			to = p.end
+// skip returns where a scan at a timestamp may go on from a stored key. It need not ask again before next.
+func (m *gapMap) skip(span keys.Span, at, tick int64) (to, next []byte) {
+	to = span.Start
+	for p := range m.Overlapping(span) {
+		if p.Value != nil {
+			p.Value.tick.Store(tick)
 		}
+		if !p.Value.holdsAt(at) {
+			return to, p.Intersect(span).End
+		}
+		to = p.End
 	}
-	if bytes.Compare(to, key) < 0 {
-		return key, false
+	return span.End, span.End
+}
+
+// skipBack returns the stored key from which all is known to be dead up to the end of a span.
+func (m *gapMap) skipBack(span keys.Span, at int64) []byte {
+	for !span.Empty() {
+		p := m.Before(span.End)
+		if !p.Value.holdsAt(at) {
+			return span.End
+		}
+		span.End = p.Start
 	}
-	return to, true
+	return span.Start
 }
 
 func lesser(a, b []byte) []byte {
@@ -94,85 +101,129 @@ func lesser(a, b []byte) []byte {
 	return b
 }
 
-// learn takes the word of a scan that all is dead from start to end, at and after a
-// timestamp. seen is the gap that start was in before the scan's data was pinned.
-func (gs *gaps) learn(seen *gap, start, end []byte, at int64) {
+func greater(a, b []byte) []byte {
+	if bytes.Compare(a, b) > 0 {
+		return a
+	}
+	return b
+}
+
+// learn takes the word of a scan that a span is dead at and after a timestamp, which took it so many steps to find.
+// seen is the map from before the scan's data was pinned.
+func (gs *gaps) learn(seen *gapMap, span keys.Span, at int64, steps int) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	present := gs.at(start)
-	_, known := seen.skip(start, at)
-	switch _, taken := present.skip(start, never); {
-	case known && present != nil && present.used == seen.used:
-		next := *present
-		next.prove(lesser(end, seen.watched), at)
-		if bytes.Compare(end, next.watched) > 0 {
-			next.watched = end
+	m, use := gs.load(), &gapUse{steps: steps}
+	use.tick.Store(gs.ticks.Load())
+	var pieces []keys.Piece[*gap]
+	for p := range m.Overlapping(span) {
+		g := &gap{watched: m.version + 1, since: never, oldest: never, gapUse: use}
+		if old := p.Value; old != nil {
+			g.watched, g.since, g.oldest, use.steps = old.watched, old.since, old.oldest, max(use.steps, old.steps+steps)
 		}
-		gs.replace(next.start, next.watched, &next)
-	case !taken:
-		gs.replace(start, end, &gap{start: start, watched: end, used: gs.stamp()})
+		if g.since == never && g.watched <= seen.version {
+			g.since, g.oldest = at, at
+		}
+		pieces = append(pieces, keys.Piece[*gap]{Span: p.Intersect(span), Value: g})
+	}
+	for tolerance := 1.0; tolerance == 1 || len(pieces) > maxAdjacent && tolerance < never; tolerance *= 4 {
+		pieces = joinGaps(pieces, at, tolerance)
+	}
+	if next := m.with(span, pieces); next.bytes <= max(maxGapBytes, m.bytes) {
+		gs.present.Store(next)
 	}
 }
 
-func (gs *gaps) stamp() *atomic.Int64 {
-	used := new(atomic.Int64)
-	used.Store(gs.ticks.Load())
-	return used
-}
-
-// prove keeps fewer proofs the older they are. A scan in the past then steps over
-// no more than was deleted in about twice its age.
-func (g *gap) prove(end []byte, at int64) {
-	if n := len(g.proofs); n > 0 && (bytes.Compare(end, g.proofs[n-1].end) <= 0 || at < g.proofs[n-1].since) {
-		return
-	}
-	var kept []gapProof
-	for i, p := range g.proofs {
-		if len(kept) == 0 || i+1 == len(g.proofs) || g.proofs[i+1].since-kept[len(kept)-1].since > at-g.proofs[i+1].since {
-			kept = append(kept, p)
+// joinGaps joins proven neighbors whose ages differ by no more than tolerance times the younger's.
+// With 1, a scan in the past steps over no more than was deleted in about twice its age.
+func joinGaps(pieces []keys.Piece[*gap], now int64, tolerance float64) []keys.Piece[*gap] {
+	joined := pieces[:1]
+	for _, p := range pieces[1:] {
+		last := &joined[len(joined)-1]
+		since, oldest := max(last.Value.since, p.Value.since), min(last.Value.oldest, p.Value.oldest)
+		if since != never && float64(since-oldest) <= tolerance*float64(now-since) {
+			last.End, last.Value.since, last.Value.oldest = p.End, since, oldest
+		} else {
+			joined = append(joined, p)
 		}
 	}
-	g.proofs = append(kept, gapProof{end, at})
+	return joined
 }
 
-// replace cuts every gap that overlaps a span short at the span's start, and puts
-// one in the span unless that is nil. The caller holds mu.
-func (gs *gaps) replace(start, end []byte, with *gap) {
-	old := gs.load()
-	i := firstGapAfter(old, start)
-	list := slices.Clone(old[:i])
-	for ; i < len(old) && bytes.Compare(old[i].start, end) < 0; i++ {
-		if g := old[i]; bytes.Compare(g.start, start) < 0 {
-			cut := &gap{start: g.start, watched: start, used: gs.stamp()}
-			for _, p := range g.proofs {
-				cut.proofs = append(cut.proofs, gapProof{lesser(p.end, start), p.since})
-			}
-			list = append(list, cut)
+// with returns a map in which a span has other pieces.
+func (m *gapMap) with(span keys.Span, pieces []keys.Piece[*gap]) *gapMap {
+	next := &gapMap{version: m.version + 1, bytes: m.bytes}
+	var all []keys.Piece[*gap]
+	var last keys.Piece[*gap]
+	for last = range m.Overlapping(span) {
+		if next.bytes -= gapBytes + len(last.Start); bytes.Compare(last.Start, span.Start) < 0 {
+			all = append(all, keys.Piece[*gap]{Span: keys.Span{Start: last.Start, End: span.Start}, Value: last.Value})
 		}
 	}
-	if with != nil && len(list)+len(old[i:]) < maxGaps {
-		list = append(list, with)
+	all = appendPieces(all, pieces...)
+	if keys.CompareEnds(span.End, last.End) < 0 {
+		last.Start = span.End
+		all = appendPieces(all, last)
 	}
-	gs.list.Store(new(append(list, old[i:]...)))
+	for _, p := range all {
+		next.bytes += gapBytes + len(p.Start)
+	}
+	next.Map = m.With(span, all)
+	return next
+}
+
+// appendPieces makes one piece of neighbors that are alike.
+func appendPieces(to []keys.Piece[*gap], pieces ...keys.Piece[*gap]) []keys.Piece[*gap] {
+	for _, p := range pieces {
+		if last := len(to) - 1; last >= 0 && to[last].Value == p.Value {
+			to[last].End = p.End
+		} else {
+			to = append(to, p)
+		}
+	}
+	return to
 }
 
 // written is told of a version that is committed, before any read can ask for its timestamp.
 func (gs *gaps) written(stored []byte, kindAt int) {
-	if gs.at(stored) != nil {
-		gs.forget(append(stored[:kindAt:kindAt], kindFirst), append(stored[:kindAt:kindAt], kindLast))
+	if m := gs.load(); m.bytes == 0 || m.At(stored) == nil {
+		return
 	}
+	cut := keys.Span{Start: append(stored[:kindAt:kindAt], kindFirst), End: append(stored[:kindAt:kindAt], kindLast)}
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	m := gs.load()
+	if p := m.Before(cut.End); p.Value != nil {
+		// A gap that is not worth parting again loses all that follows the key, so the cuts soon end.
+		if p.Value.cuts++; p.Value.cuts > min(p.Value.steps/stepsPerCut, maxCuts) || m.bytes > maxGapBytes {
+			cut.End = p.End
+		}
+	}
+	gs.present.Store(m.with(cut, []keys.Piece[*gap]{{Span: cut}}))
 }
 
 func (gs *gaps) forget(start, end []byte) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	gs.replace(start, end, nil)
+	if span := (keys.Span{Start: start, End: end}); !span.Empty() {
+		gs.present.Store(gs.load().with(span, []keys.Piece[*gap]{{Span: span}}))
+	}
 }
 
 // tidy drops the gaps that are of no more use, since each commit looks through them.
 func (gs *gaps) tidy() {
+	now := gs.ticks.Add(1)
+	if now%(gapLasts/10) != 0 {
+		return
+	}
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	now := gs.ticks.Add(1)
-	gs.list.Store(new(slices.DeleteFunc(slices.Clone(gs.load()), func(g *gap) bool { return g.used.Load() < now-gapLasts })))
+	var kept []keys.Piece[*gap]
+	for p := range gs.load().Overlapping(keys.Span{}) {
+		if p.Value != nil && p.Value.tick.Load() < now-gapLasts {
+			p.Value = nil
+		}
+		kept = append(kept, p)
+	}
+	gs.present.Store(gs.load().with(keys.Span{}, kept))
 }

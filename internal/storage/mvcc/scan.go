@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	leapEvery = 16
 	// A gap that follows a live key must be this many times minGap, as a scan may find any number of those.
 	laterGapFactor = 4
+	// stepsPerSeek is what it costs to skip a gap.
+	stepsPerSeek = 32
 )
 
 // Scan calls fn, in order, for the keys that had a value at a timestamp, until
@@ -18,59 +21,68 @@ const (
 func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 	item, more := new(seampb.Item), true
 	s := scanner{View: v, cursor: v.cursor(), at: at}
-	err := s.eachKey(s.beginGap(v.lower, minGap), at, func(key []byte, version Version) bool {
+	s.beginRun(v.lower, minGap)
+	err := s.eachKey(s.skip(v.lower), at, func(key []byte, version Version) bool {
 		live := v.tombstones.visible(key, version, at).Live()
-		if !live && !s.newer {
-			if s.dead++; s.dead%leapEvery == 0 {
-				s.leap = v.hiddenUntil(key, at)
+		if live || s.newer {
+			if s.runIsLong() {
+				s.learnRun(appendKey(nil, key, kindFirst))
 			}
-			return true
-		}
-		if s.gapIsLong() {
-			s.learnGap(appendKey(nil, key, kindFirst))
+			s.beginRun(s.afterKey(), laterGapFactor*minGap)
+		} else if s.dead++; s.dead%leapEvery == 0 {
+			s.leap = v.hiddenUntil(key, at)
 		}
 		if live {
 			item.Key, item.Value = key, version.Value
 			item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
 			more = fn(item)
 		}
-		if more {
-			s.leap = s.beginGap(s.afterKey(), laterGapFactor*minGap)
-		}
+		s.leap = greater(s.leap, s.skip(s.afterKey()))
 		return more
 	})
-	if err == nil && more && s.gapIsLong() {
-		s.learnGap(v.upper)
+	if err == nil && more && s.runIsLong() {
+		s.learnRun(v.upper)
 	}
 	return err
 }
 
-// A scanner is always in a gap, which is mostly empty: the dead keys since the last that was not.
+// A scanner is always in a run, which is mostly empty: the dead keys since the last that was not.
 type scanner struct {
 	*View
 	cursor
 	at int64
+	// No gap helps before nextGap.
+	nextGap []byte
 
-	// The gap begins at start, in one that was known when the view was pinned, or in none.
+	// The run begins at start, and has so many dead keys.
 	start []byte
-	seen  *gap
-	// dead counts its keys, and it is worth remembering once the view has taken longAt steps.
-	dead, longAt int
+	dead  int
+	// It has cost the view's steps beyond began, and is worth remembering if those are long.
+	began, long int
 }
 
-// beginGap returns how far it is known to reach.
-func (s *scanner) beginGap(start []byte, long int) []byte {
-	s.start, s.seen, s.dead, s.longAt = append(s.start[:0], start...), gapAt(s.gaps, start), 0, s.steps()+long
-	if s.seen != nil {
-		s.seen.used.Store(s.e.gaps.ticks.Load())
+func (s *scanner) beginRun(start []byte, long int) {
+	s.start, s.dead, s.began, s.long = append(s.start[:0], start...), 0, s.steps(), long
+}
+
+func (s *scanner) runIsLong() bool { return s.steps()-s.began >= s.long && !s.uncommitted }
+
+func (s *scanner) learnRun(end []byte) {
+	if span := (keys.Span{Start: s.start, End: end}); !span.Empty() {
+		s.e.gaps.learn(s.gaps, span, s.at, s.steps()-s.began)
 	}
-	end, _ := s.seen.skip(s.start, s.at)
-	return end
 }
 
-func (s *scanner) gapIsLong() bool { return s.steps() >= s.longAt && !s.uncommitted }
-
-func (s *scanner) learnGap(end []byte) { s.e.gaps.learn(s.seen, bytes.Clone(s.start), end, s.at) }
+// skip returns how far all is known to be dead from a stored key on.
+func (s *scanner) skip(from []byte) (to []byte) {
+	if bytes.Compare(from, s.nextGap) < 0 {
+		return from
+	}
+	if to, s.nextGap = s.gaps.skip(keys.Span{Start: from, End: s.upper}, s.at, s.e.gaps.ticks.Load()); !bytes.Equal(to, from) {
+		s.began -= stepsPerSeek
+	}
+	return to
+}
 
 // hiddenUntil returns a stored key before which, from the iterator on, all is hidden by the span delete that
 // covers a key. It is nil if there is none. The tables' indexes tell where they have nothing later.

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +92,69 @@ func TestScansThatSkipAgreeWithLookups(t *testing.T) {
 			}
 			got, _ := scanCost(t, must(e.PinForScan(everything, deleted)), at)
 			equal(t, got, string(want))
+			backwards, _ := lastKeys(t, must(e.PinForScan(everything, deleted)), at, size)
+			slices.Reverse(backwards)
+			equal(t, strings.Join(append(backwards, ""), " "), string(want))
+		}
+	}
+}
+
+func lastKeys(t *testing.T, v *View, at int64, limit int) (found []string, steps int) {
+	defer v.Close()
+	check(t, v.ReverseScan(at, func(item *seampb.Item) bool {
+		found = append(found, string(item.Key))
+		return len(found) < limit
+	}))
+	return found, v.steps()
+}
+
+func TestReverseScanCostsWhatItReturns(t *testing.T) {
+	t.Parallel()
+	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 8 << 20}))
+	defer e.Close()
+	fill(t, e, "k", 50_000, 10)
+	expect := func(deleted Tombstones, want string, most int) {
+		t.Helper()
+		if found, steps := lastKeys(t, must(e.PinForScan(everything, deleted)), 30, 2); fmt.Sprint(found) != want || steps > most {
+			t.Errorf("it found %s in %d steps", found, steps)
+		}
+	}
+	expect(Tombstones{}, "[k049999 k049998]", 500)
+	check(t, flush(e))
+	expect(Tombstones{}, "[k049999 k049998]", 500)
+	expect(Tombstones{}.Add(span("k000100", "k049999"), 20), "[k049999 k000099]", 2000)
+}
+
+// The jobs have random names, so each is written among the dead ones.
+func TestPollsOfAnEmptyQueueStayCheap(t *testing.T) {
+	t.Parallel()
+	for _, reverse := range []bool{false, true} {
+		e, ts := openEngine(t, vfs.NewMem()), int64(0)
+		write := func(job int, count int64) string {
+			key, b := fmt.Sprintf("%016x", uint64(job)*0x9e3779b97f4a7c15), e.NewBatch()
+			ts++
+			check(t, b.Put([]byte(key), Version{Timestamp: ts, Created: ts * count, Count: count}))
+			check(t, b.Commit())
+			return key
+		}
+		const dead, polls = 5000, 300
+		total := 0
+		for job := range dead + polls {
+			if key := write(job, 1); job >= dead {
+				v, found, steps := must(e.PinForScan(everything, Tombstones{})), "", 0
+				if reverse {
+					last, cost := lastKeys(t, v, ts, 10)
+					found, steps = strings.Join(last, " ")+" ", cost
+				} else {
+					found, steps = scanCost(t, v, ts)
+				}
+				equal(t, found, key+" ")
+				total += steps
+			}
+			write(job, 0)
+		}
+		if total > 3*2*dead+100*polls {
+			t.Errorf("in reverse: %v; the polls took %d steps", reverse, total)
 		}
 	}
 }

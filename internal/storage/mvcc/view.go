@@ -26,7 +26,7 @@ type View struct {
 	lower, upper []byte // the span, as stored keys
 	tombstones   Tombstones
 	// gaps is those that were known just before it was pinned.
-	gaps []*gap
+	gaps *gapMap
 	// uncommitted is set if it shows a batch's changes, so that its gaps are not the engine's.
 	uncommitted bool
 	export      export
@@ -67,7 +67,7 @@ func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error
 
 func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes, filters ...pebble.BlockPropertyFilter) (*View, error) {
 	lower, upper := storedSpan(span)
-	var gaps []*gap
+	gaps := noGaps
 	if uncommitted == nil {
 		gaps = e.gaps.load()
 	}
@@ -98,15 +98,15 @@ func (v *View) Close() {
 	}
 }
 
-// WrittenAfter reports whether a key before end may have been put or deleted after a timestamp,
-// which must not be behind the GC threshold. An empty end is the view's own.
-func (v *View) WrittenAfter(at int64, end []byte) (written bool, err error) {
-	span := v.span.Intersect(keys.Span{End: end})
+// WrittenAfter reports whether a key of a span may have been put or deleted after a timestamp,
+// which must not be behind the GC threshold.
+func (v *View) WrittenAfter(at int64, span keys.Span) (written bool, err error) {
+	span = v.span.Intersect(span)
 	if slices.ContainsFunc(v.tombstones.between(at, never), func(t tombstone) bool { return t.span.Overlaps(span) }) {
 		return true, nil
 	}
 	c := v.cursor()
-	err = c.eachKey(v.lower, at, func(key []byte, _ Version) bool {
+	err = c.eachKey(appendKey(nil, span.Start, kindFirst), at, func(key []byte, _ Version) bool {
 		written = c.newer && span.Contains(key)
 		return !written && span.Contains(key)
 	})

@@ -72,9 +72,11 @@ func (x *index) runOf(key []byte) int {
 	return sort.Search(len(x.runs)-1, func(i int) bool { return bytes.Compare(x.firstSeparator(i+1), key) >= 0 })
 }
 
+func (c *indexCursor) beginRun(x *index, run int) { c.rest, c.inRun = x.entries[x.runs[run]:], 0 }
+
 // seek moves to the first block that may have a key or a later one.
 func (c *indexCursor) seek(x *index, key []byte) bool {
-	c.rest, c.inRun = x.entries[x.runs[x.runOf(key)]:], 0
+	c.beginRun(x, x.runOf(key))
 	for c.next(x) {
 		if bytes.Compare(c.separator, key) >= 0 {
 			return true

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,6 +92,10 @@ func (e *etcdAPI) read(ctx context.Context, op *checker.Op) error {
 		}
 		op.Total, op.TS = resp.Count, resp.Header.GetRevision()
 	}
+	if op.Reverse {
+		opts = append(opts, clientv3.WithSort(clientv3.SortByKey, clientv3.SortDescend))
+		defer func() { slices.Reverse(op.Rows) }()
+	}
 	for start, revision := op.Key, cmp.Or(op.At, op.TS); ; {
 		resp, err := e.kv.Get(ctx, start, append(opts, clientv3.WithRev(revision))...)
 		if err != nil {
@@ -106,7 +111,11 @@ func (e *etcdAPI) read(ctx context.Context, op *checker.Op) error {
 		if op.More = resp.More; !op.More || op.Page == 0 || len(resp.Kvs) == 0 {
 			return nil
 		}
-		start = op.Rows[len(op.Rows)-1].Key + "\x00"
+		if last := op.Rows[len(op.Rows)-1].Key; op.Reverse {
+			opts = append(opts, clientv3.WithRange(last))
+		} else {
+			start = last + "\x00"
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/testing/checker"
@@ -75,8 +76,14 @@ func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadO
 	if op.Page > 0 {
 		options = append(options, client.ForPaging())
 	}
-	for start := []byte(op.Key); ; {
-		page, err := g.Scan(ctx, start, []byte(op.End), append(options, limit)...)
+	start, end := []byte(op.Key), []byte(op.End)
+	next, direction := &start, client.ReadOption{}
+	if op.Reverse {
+		next, direction = &end, client.Reverse()
+		defer func() { slices.Reverse(op.Rows) }()
+	}
+	for {
+		page, err := g.Scan(ctx, start, end, append(options, limit, direction)...)
 		if err != nil {
 			return err
 		}
@@ -89,7 +96,7 @@ func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadO
 		if op.More = page.More; !op.More || op.Page == 0 {
 			return nil
 		}
-		start, options = page.Next, []client.ReadOption{client.AtConfirmed(op.TS)}
+		*next, options = page.Next, []client.ReadOption{client.AtConfirmed(op.TS)}
 	}
 }
 

@@ -268,6 +268,7 @@ func (w *worker) anyScan() checker.Op {
 	case 1:
 		op.Page = 5 + w.IntN(30)
 	}
+	op.Reverse = w.IntN(3) == 0
 	return op
 }
 

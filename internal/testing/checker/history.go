@@ -80,6 +80,8 @@ type Op struct {
 	// Date makes the request ID a dated one.
 	Date  int64 `json:"date,omitempty"`
 	Limit int   `json:"limit,omitempty"`
+	// Reverse has a scan go from its last key to its first. Rows has them the other way round.
+	Reverse bool `json:"reverse,omitempty"`
 	// Page makes a scan with no limit fetch so many rows at a time, all at the first page's timestamp.
 	Page int `json:"page,omitempty"`
 	// Counted makes a current scan with no limit count its keys first, and then read them at the count's timestamp.
@@ -174,6 +176,7 @@ func (op *Op) String() string {
 		field(true, " floor %d", *op.Floor)
 	}
 	field(op.RequestID != "", " id %s", op.RequestID)
+	field(op.Reverse, " in reverse")
 	field(op.Limit != 0, " limit %d", op.Limit)
 	field(op.Page != 0, " in pages of %d", op.Page)
 	field(op.At != 0, " at %d", op.At)

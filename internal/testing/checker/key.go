@@ -89,8 +89,8 @@ func covered(keys []*key, op *Op) []*key {
 		i, _ := slices.BinarySearchFunc(keys, s, func(k *key, s string) int { return cmp.Compare(k.name, s) })
 		return i
 	}
-	keys = keys[from(keys, op.Key):]
-	switch end := op.reach(); {
+	start, end := op.reach()
+	switch keys = keys[from(keys, start):]; {
 	case op.Kind != Scan && op.Kind != DeleteSpan:
 		return keys[:1]
 	case end != "":

@@ -67,13 +67,16 @@ func (op *Op) moment() int64 {
 	return op.TS
 }
 
-// reach is the end of the span that an operation speaks for. A scan that does
+// reach is the span that an operation speaks for. A scan that does
 // not say there is more speaks for all of its span, even at its limit.
-func (op *Op) reach() string {
-	if op.Kind == Scan && op.More {
-		return op.Rows[len(op.Rows)-1].Key + "\x00"
+func (op *Op) reach() (start, end string) {
+	switch {
+	case op.Kind != Scan || !op.More:
+		return op.Key, op.End
+	case op.Reverse:
+		return op.Rows[0].Key, op.End
 	}
-	return op.End
+	return op.Key, op.Rows[len(op.Rows)-1].Key + "\x00"
 }
 
 // exactness is the check that an operation fails if it saw the wrong version.

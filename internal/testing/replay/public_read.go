@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/client"
@@ -92,7 +93,13 @@ func (q publicQuery) scan(ctx context.Context) (ts int64, _ error) {
 		request.Snapshot, q.current = true, false
 	}
 	request.StartBytes, request.EndBytes = q.anySpan()
-	q.span, q.want = spanOf(request.StartBytes, request.EndBytes), func(rows []row) string { return textOf(rows, !request.KeysOnly) }
+	request.Reverse = q.IntN(3) == 0
+	q.span, q.want = spanOf(request.StartBytes, request.EndBytes), func(rows []row) string {
+		if rows = slices.Clone(rows); request.Reverse {
+			slices.Reverse(rows)
+		}
+		return textOf(rows, !request.KeysOnly)
+	}
 	for {
 		page, err := callPublic(ctx, q.caller, apipb.SeamClient.Scan, request)
 		if err != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 // caller sets all of s but its Cluster, Begin and Take. The call's response holds the
 // whole result, which is judged as one read, besides each answer that went into it.
 func (c *Cluster) Scan(s *scan.Scan, limit time.Duration, then func(*seampb.Response)) *Call {
-	read := &seampb.Read{Key: s.Span.Start, End: s.Span.End, Shape: s.Shape, Mode: s.Mode, Timestamp: s.Timestamp}
+	read := &seampb.Read{Key: s.Span.Start, End: s.Span.End, Shape: s.Shape, Mode: s.Mode, Timestamp: s.Timestamp, Reverse: s.Reverse}
 	call, whole := c.newCall(&seampb.Request{Read: read}, then), new(seampb.Response)
 	// Later pages may be read at the timestamp, so it must be current for them too.
 	beyond := c.history.BeginRead(&seampb.Read{Key: read.Key, End: read.End, Shape: seampb.Read_BOUNDS, Mode: s.Mode, Timestamp: s.Timestamp})
@@ -36,9 +37,13 @@ func (c *Cluster) Scan(s *scan.Scan, limit time.Duration, then func(*seampb.Resp
 			call.finish(&seampb.Response{Error: &seampb.Error{Message: err.Error()}})
 			return
 		}
-		if whole.Timestamp = s.Timestamp; s.Want > 0 && len(whole.Items) >= s.Want {
+		if whole.Timestamp, whole.Whole = s.Timestamp, true; s.Want > 0 && len(whole.Items) >= s.Want {
 			whole.Items = whole.Items[:s.Want]
-			whole.Resume = keys.Next(whole.Items[s.Want-1].Key)
+			if last := whole.Items[s.Want-1].Key; !s.Reverse {
+				whole.Resume = keys.Next(last)
+			} else if !bytes.Equal(last, s.Span.Start) {
+				whole.Resume = last
+			}
 		}
 		err := call.read.Answered(whole, "a scan")
 		if !s.Partial {
@@ -108,8 +113,19 @@ func (s *scanner) Walk(w scan.Walk) error {
 func (s *scanner) walk(w scan.Walk, span keys.Span) (more bool, err error) {
 	var pieces []keys.Span
 	var reads []*seampb.Read
+	var later keys.Span
 	for rest, cut := span, true; cut; {
 		piece := rest
+		if w.Reverse {
+			if len(pieces) == w.Width {
+				later = rest
+				break
+			}
+			piece = s.Tail(rest, 1)
+			pieces, reads = append(pieces, piece), append(reads, w.Read(piece))
+			rest.End, cut = piece.Start, !bytes.Equal(piece.Start, span.Start)
+			continue
+		}
 		if route := s.c.clients.routes.Lookup(rest.Start); route != nil && len(pieces)+1 < w.Width {
 			piece = rest.Intersect(route.Range.Span())
 		}
@@ -121,14 +137,18 @@ func (s *scanner) walk(w scan.Walk, span keys.Span) (more bool, err error) {
 		if !w.Take(pieces[i], response) {
 			return false, nil
 		}
-		rest, left, err := scan.Remainder(pieces[i], response)
-		if left {
+		left, err := scan.Remainders(pieces[i], response, w.Reverse)
+		if err != nil {
+			return false, err
+		}
+		for _, rest := range left {
 			if more, err = s.walk(w, rest); !more {
 				return false, err
 			}
-		} else if err != nil {
-			return false, err
 		}
+	}
+	if err == nil && later.End != nil {
+		return s.walk(w, later)
 	}
 	return err == nil, err
 }
@@ -142,6 +162,10 @@ func (s *scanner) Pause(d time.Duration) error {
 
 func (s *scanner) Routes(span keys.Span, limit int) []*seampb.Route {
 	return s.c.clients.routes.Span(span, limit)
+}
+func (s *scanner) Tail(span keys.Span, ranges int) keys.Span {
+	tail, _ := s.c.clients.routes.Tail(span, ranges)
+	return tail
 }
 func (s *scanner) Now() int64     { return s.c.Clock() }
 func (s *scanner) Random() uint64 { return s.c.rnd.Uint64() }

@@ -166,6 +166,7 @@ func (w *workload) scanSpan() {
 	if s.Shape != seampb.Read_COUNT && c.chance(0.3) {
 		s.Want, s.Partial = 1+c.rnd.IntN(width), c.chance(0.5)
 	}
+	s.Reverse = s.Shape != seampb.Read_COUNT && width%3 == 0
 	within := func() []byte { return w.keyAt(first + c.rnd.IntN(width)) }
 	var writeOn func(left int)
 	writeOn = func(left int) {

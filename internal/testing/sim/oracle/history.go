@@ -108,6 +108,12 @@ func (h *History) tick() int64 {
 	return h.now
 }
 
+// from leaves out the call's keys before one.
+func (c call) from(first int) call {
+	c.first, c.floors = first, c.floors[first-c.first:]
+	return c
+}
+
 // follows checks that an answer at a timestamp reflects every change to its keys
 // that was known before the call began.
 func (c call) follows(at int64, limit int) error {
@@ -147,12 +153,21 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	if err != nil {
 		return err
 	}
+	items := reply.Items
+	if r.read.Reverse {
+		if items = slices.Clone(items); !reply.Whole {
+			span = keys.Span{Start: span.End, End: span.End} // it speaks for no key
+		} else if len(reply.Resume) > 0 {
+			span = keys.Span{Start: reply.Resume, End: r.span.End}
+		}
+		slices.Reverse(items)
+	}
 	first, limit := h.within(span)
 	switch {
 	case r.read.Mode == seampb.Read_AT && at != r.read.Timestamp:
 		return fmt.Errorf("asked for timestamp %d, and answered at %d", r.read.Timestamp, at)
 	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil:
-		if err := r.follows(at, limit); err != nil {
+		if err := r.from(first).follows(at, limit); err != nil {
 			return err
 		}
 		if passesHolds := r.read.Shape == seampb.Read_BOUNDS && (r.read.Snapshot || r.read.Describe); !r.Snapshot && !(passesHolds && h.transacts) {
@@ -165,7 +180,6 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	case seampb.Read_COUNT, seampb.Read_DIGEST:
 		h.counts = append(h.counts, count{first, limit, at, reply.Count, from})
 	case seampb.Read_SCAN, seampb.Read_KEYS:
-		items := reply.Items
 		for k := first; k < limit; k++ {
 			p := point{at: at, bare: r.read.Shape == seampb.Read_KEYS, from: from}
 			if len(items) > 0 && string(items[0].Key) == h.keys[k] {

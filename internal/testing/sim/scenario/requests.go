@@ -62,7 +62,7 @@ func (s *Script) send(verb string, a *args) *sim.Call {
 	}
 	if verb == "scan-all" {
 		span := keys.Span{Start: a.key(), End: a.key()}
-		return s.Scan(&scan.Scan{Span: span, Shape: seampb.Read_SCAN, Snapshot: a.skip("snapshot")}, requestTime, nil)
+		return s.Scan(&scan.Scan{Span: span, Shape: seampb.Read_SCAN, Snapshot: a.skip("snapshot"), Reverse: a.skip("reverse")}, requestTime, nil)
 	}
 	return s.Do(s.request(verb, a), requestTime, nil)
 }

@@ -14,7 +14,8 @@
 //	delete-span FROM TO    get KEY [WHEN]         scan FROM TO [WHEN]
 //	split KEY              merge KEY              transfer KEY NODE
 //	keep KEY NODE          ends the dispute of the key's range in favor of that node
-//	scan-all FROM TO [snapshot]   the Go client's current scan, over any number of ranges
+//	scan-all FROM TO [snapshot] [reverse]
+//	                              the Go client's current scan, over any number of ranges
 //	bounds FROM TO [snapshot]     one range's current timestamp
 //	look FROM TO           fence FROM TO ID HOLD  seal FROM TO ID SINCE AT [HOLD]
 //	                       its steps, one range at a time; an ID of 0 is no fence
