@@ -36,6 +36,7 @@ type Pool struct {
 	reserved    atomic.Int64
 	dropped     atomic.Uint64
 	refused     atomic.Bool
+	line        line
 
 	mu      sync.Mutex
 	clients map[string]map[*Account]bool

@@ -51,7 +51,8 @@ type Call struct {
 	// announced and weight are its parts of the ledger.
 	announced, weight int
 	reservation       memory.Reservation
-	changes           bool // it has called Reserve
+	changes           bool   // it has called Reserve
+	draft             func() // releases what Compose has charged; only its handler uses it
 
 	answering bool // the response's headers are sent
 	window    int64
@@ -235,7 +236,9 @@ func (call *Call) Reply(response any, err error) {
 	st := statusOf(err)
 	c.mu.Lock()
 	defer c.unlock()
-	call.stopRunning()
+	if call.stopRunning(); call.draft != nil {
+		call.draft()
+	}
 	if err == nil && !call.closed.Load() {
 		if why := call.dropped(len(*buf)); why != nil {
 			st = why

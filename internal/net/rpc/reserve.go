@@ -52,6 +52,21 @@ func reserve(ctx context.Context, bytes int, take func(*memory.Account, int64) (
 	return ok
 }
 
+// Compose makes the response of a unary call that only reads, by [memory.Compose]. That stays charged until it is encoded,
+// or until the end of a context that is no call's.
+func Compose[T any](ctx context.Context, read func(context.Context) (T, error)) (response T, _ error) {
+	release, err := memory.Compose(ctx, func(ctx context.Context) (err error) {
+		response, err = read(ctx)
+		return err
+	})
+	if call, ok := ctx.Value(callKey{}).(*Call); ok {
+		call.draft = release
+	} else {
+		context.AfterFunc(ctx, release)
+	}
+	return response, err
+}
+
 // dropped returns the status with which a response must be dropped, or nil. What a change
 // returns may have grown since it was measured, so it may take twice its reservation. It runs under mu.
 func (call *Call) dropped(size int) *status.Status {

@@ -30,10 +30,14 @@ func (b *budget) checkResponse(bytes int) error {
 // A claim is what a response that is being made takes of its connection's account.
 type claim struct {
 	account *memory.Account
-	bytes   int64
+	// draft is set if the call could begin again.
+	draft *memory.Draft
+	bytes int64
 }
 
-func claimFor(ctx context.Context) claim { return claim{account: memory.AccountOf(ctx)} }
+func claimFor(ctx context.Context) claim {
+	return claim{account: memory.AccountOf(ctx), draft: memory.DraftOf(ctx)}
+}
 
 // resize fails if the pool is tight and the connection's other calls hold much. A
 // call that is alone may grow until its connection is the largest that there is.
@@ -42,7 +46,11 @@ func (c *claim) resize(bytes int) error {
 		return nil
 	}
 	c.release()
-	if !c.account.Take(int64(bytes)) {
+	take := c.account.Take
+	if c.draft != nil {
+		take = c.draft.Grow
+	}
+	if !take(int64(bytes)) {
 		return errNoMemory
 	}
 	c.bytes = int64(bytes)
@@ -50,7 +58,9 @@ func (c *claim) resize(bytes int) error {
 }
 
 func (c *claim) release() {
-	if c.account != nil {
+	if c.draft != nil {
+		c.draft.Grow(-c.bytes)
+	} else if c.account != nil {
 		c.account.Release(c.bytes)
 	}
 	c.bytes = 0

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/rpc"
 )
 
 // maxBeyond is how far past its limit a Range counts. To count all that is left would
@@ -78,7 +79,7 @@ func (s *kvServer) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := checkRange(r); err != nil {
 		return nil, err
 	}
-	return s.read(ctx, r, s.consistency(nil, r))
+	return rpc.Compose(ctx, func(ctx context.Context) (*pb.RangeResponse, error) { return s.read(ctx, r, s.consistency(nil, r)) })
 }
 
 // read answers a Range that has been checked, with options that say when and where.

@@ -64,7 +64,7 @@ func (s *kvServer) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		return nil, err
 	}
 	if t.key == nil || t.several && !t.writes || t.readsOnlyThePast() && !t.serializable() {
-		return s.readTxn(ctx, r)
+		return rpc.Compose(ctx, func(ctx context.Context) (*pb.TxnResponse, error) { return s.readTxn(ctx, r) })
 	}
 	if t.writes {
 		if err := s.reserve(ctx, returnedBy(r)); err != nil {

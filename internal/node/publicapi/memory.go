@@ -27,6 +27,14 @@ var errNoMemory = fail(apipb.Error_OVERLOADED, "the node has no room for so larg
 
 func sizeOf(item client.Item) int64 { return int64(len(item.Key) + len(item.Value) + itemBytes) }
 
+// hold counts an item of the response that a read is composing.
+func hold(ctx context.Context, item client.Item) error {
+	if !memory.DraftOf(ctx).Grow(sizeOf(item)) {
+		return errNoMemory
+	}
+	return nil
+}
+
 // A claim is what one call holds of its connection's account.
 type claim struct {
 	account *memory.Account

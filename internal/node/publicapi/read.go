@@ -6,10 +6,12 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/rpc"
 )
 
 const (
@@ -59,7 +61,8 @@ func (s *service) BatchGet(ctx context.Context, r *apipb.BatchGetRequest) (_ *ap
 		}
 		when = client.AtConfirmed(resp.Timestamp)
 	}
-	if resp.Results, err = s.getEach(ctx, spans, when); err != nil {
+	resp.Results, err = rpc.Compose(ctx, func(ctx context.Context) ([]*apipb.Result, error) { return s.getEach(ctx, spans, when) })
+	if err != nil {
 		return nil, failureOf(err)
 	}
 	return resp, nil
@@ -67,8 +70,8 @@ func (s *service) BatchGet(ctx context.Context, r *apipb.BatchGetRequest) (_ *ap
 
 // getEach reads the first key of each span. It counts each value as it arrives, or drops it.
 func (s *service) getEach(ctx context.Context, spans []client.Span, when client.ReadOption) ([]*apipb.Result, error) {
-	held, batch := claimFor(ctx), s.c.NewBatch()
-	defer held.release()
+	batch := s.c.NewBatch()
+	var size atomic.Int64
 	results, errs := make([]*apipb.Result, len(spans)), make([]error, len(spans))
 	for first := 0; first < len(spans) && cmp.Or(errs...) == nil; first += getsAtOnce {
 		var wg sync.WaitGroup
@@ -76,10 +79,10 @@ func (s *service) getEach(ctx context.Context, spans []client.Span, when client.
 			wg.Add(1)
 			batch.Go(ctx, client.OpGet(spans[i].Start, when), func(got client.Result, err error) {
 				defer wg.Done()
-				if held.bytes.Load()+sizeOf(got.Item) > maxAnswer {
+				if size.Add(sizeOf(got.Item)) > maxAnswer {
 					err = invalid("the values come to more than %d MiB; ask for fewer keys", maxAnswer>>20)
 				} else if err == nil {
-					err = held.take(sizeOf(got.Item))
+					err = hold(ctx, got.Item)
 				}
 				if results[i], errs[i] = new(apipb.Result), err; err == nil && got.Found {
 					results[i].Item = itemOf(got.Item)
@@ -89,10 +92,17 @@ func (s *service) getEach(ctx context.Context, spans []client.Span, when client.
 		batch.Flush()
 		wg.Wait()
 	}
-	return results, cmp.Or(errs...)
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	return results, nil
 }
 
 func (s *service) Scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanResponse, error) {
+	return rpc.Compose(ctx, func(ctx context.Context) (*apipb.ScanResponse, error) { return s.scan(ctx, r) })
+}
+
+func (s *service) scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanResponse, error) {
 	p := forReading(ctx)
 	span := p.span(&apipb.Span{Start: r.Start, StartBytes: r.StartBytes, End: r.End, EndBytes: r.EndBytes, Prefix: r.Prefix})
 	when, limit := p.when(r.At, r.Recent), int(cmp.Or(r.Limit, usualPage))
@@ -105,8 +115,7 @@ func (s *service) Scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 	if p.err != nil {
 		return nil, p.err
 	}
-	resp, size, held := new(apipb.ScanResponse), 0, claimFor(ctx)
-	defer held.release()
+	resp, size := new(apipb.ScanResponse), 0
 	options := []client.ReadOption{when, client.Limit(limit + 1), onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot()), onlyIf(r.Reverse, client.Reverse())}
 	for page, err := range s.c.Pages(ctx, span.Start, span.End, options...) {
 		if err != nil {
@@ -118,7 +127,7 @@ func (s *service) Scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 				resp.NextPageToken = pageTokenOf(resp.Timestamp, item.Key)
 				return resp, nil
 			}
-			if err := held.take(sizeOf(item)); err != nil {
+			if err := hold(ctx, item); err != nil {
 				return nil, err
 			}
 			out := itemOf(item)

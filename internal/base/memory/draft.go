@@ -1,0 +1,204 @@
+package memory
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+)
+
+// The size of a list shows only as it is read. If a crowd of them all grew at once, they would fill the pool and none
+// would end. So one that finds no room gives back all that it has, waits in the pool's line, and is then made afresh.
+const (
+	// atOnce is the most from the line that are made at one time.
+	atOnce = 16
+	// The first in line looks for room this often. If there is none for giveUpAfter, all who wait are refused.
+	lookEvery, giveUpAfter = time.Millisecond, 4 * patience
+)
+
+// A Draft is the memory of a response that is being made, and could be made again.
+type Draft struct {
+	account *Account
+
+	mu sync.Mutex
+	// charged is no less than the peak of used, and falls only when the draft is given up or sent.
+	used, peak, charged int64
+	// refused is the size that it could not have, or 0.
+	refused int64
+
+	// These are under line.mu. rank is its place, which it keeps if it must wait again.
+	rank  uint64
+	first chan struct{}
+}
+
+type line struct {
+	mu sync.Mutex
+	// Both are in the order of their ranks.
+	waiting, admitted []*Draft
+	// Each certificate's ranks count on from that of the last to be admitted, so they take turns.
+	rank  uint64
+	ranks map[string]uint64
+	// usual is the size of the last response that had waited.
+	usual   int64
+	movedAt time.Time
+}
+
+type draftKey struct{}
+
+// DraftOf returns the draft that a call is making, or nil.
+func DraftOf(ctx context.Context) *Draft {
+	d, _ := ctx.Value(draftKey{}).(*Draft)
+	return d
+}
+
+// Compose calls read, which must change nothing, and again in its turn whenever that fails for want of room.
+// The caller must call release once the response has been charged in its own right, or dropped.
+func Compose(ctx context.Context, read func(context.Context) error) (release func(), err error) {
+	d := &Draft{account: AccountOf(ctx)}
+	if d.account == nil {
+		return func() {}, read(ctx)
+	}
+	l := &d.account.pool.line
+	for ctx := context.WithValue(ctx, draftKey{}, d); ; {
+		err = read(ctx)
+		if l.leave(d, err == nil); err == nil {
+			return d.release, nil
+		}
+		need := 2 * d.refused
+		if d.release(); need == 0 || !l.wait(ctx, d, need) {
+			return func() {}, err
+		}
+	}
+}
+
+// Grow counts more bytes, or fewer, or reports that the read must fail.
+func (d *Draft) Grow(bytes int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	size := d.used + bytes
+	if size > d.charged && !d.take(size) {
+		d.refused = size
+		return false
+	}
+	d.used, d.peak, d.charged = size, max(d.peak, size), max(d.charged, size)
+	return true
+}
+
+func (d *Draft) take(size int64) bool {
+	a, more := d.account, size-d.charged
+	if size <= allowance/4 {
+		return a.Take(more)
+	}
+	p, l := a.pool, &a.pool.line
+	l.mu.Lock()
+	senior, modest := len(l.admitted) > 0 && l.admitted[0] == d, d.rank != 0 || size <= allowance
+	queued := len(l.waiting) > 0
+	l.mu.Unlock()
+	switch used := p.Used() + more; {
+	case used <= p.limit && modest, used <= p.limit/2 && !queued:
+		a.add(more)
+		return true
+	case senior: // only it may make the pool tight
+		return a.TakeBeside(a.Held()-d.charged, more)
+	}
+	return false
+}
+
+func (d *Draft) release() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.charged > 0 {
+		d.account.Release(d.charged)
+	}
+	d.used, d.peak, d.charged, d.refused = 0, 0, 0, 0
+}
+
+func byRank(a, b *Draft) int { return cmp.Compare(a.rank, b.rank) }
+
+func join(drafts []*Draft, d *Draft) []*Draft {
+	i, _ := slices.BinarySearchFunc(drafts, &Draft{rank: d.rank + 1}, byRank)
+	return slices.Insert(drafts, i, d)
+}
+
+func without(drafts []*Draft, d *Draft) []*Draft {
+	return slices.DeleteFunc(drafts, func(other *Draft) bool { return other == d })
+}
+
+// leave follows each attempt.
+func (l *line) leave(d *Draft, made bool) {
+	if d.rank == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.admitted = without(l.admitted, d); made {
+		l.usual = d.peak
+	}
+}
+
+// wait reports whether a draft has been admitted, with room for what it is likely to need.
+func (l *line) wait(ctx context.Context, d *Draft, need int64) bool {
+	l.enter(d)
+	defer l.exit(d)
+	for {
+		select {
+		case <-d.first:
+		case <-ctx.Done():
+			return false
+		}
+		if admitted, hopeless := l.admit(d, need); admitted {
+			return true
+		} else if hopeless || !sleep.For(ctx, lookEvery) {
+			d.account.NoteRefusal()
+			return false
+		}
+	}
+}
+
+func (l *line) enter(d *Draft) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == 0 {
+		l.ranks, l.movedAt = map[string]uint64{}, time.Now()
+	}
+	if certificate := certificateOf(d.account.client); d.rank == 0 {
+		d.rank, d.first = max(l.rank, l.ranks[certificate])+1, make(chan struct{}, 1)
+		l.ranks[certificate] = d.rank
+	}
+	l.waiting = join(l.waiting, d)
+	l.wakeFirst()
+}
+
+func (l *line) exit(d *Draft) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = without(l.waiting, d)
+	l.wakeFirst()
+}
+
+func (l *line) wakeFirst() {
+	if len(l.waiting) > 0 && len(l.waiting[0].first) == 0 {
+		l.waiting[0].first <- struct{}{}
+	}
+}
+
+// admit keeps the pool from getting tight, unless one response is that large, or those who fill it do not read. They are then dropped.
+func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.wakeFirst()
+	p, still := d.account.pool, time.Since(l.movedAt)
+	used, most := p.Used(), p.limit*3/4
+	if need = min(max(need, l.usual), p.limit); len(l.admitted) == 0 && (used <= p.limit/4 || still > patience/4) {
+		most = p.Largest()
+	}
+	if l.waiting[0] != d || len(l.admitted) == atOnce || used+need > most {
+		return false, still > giveUpAfter
+	}
+	d.account.add(need)
+	d.charged, l.admitted, l.rank, l.movedAt = need, join(l.admitted, d), max(l.rank, d.rank), time.Now()
+	return true, false
+}

@@ -1,0 +1,85 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var errRefused = errors.New("no room")
+
+// list makes a response a page at a time, and takes a while to send it.
+func list(ctx context.Context, a *Account, size int64, sending time.Duration) (pages int, err error) {
+	release, err := Compose(WithAccount(ctx, a), func(ctx context.Context) error {
+		for range size >> 19 {
+			time.Sleep(time.Millisecond)
+			if pages++; !DraftOf(ctx).Grow(1 << 19) {
+				return errRefused
+			}
+		}
+		return nil
+	})
+	if release(); err == nil {
+		a.Charge(size)
+		time.Sleep(sending)
+		a.Release(size)
+	}
+	return pages, err
+}
+
+func TestEveryListOfACrowdIsAnswered(t *testing.T) {
+	for _, limit := range []int64{24 << 20, 32 << 20, 256 << 20} {
+		for _, sending := range []time.Duration{0, 3 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				p := NewPool(limit, 1000)
+				var wg sync.WaitGroup
+				for i := range 40 {
+					a := p.Open(Client("", fmt.Sprint(i)), false, func() { t.Error("a connection was dropped") }, time.Now())
+					wg.Go(func() {
+						if pages, err := list(t.Context(), a, 30<<20, sending); err != nil || pages > 3*60 {
+							t.Errorf("in a pool of %d, a list of 60 pages read %d: %v", limit, pages, err)
+						}
+					})
+				}
+				if wg.Wait(); p.Used() != 0 {
+					t.Errorf("%d bytes are still counted", p.Used())
+				}
+			})
+		}
+	}
+}
+
+func TestCertificatesTakeTurnsInLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(32<<20, 10)
+		crowd, lone := p.Open("crowd a", false, nil, time.Now()), p.Open("lone a", false, nil, time.Now())
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		for range 200 {
+			wg.Go(func() { _, _ = list(ctx, crowd, 20<<20, 0) })
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		if _, err := list(ctx, lone, 20<<20, 0); err != nil || time.Since(began) > 300*time.Millisecond {
+			t.Errorf("a list of 40 ms took %v: %v", time.Since(began), err)
+		}
+		cancel()
+		if wg.Wait(); p.Used() != 0 || len(p.line.waiting)+len(p.line.admitted) > 0 {
+			t.Errorf("those who gave up left %d bytes, or their places", p.Used())
+		}
+	})
+}
+
+func TestLineThatCannotMoveIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(32<<20, 10)
+		p.Open("slow a", false, nil, time.Now()).Charge(p.Largest())
+		if _, err := list(t.Context(), p.Open("other a", false, nil, time.Now()), 20<<20, 0); err != errRefused || !p.Refused() {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
