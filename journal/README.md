@@ -40,6 +40,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [strangers](strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
 | [round-timestamps](round-timestamps.md) | How does a revision survive jq and JavaScript? |
+| [reverse-scans](reverse-scans.md) | How does a scan go from the last key to the first? |
+| [crowds](crowds.md) | Who is served when a crowd asks for more than fits in memory? |
 | [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
 | [system-keyspace](system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
 | [pins](pins.md) | How is history kept for a reader, without a request ever waiting for that? |

@@ -152,3 +152,20 @@ func TestClientWithAPasswordIsServed(t *testing.T) {
 	_, err = c.Put(t.Context(), "k", "v")
 	check(t, err)
 }
+
+func TestEveryListOfACrowdIsAnswered(t *testing.T) {
+	t.Parallel()
+	const messages = 8
+	shared, addr := withMessages(t, messages)
+	var wg sync.WaitGroup
+	for range 10 {
+		for _, c := range []*clientv3.Client{shared, dial(t, addr)} {
+			wg.Go(func() {
+				if resp, err := c.Get(t.Context(), "0", clientv3.WithPrefix()); err != nil || len(resp.Kvs) != messages {
+					t.Errorf("a list failed: %v", err)
+				}
+			})
+		}
+	}
+	wg.Wait()
+}
