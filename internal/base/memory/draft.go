@@ -28,6 +28,8 @@ type Draft struct {
 	used, peak, charged int64
 	// refused is the size that it could not have, or 0.
 	refused int64
+	// final is set once a part has been sent.
+	final bool
 
 	// These are under line.mu. rank is its place, which it keeps if it must wait again.
 	rank  uint64
@@ -68,9 +70,17 @@ func Compose(ctx context.Context, read func(context.Context) error) (release fun
 			return d.release, nil
 		}
 		need := 2 * d.refused
-		if d.release(); need == 0 || !l.wait(ctx, d, need) {
+		if d.release(); need == 0 || d.final || !l.wait(ctx, d, need) {
 			return func() {}, err
 		}
+	}
+}
+
+// Finalize comes before a part of the response is sent, after which it cannot be made again. d may be nil.
+func (d *Draft) Finalize() {
+	if d != nil && !d.final {
+		d.final = true
+		d.account.pool.line.leave(d, true)
 	}
 }
 
@@ -89,8 +99,8 @@ func (d *Draft) Grow(bytes int64) bool {
 
 func (d *Draft) take(size int64) bool {
 	a, more := d.account, size-d.charged
-	if size <= allowance/4 {
-		return a.Take(more)
+	if size <= allowance/4 || d.final {
+		return a.TakeBeside(a.Held()-d.charged, more)
 	}
 	p, l := a.pool, &a.pool.line
 	l.mu.Lock()

@@ -83,3 +83,17 @@ func TestLineThatCannotMoveIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestResponseThatIsPartlySentIsNotMadeAgain(t *testing.T) {
+	ctx, attempts := WithAccount(t.Context(), NewPool(32<<20, 1).Open("a a", false, nil, time.Now())), 0
+	_, err := Compose(ctx, func(ctx context.Context) error {
+		DraftOf(ctx).Finalize()
+		if attempts++; attempts > 1 || DraftOf(ctx).Grow(1<<30) {
+			return nil
+		}
+		return errRefused
+	})
+	if err != errRefused {
+		t.Errorf("after %d attempts it ended with %v", attempts, err)
+	}
+}

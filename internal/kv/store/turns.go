@@ -13,6 +13,9 @@ const (
 	// or quick rounds would fill the log while it waits for a commit. That is still more than a worker can apply.
 	turnCalls = 512
 	turnEvery = time.Millisecond
+	// A turn also ends at turnBytes of writes. A certificate that has more than fewBytes waiting
+	// gets none while its range has turnBytes under way, since all who come later would wait for those.
+	turnBytes, fewBytes = 1 << 20, 64 << 10
 	// A range that is behind in applying gets no more until it has caught up, or it never would. But it may
 	// be others who keep it behind, so that holds up a certificate's calls for no longer than backlogWait.
 	backlogWait = 100 * time.Millisecond
@@ -30,10 +33,18 @@ type turns struct {
 type turnLane struct {
 	name  any
 	calls []assignedCall
+	// bytes is the size of their writes.
+	bytes int
 	// taken is the calls of its present turn.
-	taken int
+	taken, takenBytes int
 	// servedAt is when a call last left it, or it was made.
 	servedAt time.Duration
+}
+
+// hasRoom reports whether the range of the lane's first call can take that.
+func (lane *turnLane) hasRoom() bool {
+	r := lane.calls[0].replica
+	return !r.Backlogged() && (lane.bytes <= fewBytes || r.Requests().BytesUnderWay() < turnBytes)
 }
 
 func (t *turns) add(now time.Duration, calls []assignedCall) {
@@ -46,7 +57,7 @@ func (t *turns) add(now time.Duration, calls []assignedCall) {
 			}
 			t.byName[name], t.lanes = lane, append(t.lanes, lane)
 		}
-		lane.calls = append(lane.calls, c)
+		lane.calls, lane.bytes = append(lane.calls, c), lane.bytes+c.Request.Write.SizeVT()
 	}
 }
 
@@ -55,7 +66,7 @@ func (t *turns) take(now time.Duration, calls []assignedCall) []assignedCall {
 	if now >= t.nextAt {
 		t.nextAt = now + turnEvery
 		t.lanes = slices.DeleteFunc(t.lanes, func(lane *turnLane) bool {
-			if lane.taken = 0; len(lane.calls) == 0 {
+			if lane.taken, lane.takenBytes = 0, 0; len(lane.calls) == 0 {
 				delete(t.byName, lane.name)
 			}
 			return len(lane.calls) == 0
@@ -65,8 +76,9 @@ func (t *turns) take(now time.Duration, calls []assignedCall) []assignedCall {
 	t.waiting = false
 	for _, lane := range t.lanes {
 		overdue := now >= lane.servedAt+backlogWait
-		for len(lane.calls) > 0 && lane.taken < turnCalls && (overdue || !lane.calls[0].replica.Backlogged()) {
-			lane.taken, lane.servedAt = lane.taken+1, now
+		for len(lane.calls) > 0 && lane.taken < turnCalls && lane.takenBytes < turnBytes && (overdue || lane.hasRoom()) {
+			bytes := lane.calls[0].Request.Write.SizeVT()
+			lane.taken, lane.takenBytes, lane.bytes, lane.servedAt = lane.taken+1, lane.takenBytes+bytes, lane.bytes-bytes, now
 			calls, lane.calls[0], lane.calls = append(calls, lane.calls[0]), assignedCall{}, lane.calls[1:]
 		}
 		t.waiting = t.waiting || len(lane.calls) > 0

@@ -120,3 +120,33 @@ func TestRangeCatchesUpBeforeALimitedCallerAddsToItsLog(t *testing.T) {
 		t.Errorf("%d of 31 calls were served", guest.served)
 	}
 }
+
+func TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut(t *testing.T) {
+	t.Parallel()
+	guest, honest := twoLimitedCallers(t)
+	for range 12 {
+		large := put("g", "large")
+		large.Write.Mutation.Value = make([]byte, 1<<20)
+		guest.s.Submit([]*seampb.Request{large}, guest)
+	}
+	guest.c.run(time.Microsecond)
+	if honest.awaitPut(t); guest.served > 4 {
+		t.Errorf("the put waited for %d MiB of the other's", guest.served)
+	}
+}
+
+func TestLargeWritesOfALimitedCallerWaitForCommits(t *testing.T) {
+	t.Parallel()
+	guest, honest := twoLimitedCallers(t)
+	followers := guest.c.stores[1:]
+	followers[0].paused, followers[1].paused = true, true
+	guest.flood(48, "g", &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: make([]byte, 256<<10)})
+	guest.c.run(20 * turnEvery)
+	followers[0].paused, followers[1].paused = false, false
+	if honest.awaitPut(t); guest.served > 16 {
+		t.Errorf("the put waited for %d of the other's", guest.served)
+	}
+	if !guest.c.runUntil(time.Second, func() bool { return guest.served == 48 }) {
+		t.Errorf("%d were served in the end", guest.served)
+	}
+}

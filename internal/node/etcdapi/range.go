@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -108,9 +109,14 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 	if err := checkRange(r); err != nil {
 		return err
 	}
-	return s.stream(stream.Context(), r, s.consistency(nil, r), func(resp *pb.RangeResponse) error {
-		return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})
+	release, err := memory.Compose(stream.Context(), func(ctx context.Context) error {
+		return s.stream(ctx, r, s.consistency(nil, r), func(resp *pb.RangeResponse) error {
+			memory.DraftOf(ctx).Finalize()
+			return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})
+		})
 	})
+	release()
+	return err
 }
 
 // stream is read, in parts if it can be.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -87,13 +88,21 @@ func (s *kvServer) reserve(ctx context.Context, branches []returned) error {
 	if reserveUnread(ctx, branches) {
 		return nil
 	}
-	most, began := 0, time.Now()
-	for _, b := range branches {
-		bytes, err := s.measure(ctx, b)
-		if err != nil {
-			return err
+	var most int
+	var began time.Time
+	release, err := memory.Compose(ctx, func(ctx context.Context) error { // so that it waits its turn for room
+		most, began = 0, time.Now()
+		for _, b := range branches {
+			bytes, err := s.measure(ctx, b)
+			if err != nil {
+				return err
+			}
+			most = max(most, bytes)
 		}
-		most = max(most, bytes)
+		return nil
+	})
+	if release(); err != nil {
+		return err
 	}
 	if deadline, ok := ctx.Deadline(); ok && most > smallResponse && time.Until(deadline) < time.Since(began) { // it must all be read again
 		return errNoTime
@@ -106,6 +115,8 @@ func (s *kvServer) reserve(ctx context.Context, branches []returned) error {
 
 // measure returns the most that a branch would return now.
 func (s *kvServer) measure(ctx context.Context, b returned) (bytes int, _ error) {
+	held := claimFor(ctx)
+	defer held.release()
 	for _, r := range b.reads {
 		for _, put := range b.puts {
 			if overlap(spanOf(put.Key, nil), spanOf(r.Key, r.RangeEnd)) {
@@ -120,7 +131,10 @@ func (s *kvServer) measure(ctx context.Context, b returned) (bytes int, _ error)
 		}
 		err := s.stream(ctx, r, when, func(part *pb.RangeResponse) error {
 			bytes += weightOf(part)
-			return s.budget.checkResponse(bytes)
+			if err := s.budget.checkResponse(bytes); err != nil {
+				return err
+			}
+			return held.resize(min(bytes, int(s.budget.most/2)))
 		})
 		if err != nil && status.Code(err) != codes.OutOfRange { // which counts only if the Txn comes to it
 			return 0, err

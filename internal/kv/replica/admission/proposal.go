@@ -16,6 +16,7 @@ type Proposal struct {
 	rangestate.Position
 	at     time.Duration
 	writes wire.Writes
+	bytes  int
 	calls  []Call
 	// Once the entry is applied, calls has those that it answered, each with a response.
 	responses []seampb.Response
@@ -29,7 +30,7 @@ var proposals = sync.Pool{New: func() any { return new(Proposal) }}
 
 func newProposal(timestamp int64) *Proposal {
 	p := proposals.Get().(*Proposal)
-	p.writes.Proposed = timestamp
+	p.writes.Proposed, p.bytes = timestamp, 0
 	return p
 }
 

@@ -100,9 +100,9 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	for len(calls) > 0 {
 		p := newProposal(now)
 		writes, named := &p.writes, false
-		for i, size := 0, 0; i < len(calls); i++ {
+		for i := range calls {
 			w := calls[i].Request.Write
-			if size >= entryBytes && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders
+			if p.bytes >= entryBytes && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders
 				break
 			}
 			if len(w.Step.GetLocks()) > 0 {
@@ -111,7 +111,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 				}
 				w = against.onto(w)
 			}
-			writes.Writes, size = append(writes.Writes, w), size+w.SizeVT()
+			writes.Writes, p.bytes = append(writes.Writes, w), p.bytes+w.SizeVT()
 			named = named || len(w.RequestId) > 0 || w.Step != nil
 		}
 		if named {
@@ -148,6 +148,14 @@ func (q *Queue) await(index uint64, p *Proposal, calls ...Call) {
 	p.Position, p.at, p.calls = rangestate.Position{Index: index, Term: q.raft.Term()}, q.host.Now(), append(p.calls, calls...)
 	q.proposed = append(q.proposed, p)
 	q.clock.WakeIn(proposalTimeout)
+}
+
+// BytesUnderWay is the size of the writes that have been proposed, and not yet applied.
+func (q *Queue) BytesUnderWay() (bytes int) {
+	for _, p := range q.proposed {
+		bytes += p.bytes
+	}
+	return bytes
 }
 
 // entryTimeout is how long a leader waits for its log to get on.
