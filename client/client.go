@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"iter"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -625,6 +626,11 @@ func VersionIs(version int64) *seampb.Condition {
 	return impl.VersionIs(version)
 }
 
+// NotPutSince holds if the key's [Item.Modified] is no later than timestamp, or if it is absent.
+func NotPutSince(timestamp int64) *seampb.Condition {
+	return impl.NotPutSince(timestamp)
+}
+
 // ModifiedAt holds if the key's [Item.Modified] is timestamp. An absent key's is 0.
 func ModifiedAt(timestamp int64) *seampb.Condition {
 	return impl.ModifiedAt(timestamp)
@@ -802,6 +808,11 @@ func (c *Client) Instant(ctx context.Context, spans ...Span) (int64, error) {
 // CoveringInstant is [Client.Instant], with a timestamp that is also [Covering].
 func (c *Client) CoveringInstant(ctx context.Context, spans ...Span) (int64, error) {
 	return (*impl.Client)(c).CoveringInstant(ctx, spans...)
+}
+
+// LoadTLS makes a [Config]'s TLS from a folder that "seam certs" or "seam certs issue" has written.
+func LoadTLS(dir string) (*tls.Config, error) {
+	return impl.LoadTLS(dir)
 }
 
 // MaxLegs is how many different keys and spans a transaction may name.

@@ -2,12 +2,9 @@ package client_test
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log"
-	"os"
 	"sync"
 
 	"github.com/seamkv/seam/client"
@@ -34,17 +31,10 @@ func Example() {
 
 // A cluster that runs with --certs needs three of the files that "seam certs" made.
 func ExampleConfig_tls() {
-	authority, err := os.ReadFile("certs/ca.crt")
+	secure, err := client.LoadTLS("certs")
 	if err != nil {
 		log.Fatal(err)
 	}
-	cert, err := tls.LoadX509KeyPair("certs/client.crt", "certs/client.key")
-	if err != nil {
-		log.Fatal(err)
-	}
-	secure := &tls.Config{RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{cert}}
-	secure.RootCAs.AppendCertsFromPEM(authority)
-
 	c, err := client.New(client.Config{Endpoints: []string{"db1:7400", "db2:7400", "db3:7400"}, TLS: secure})
 	if err != nil {
 		log.Fatal(err)

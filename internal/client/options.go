@@ -262,6 +262,11 @@ func VersionIs(version int64) *seampb.Condition {
 	return &seampb.Condition{Target: seampb.Condition_VERSION, Number: version}
 }
 
+// NotPutSince holds if the key's [Item.Modified] is no later than timestamp, or if it is absent.
+func NotPutSince(timestamp int64) *seampb.Condition {
+	return &seampb.Condition{Target: seampb.Condition_MODIFIED, Relation: seampb.Condition_LESS, Number: timestamp + 1}
+}
+
 // ModifiedAt holds if the key's [Item.Modified] is timestamp. An absent key's is 0.
 func ModifiedAt(timestamp int64) *seampb.Condition {
 	return &seampb.Condition{Target: seampb.Condition_MODIFIED, Number: timestamp}

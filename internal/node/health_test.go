@@ -25,6 +25,9 @@ func TestHealthCanBeWatched(t *testing.T) {
 	if _, err := probe.Check(t.Context(), &health.HealthCheckRequest{Service: "nothing"}); status.Code(err) != codes.NotFound {
 		t.Errorf("an unknown service: %v", err)
 	}
+	if all, err := probe.List(t.Context(), &health.HealthListRequest{}); all.GetStatuses()["etcdserverpb.KV"].GetStatus() != health.HealthCheckResponse_NOT_SERVING {
+		t.Errorf("the list is %v: %v", all, err)
+	}
 	watch, err := probe.Watch(t.Context(), &health.HealthCheckRequest{Service: "etcdserverpb.KV"})
 	must(t, err)
 	next := func(want health.HealthCheckResponse_ServingStatus) {

@@ -77,7 +77,7 @@ type conn struct {
 
 	ping     *[8]byte // not yet answered
 	lastPong time.Time
-	pinged   bool // by the keepalive
+	silences int // in a row, of a keepalive each
 	watchdog *time.Timer
 
 	// lastTaken is set by the final GOAWAY: later streams are ignored.
@@ -173,14 +173,15 @@ func (c *conn) keepAlive() {
 	c.mu.Lock()
 	defer c.unlock()
 	switch silent := !c.heard.Swap(false); {
-	case c.closed, silent && c.pinged:
+	case c.closed, silent && c.silences > 0 && (len(c.calls) > 0 || c.silences == idleSilences):
 		c.cancel()
 		return
 	case silent:
-		c.frames.WritePing(false, keepalivePing)
-		c.pinged = true
+		if c.silences++; c.silences == 1 {
+			c.frames.WritePing(false, keepalivePing)
+		}
 	default:
-		c.pinged = false
+		c.silences = 0
 	}
 	c.watchdog.Reset(c.s.keepalive)
 }

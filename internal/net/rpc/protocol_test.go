@@ -333,7 +333,10 @@ func TestDrainTakesStreamsThatWereOnTheirWay(t *testing.T) {
 func TestSilentClientIsDropped(t *testing.T) {
 	f := newFixture(t)
 	f.keepalive = 20 * time.Millisecond
-	f.peer().expect("ping k, closed")
+	began := time.Now()
+	if f.peer().expect("ping k, closed"); time.Since(began) < idleSilences*f.keepalive {
+		t.Errorf("an idle client was dropped after %v", time.Since(began))
+	}
 }
 
 // FuzzConnection checks that no input crashes the server, makes it send a malformed

@@ -28,6 +28,8 @@ const (
 	// maxStreaming is how many of them may be streaming calls. Each has a goroutine, and
 	// may go on working for ever at no cost to the client.
 	maxStreaming = 256
+	// A client with no call open may be silent for so many keepalives more, as a serverless function is while it is frozen.
+	idleSilences = 30
 	// window is what a client may send ahead, on a connection and on each stream. It
 	// leaves room for a whole message beside credit that is yet to be returned.
 	window = 2 * MaxMessage
@@ -60,7 +62,7 @@ type Server struct {
 	services map[string]grpc.ServiceInfo
 	inline   map[string]func(context.Context) Inline
 
-	// A connection is pinged after one keepalive of silence, and dropped after two.
+	// A connection is pinged after one keepalive of silence, and dropped after two if it has a call open.
 	keepalive time.Duration
 }
 

@@ -37,6 +37,15 @@ func (h healthService) Check(_ context.Context, req *pb.HealthCheckRequest) (*pb
 	return &pb.HealthCheckResponse{Status: h.now()}, nil
 }
 
+func (h healthService) List(context.Context, *pb.HealthListRequest) (*pb.HealthListResponse, error) {
+	now := &pb.HealthCheckResponse{Status: h.now()}
+	statuses := map[string]*pb.HealthCheckResponse{"": now}
+	for service := range h.s.rpc.GetServiceInfo() {
+		statuses[service] = now
+	}
+	return &pb.HealthListResponse{Statuses: statuses}, nil
+}
+
 // Watch ends when the server stops, which would otherwise wait for it.
 func (h healthService) Watch(req *pb.HealthCheckRequest, stream pb.Health_WatchServer) error {
 	ticker := time.NewTicker(watchEvery)

@@ -254,3 +254,21 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func TestArchivalSparesAnEntryThatCameAfterItsScan(t *testing.T) {
+	t.Parallel()
+	c, ctx := clientOf(t, testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints()...), t.Context()
+	start, end := []byte("j/"), []byte("j0")
+	check(t, c.Split(ctx, []byte("j/2")))
+	must(c.Put(ctx, []byte("j/1"), nil))
+	for _, late := range []bool{true, false} {
+		scanned := must(c.Scan(ctx, start, end))
+		if late {
+			must(c.Put(ctx, []byte("j/3"), nil))
+		}
+		_, err := c.Commit(ctx, client.NewTxn().IfSpan(start, end, client.NotPutSince(scanned.Timestamp)).DeleteSpan(start, end))
+		if left := len(must(c.Scan(ctx, start, end)).Items); late && (left != 2 || !errors.Is(err, client.ErrConditionFailed)) || !late && (left != 0 || err != nil) {
+			t.Errorf("with a late entry: %v; %d are left after %v", late, left, err)
+		}
+	}
+}
