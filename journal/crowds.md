@@ -22,6 +22,9 @@ Certificates take turns. A response of up to 1 MiB does not wait unless the pool
 In 6 s, a hundred clients got 157 answers and four got 113, with no error and no connection dropped. Three nodes and the clients shared three cores, in one run.
 Beside a hundred read-only `Txn`s of that size, a list of 50 keys took 3 ms at the median.
 
-## What is left
+A `RangeStream`, and the measuring of a write's response, were at first left out. With `node.memory=512MiB` a hundred of those still lost connections, so they wait in line too:
 
-A write that returns a large span is refused when there is no room, and does not wait. Of a hundred callers of such `Txn`s, 15 were served in 5 s and there were 90 refusals.
+| in 4 s | outside the line | in it |
+| --- | --- | --- |
+| streams | 19 answers, 259 errors | 67, none |
+| `Txn`s that write and list | 2 answers, 286 errors | 31, 1 |

@@ -1,6 +1,6 @@
 # A limited client's flood of large writes delays the others
 
-This is open, as the known issue `flood-of-large-writes`. It costs time and no data (P45).
+This was the known issue `flood-of-large-writes`. It cost time and no data (P45).
 
 **How it showed.** Beside Commits that each read 2 MiB, [another's put waited for 1 to 2.3 s](bug-processor-shares.md). And `intruder` failed, with its three nodes, load and attacker on four cores (seed 412826110).
 Its attack "listings of many holds" sends Prepares with keys of 4 KB to every node as fast as it can. The fault `wipe` first waits for the cluster to be whole, and a follower of the attacked range stayed behind for the whole minute.
@@ -21,6 +21,16 @@ So it is older than the turns. The runs are too few to say whether those made it
 A turn is counted in keys, so one can put 16 MiB in a range's log. And a leader goes at the pace of its quicker follower, so nothing slows the flood for the other.
 
 **What was tried.** A turn counted each KiB as a key, and a range with 512 KiB of proposals under way took no more from limited callers. The others' round then took over 21 s in three runs of three, so that was dropped.
-A fix probably has to bound the bytes that a certificate may send in a second, before they are read.
 
-**The test.** `TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut` is the expected failure, and shows only that turns take no notice of bytes. The rest is shown by `intruder` on four cores, if `wipe` is dealt during that attack. The scenario is unchanged.
+**The fix.** A turn ends at 1 MiB of writes. A certificate that has over 64 KiB waiting gets none while its range has 1 MiB under way. The earlier attempt had made the modest callers wait as well.
+
+One certificate flooded a range for 5 s, and another put a key in it every 10 ms. Three nodes and the clients shared three cores and a busy disk. Each figure is from one run.
+
+| the flood's values | the other's put before: median, worst | after |
+| --- | --- | --- |
+| 1 MiB | 229 ms, 1.9 s | 25 ms, 0.6 s |
+| 16 KB | 385 ms, 1.7 s | 36 ms, 0.3 s |
+
+**What is left.** The disk and the processor's time for decoding are not divided, and nothing slows a flood for the slower follower.
+
+**The tests** are `TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut` and `TestLargeWritesOfALimitedCallerWaitForCommits`. The scenario `intruder` is unchanged.

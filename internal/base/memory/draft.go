@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/seamkv/seam/internal/base/sleep"
 )
 
 // The size of a list shows only as it is read. If a crowd of them all grew at once, they would fill the pool and none
@@ -44,9 +42,13 @@ type line struct {
 	rank  uint64
 	ranks map[string]uint64
 	// usual is the size of the last response that had waited.
-	usual   int64
-	movedAt time.Time
+	usual int64
+	// still is how long the first has slept since one was admitted.
+	still time.Duration
 }
+
+// Sleep waits, and reports false if its context ends first.
+type Sleep func(context.Context, time.Duration) bool
 
 type draftKey struct{}
 
@@ -58,7 +60,7 @@ func DraftOf(ctx context.Context) *Draft {
 
 // Compose calls read, which must change nothing, and again in its turn whenever that fails for want of room.
 // The caller must call release once the response has been charged in its own right, or dropped.
-func Compose(ctx context.Context, read func(context.Context) error) (release func(), err error) {
+func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error) (release func(), err error) {
 	d := &Draft{account: AccountOf(ctx)}
 	if d.account == nil {
 		return func() {}, read(ctx)
@@ -70,7 +72,7 @@ func Compose(ctx context.Context, read func(context.Context) error) (release fun
 			return d.release, nil
 		}
 		need := 2 * d.refused
-		if d.release(); need == 0 || d.final || !l.wait(ctx, d, need) {
+		if d.release(); need == 0 || d.final || !l.wait(ctx, sleep, d, need) {
 			return func() {}, err
 		}
 	}
@@ -150,7 +152,7 @@ func (l *line) leave(d *Draft, made bool) {
 }
 
 // wait reports whether a draft has been admitted, with room for what it is likely to need.
-func (l *line) wait(ctx context.Context, d *Draft, need int64) bool {
+func (l *line) wait(ctx context.Context, sleep Sleep, d *Draft, need int64) bool {
 	l.enter(d)
 	defer l.exit(d)
 	for {
@@ -161,7 +163,7 @@ func (l *line) wait(ctx context.Context, d *Draft, need int64) bool {
 		}
 		if admitted, hopeless := l.admit(d, need); admitted {
 			return true
-		} else if hopeless || !sleep.For(ctx, lookEvery) {
+		} else if hopeless || !sleep(ctx, lookEvery) {
 			d.account.NoteRefusal()
 			return false
 		}
@@ -172,7 +174,7 @@ func (l *line) enter(d *Draft) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
-		l.ranks, l.movedAt = map[string]uint64{}, time.Now()
+		l.ranks, l.still = map[string]uint64{}, 0
 	}
 	if certificate := certificateOf(d.account.client); d.rank == 0 {
 		d.rank, d.first = max(l.rank, l.ranks[certificate])+1, make(chan struct{}, 1)
@@ -200,15 +202,16 @@ func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.wakeFirst()
-	p, still := d.account.pool, time.Since(l.movedAt)
+	p := d.account.pool
 	used, most := p.Used(), p.limit*3/4
-	if need = min(max(need, l.usual), p.limit); len(l.admitted) == 0 && (used <= p.limit/4 || still > patience/4) {
+	if need = min(max(need, l.usual), p.limit); len(l.admitted) == 0 && (used <= p.limit/4 || l.still > patience/4) {
 		most = p.Largest()
 	}
 	if l.waiting[0] != d || len(l.admitted) == atOnce || used+need > most {
-		return false, still > giveUpAfter
+		l.still += lookEvery
+		return false, l.still > giveUpAfter
 	}
 	d.account.add(need)
-	d.charged, l.admitted, l.rank, l.movedAt = need, join(l.admitted, d), max(l.rank, d.rank), time.Now()
+	d.charged, l.admitted, l.rank, l.still = need, join(l.admitted, d), max(l.rank, d.rank), 0
 	return true, false
 }

@@ -8,13 +8,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/seamkv/seam/internal/base/sleep"
 )
 
 var errRefused = errors.New("no room")
 
 // list makes a response a page at a time, and takes a while to send it.
 func list(ctx context.Context, a *Account, size int64, sending time.Duration) (pages int, err error) {
-	release, err := Compose(WithAccount(ctx, a), func(ctx context.Context) error {
+	release, err := Compose(WithAccount(ctx, a), sleep.For, func(ctx context.Context) error {
 		for range size >> 19 {
 			time.Sleep(time.Millisecond)
 			if pages++; !DraftOf(ctx).Grow(1 << 19) {
@@ -86,7 +88,7 @@ func TestLineThatCannotMoveIsRefused(t *testing.T) {
 
 func TestResponseThatIsPartlySentIsNotMadeAgain(t *testing.T) {
 	ctx, attempts := WithAccount(t.Context(), NewPool(32<<20, 1).Open("a a", false, nil, time.Now())), 0
-	_, err := Compose(ctx, func(ctx context.Context) error {
+	_, err := Compose(ctx, sleep.For, func(ctx context.Context) error {
 		DraftOf(ctx).Finalize()
 		if attempts++; attempts > 1 || DraftOf(ctx).Grow(1<<30) {
 			return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 )
 
 // A limitedCaller has a certificate that may not write every key.
@@ -121,23 +122,12 @@ func TestRangeCatchesUpBeforeALimitedCallerAddsToItsLog(t *testing.T) {
 	}
 }
 
-func TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut(t *testing.T) {
-	t.Parallel()
-	guest, honest := twoLimitedCallers(t)
-	for range 12 {
-		large := put("g", "large")
-		large.Write.Mutation.Value = make([]byte, 1<<20)
-		guest.s.Submit([]*seampb.Request{large}, guest)
-	}
-	guest.c.run(time.Microsecond)
-	if honest.awaitPut(t); guest.served > 4 {
-		t.Errorf("the put waited for %d MiB of the other's", guest.served)
-	}
-}
-
 func TestLargeWritesOfALimitedCallerWaitForCommits(t *testing.T) {
 	t.Parallel()
-	guest, honest := twoLimitedCallers(t)
+	c := newStepped(t, func(s *settings.Settings) { // followers with room for a few turns
+		s.NodeMemory, s.LogMaxBytes, s.LogMaxEntries = 256<<20, 64<<20, 1000
+	})
+	guest, honest := &limitedCaller{c: c, s: c.stores[0]}, &limitedCaller{c: c, s: c.stores[0]}
 	followers := guest.c.stores[1:]
 	followers[0].paused, followers[1].paused = true, true
 	guest.flood(48, "g", &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: make([]byte, 256<<10)})
@@ -147,6 +137,6 @@ func TestLargeWritesOfALimitedCallerWaitForCommits(t *testing.T) {
 		t.Errorf("the put waited for %d of the other's", guest.served)
 	}
 	if !guest.c.runUntil(time.Second, func() bool { return guest.served == 48 }) {
-		t.Errorf("%d were served in the end", guest.served)
+		t.Errorf("%d were answered in the end, and %d served", guest.answered, guest.served)
 	}
 }

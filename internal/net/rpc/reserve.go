@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
 )
 
 const (
@@ -55,7 +56,7 @@ func reserve(ctx context.Context, bytes int, take func(*memory.Account, int64) (
 // Compose makes the response of a unary call that only reads, by [memory.Compose]. That stays charged until it is encoded,
 // or until the end of a context that is no call's.
 func Compose[T any](ctx context.Context, read func(context.Context) (T, error)) (response T, _ error) {
-	release, err := memory.Compose(ctx, func(ctx context.Context) (err error) {
+	release, err := memory.Compose(ctx, sleep.For, func(ctx context.Context) (err error) {
 		response, err = read(ctx)
 		return err
 	})

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -109,7 +110,7 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 	if err := checkRange(r); err != nil {
 		return err
 	}
-	release, err := memory.Compose(stream.Context(), func(ctx context.Context) error {
+	release, err := memory.Compose(stream.Context(), sleep.For, func(ctx context.Context) error {
 		return s.stream(ctx, r, s.consistency(nil, r), func(resp *pb.RangeResponse) error {
 			memory.DraftOf(ctx).Finalize()
 			return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -90,7 +91,7 @@ func (s *kvServer) reserve(ctx context.Context, branches []returned) error {
 	}
 	var most int
 	var began time.Time
-	release, err := memory.Compose(ctx, func(ctx context.Context) error { // so that it waits its turn for room
+	release, err := memory.Compose(ctx, sleep.For, func(ctx context.Context) error { // so that it waits its turn for room
 		most, began = 0, time.Now()
 		for _, b := range branches {
 			bytes, err := s.measure(ctx, b)

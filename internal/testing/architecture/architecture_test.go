@@ -30,7 +30,7 @@ var core = strings.Fields(`version prefetch spin yield keys memory seampb steps 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":    "seampb client directory frame hedge keys prefetch retry scan feed sleep socket txn witness",
+	"client":    "seampb client certs directory frame hedge keys prefetch retry scan feed sleep socket txn witness",
 	"etcdapi":   "seampb client certs keys memory rpc sleep",
 	"publicapi": "apipb seampb client certs keys memory rpc sleep",
 	"apipb":     "",
