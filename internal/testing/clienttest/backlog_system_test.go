@@ -174,10 +174,12 @@ func TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions(t *testing.T) {
 	for i := range 16 {
 		splitAt(t, c, fmt.Sprintf("r%02d", i))
 	}
-	var home, journal client.Range
+	var home client.Range
 	var victims []string
-	on := func(r client.Range, addr string) bool {
-		return slices.ContainsFunc(r.Replicas, func(m client.Replica) bool { return m.Addr == addr })
+	notOn := func(ranges []client.Range, addr string) []client.Range {
+		return slices.DeleteFunc(slices.Clone(ranges), func(r client.Range) bool {
+			return slices.ContainsFunc(r.Replicas, func(m client.Replica) bool { return m.Addr == addr })
+		})
 	}
 	for deadline, last := time.Now().Add(50*time.Second), ""; victims == nil; time.Sleep(2 * time.Second) {
 		if time.Now().After(deadline) {
@@ -193,17 +195,22 @@ func TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions(t *testing.T) {
 			last = layout
 			continue
 		}
-		for _, r := range ranges[1:] {
-			for i, m := range ranges[0].Replicas {
-				if !on(r, m.Addr) {
-					home, journal, victims = ranges[0], r, []string{m.Addr, ranges[0].Replicas[(i+1)%3].Addr}
-				}
+		mostSpared := 0
+		for i, m := range ranges[0].Replicas {
+			if spared := len(notOn(ranges, m.Addr)); spared > mostSpared {
+				home, mostSpared, victims = ranges[0], spared, []string{m.Addr, ranges[0].Replicas[(i+1)%3].Addr}
 			}
 		}
 	}
-	for _, addr := range victims {
-		cluster.Kill(slices.Index(cluster.Endpoints(), addr))
+	// The journal is chosen once the first victim is dead, since a range may move there until then.
+	cluster.Kill(slices.Index(cluster.Endpoints(), victims[0]))
+	others, err := c.Ranges(ctx, home.End, []byte("s"))
+	check(t, err)
+	if others = notOn(others, victims[0]); len(others) == 0 {
+		t.Fatal("every range has moved to the first victim")
 	}
+	journal := others[len(others)-1]
+	cluster.Kill(slices.Index(cluster.Endpoints(), victims[1]))
 	keyIn := func(r client.Range, name string, i int) []byte { return nthAccount(string(r.Start)+"/"+name, i) }
 	bystander, sent := clientOf(t, cluster.Endpoints()...), 0
 	unrelated := func() error {
