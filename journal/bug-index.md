@@ -291,3 +291,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A transaction in doubt could be called invalid](bugs/bug-too-large-in-doubt.md) | |
 | [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | |
 | [The recovery of many dead locks choked itself](bugs/bug-flood-of-dead-locks.md) | |
+| [A coordinator tried homes that had no majority](bugs/bug-home-without-a-majority.md) | |

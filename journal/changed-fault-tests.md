@@ -1377,3 +1377,7 @@ Heartbeats and idle timers now fall at other moments, which shifted every seed's
 
 Two more tests failed, and the product was mended. `subsumption_after_a_new_split` missed its second by 25 ms, so a follower that never answers gets a heartbeat every 0.5 s, not 0.8.
 `TestTransactionGetsPastRivalSessions` had passed with 12 seeds of 16, since a session that asked 20 ms late lost its place in line. It now keeps it, and all 16 pass.
+
+## The lost home
+
+`TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions` chooses its journal after the first kill ([why](bugs/bug-home-without-a-majority.md)). This awaits a second reader.
