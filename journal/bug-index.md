@@ -124,7 +124,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [`TestFollowerReadsChooseTheirReplica` failed now and then](bugs/bug-flaky-follower-reads-choose.md) | |
 | [Four tests of identity failed on a crowded machine](bugs/bug-flaky-identity-tests.md) | |
 | [`TestWrongAnswersAreCaught` failed now and then](bugs/bug-flaky-wrong-answers-are-caught.md) | |
-| [A limited client's flood of large writes delays the others](bugs/bug-flood-of-large-writes.md) | `flood-of-large-writes` |
+| [A limited client's flood of large writes delays the others](bugs/bug-flood-of-large-writes.md) | |
 | [A forced removal beside a disk that was known to be old](bugs/bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bugs/bug-forged-resolve.md) | |
 | [A range that had been merged away came back on a restored disk](bugs/bug-forgotten-range-revived.md) | |

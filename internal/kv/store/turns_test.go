@@ -140,3 +140,17 @@ func TestLargeWritesOfALimitedCallerWaitForCommits(t *testing.T) {
 		t.Errorf("%d were answered in the end, and %d served", guest.answered, guest.served)
 	}
 }
+
+func TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut(t *testing.T) {
+	t.Parallel()
+	guest, honest := twoLimitedCallers(t)
+	for range 12 {
+		large := put("g", "large")
+		large.Write.Mutation.Value = make([]byte, 1<<20)
+		guest.s.Submit([]*seampb.Request{large}, guest)
+	}
+	guest.c.run(time.Microsecond)
+	if honest.awaitPut(t); guest.served > 4 {
+		t.Errorf("the put waited for %d MiB of the other's", guest.served)
+	}
+}
