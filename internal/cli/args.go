@@ -90,6 +90,9 @@ var errNoTime = errors.New("give a timestamp, or a time such as 2030-01-02T15:04
 func parseTimestamp(text string) (int64, error) {
 	text = strings.ToUpper(strings.Trim(strings.TrimSpace(text), `"`)) // jq prints the quotes unless it is given -r
 	if ts, err := strconv.ParseInt(text, 10, 64); err == nil && ts > 0 {
+		if ts < 1e6 { // it is a date in no other unit either
+			return ts, nil
+		}
 		return ts, seampb.CheckDate(ts)
 	}
 	if strings.Index(text, "T") == len(time.DateOnly) {
