@@ -28,6 +28,14 @@ One run, with three nodes and the clients on three cores of a busy machine. All 
 
 Watches that lie in thousands of different ranges still cost a feed each. That was not measured.
 
+## Slow readers
+
+At first each stream could hold 16 MiB. One connection with 21 streams that were not read could so take all the spare memory that feeds and scans share. When one of them read again, 150 MB took 26 and 35 s.
+The first guess, that paused watches were spinning, was wrong: a stream that is blocked resumes nothing. Now a connection's streams share the 16 MiB, and the same took 8 s, in one run.
+A paused watch also waits until half of what was unsent has gone. Without that, a test read the history 90 times for 100 events.
+
+A span delete of 300,000 keys, with `prev_kv`, arrived as one response after 1.1 to 2.2 s.
+
 ## What clients do with a revision
 
 `clientv3` resumes after whichever revision it heard last, from an event or from progress. That gave three rules, each with a mutant:

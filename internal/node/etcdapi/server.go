@@ -52,7 +52,7 @@ func Register(s *rpc.Server, c *client.Client, node Node) *Watches {
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterAuthServer(s, authServer{})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
-	watches := &Watches{cluster: c, node: node, readers: map[topic][]*reader{}}
+	watches := newWatches(c, node)
 	pb.RegisterWatchServer(s, watches)
 	return watches
 }

@@ -53,6 +53,12 @@ type Watches struct {
 	mu      sync.Mutex
 	count   int
 	readers map[topic][]*reader
+	// unsent is the size of each connection's outboxes.
+	unsent map[*memory.Account]int64
+}
+
+func newWatches(cluster watchedCluster, node Node) *Watches {
+	return &Watches{cluster: cluster, node: node, readers: map[topic][]*reader{}, unsent: map[*memory.Account]int64{}}
 }
 
 // watchedCluster is the node's own client.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// outboxBytes bounds a stream's unsent events. One revision may be larger, if it is alone.
-	outboxBytes = 16 << 20
+	// A connection's streams share outboxBytes for their unsent events, but each may have leastOutboxBytes, or one revision.
+	outboxBytes, leastOutboxBytes = 16 << 20, 1 << 20
 	// fragmentBytes is well under the 4 MiB that gRPC's libraries receive by default, as is the largest event.
 	fragmentBytes = 1 << 20
 	// notifyEvery keeps the revision from which an idle watch would resume well inside the history.
@@ -40,6 +40,9 @@ type watchStream struct {
 	// paused is oldest first. resuming is how many went on last time, and falls to 0 when one is paused.
 	paused   []*watch
 	resuming int
+	// fullAt is what was unsent when the last watch was paused. It is small if the node is short of memory.
+	fullAt   int64
+	pausedAt time.Time
 	// asked has the revisions that requests for progress wait for.
 	asked []int64
 }
@@ -61,7 +64,8 @@ func footprintOf(e *mvccpb.Event) int64 {
 func (st *watchStream) post(resp *pb.WatchResponse) { st.enqueue(outgoing{response: resp}) }
 
 func (st *watchStream) enqueue(o outgoing) {
-	st.outbox, st.unsent = append(st.outbox, o), st.unsent+o.bytes
+	st.outbox = append(st.outbox, o)
+	st.count(o.bytes)
 	st.rouse()
 }
 
@@ -106,7 +110,8 @@ func (st *watchStream) takeRoom(bytes int64) bool {
 	if st.unsent == 0 {
 		return st.account.Take(bytes)
 	}
-	return st.unsent+bytes <= outboxBytes && st.account.TakeSpare(bytes)
+	fits := st.unsent+bytes <= leastOutboxBytes || st.s.unsent[st.account]+bytes <= outboxBytes
+	return fits && st.account.TakeSpare(bytes)
 }
 
 // pause runs under mu.
@@ -114,6 +119,7 @@ func (w *watch) pause() {
 	st := w.stream
 	st.s.leave(w)
 	st.paused, st.resuming = append(st.paused, w), 0
+	st.fullAt, st.pausedAt = st.unsent, time.Now()
 	st.rouse()
 }
 
@@ -159,7 +165,8 @@ func (st *watchStream) answerProgress() {
 
 // tend does what depends on time. It runs under mu.
 func (st *watchStream) tend(notify bool) {
-	if st.unsent < outboxBytes/2 {
+	// To go on before the client has read would only read the same history again and again.
+	if st.unsent <= st.fullAt/2 && (st.fullAt > 0 || time.Since(st.pausedAt) > time.Second) {
 		st.resume()
 	}
 	if len(st.asked) > 0 {
@@ -253,9 +260,16 @@ func (st *watchStream) flush() error {
 	}
 }
 
-// release runs under mu.
+// count and release run under mu.
+func (st *watchStream) count(bytes int64) {
+	st.unsent += bytes
+	if st.s.unsent[st.account] += bytes; st.s.unsent[st.account] == 0 {
+		delete(st.s.unsent, st.account)
+	}
+}
+
 func (st *watchStream) release(bytes int64) {
-	st.unsent -= bytes
+	st.count(-bytes)
 	st.account.Release(bytes)
 }
 

@@ -33,6 +33,7 @@ type fakeFeed struct {
 	watches *Watches
 	pool    *memory.Pool
 	open    atomic.Int64
+	opened  atomic.Int64
 	stop    chan struct{}
 	cutOff  atomic.Bool
 	// stuck is a key whose feeds do not advance.
@@ -50,12 +51,12 @@ func withFakeFeed(t *testing.T, test func(t *testing.T, f *fakeFeed)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeFeed{t: t, pool: memory.NewPool(fakePool, 1000), stop: make(chan struct{})}
 		f.stuck.Store("")
-		f.watches = &Watches{cluster: f, readers: map[topic][]*reader{}, node: Node{
+		f.watches = newWatches(f, Node{
 			History: allHistory{}, MaxResponse: f.pool.Largest(), Stopping: f.stop, IDs: func() (_, _ uint64) { return 1, 1 },
 			CutOff: func() error { return map[bool]error{true: io.EOF}[f.cutOff.Load()] },
-		}}
+		})
 		t.Cleanup(func() {
-			if synctest.Wait(); f.pool.Used() != 0 || f.open.Load() != 0 || f.watches.Count() != 0 || len(f.watches.readers) != 0 || f.watches.unfinished.Load() != 0 {
+			if synctest.Wait(); f.pool.Used() != 0 || f.open.Load() != 0 || f.watches.Count() != 0 || len(f.watches.readers)+len(f.watches.unsent) != 0 || f.watches.unfinished.Load() != 0 {
 				t.Errorf("%d bytes, %d feeds and %d watches are left", f.pool.Used(), f.open.Load(), f.watches.Count())
 			}
 		})
@@ -84,6 +85,7 @@ func (f *fakeFeed) write(size int, sortedKeys ...string) int64 {
 func (f *fakeFeed) Watch(ctx context.Context, start, end []byte, o client.WatchOptions) iter.Seq2[client.ChangeBatch, error] {
 	return func(yield func(client.ChangeBatch, error) bool) {
 		f.open.Add(1)
+		f.opened.Add(1)
 		defer f.open.Add(-1)
 		span, after := keys.Span{Start: start, End: end}, o.After
 		switch {
@@ -134,9 +136,13 @@ type fakeStream struct {
 }
 
 func (f *fakeFeed) dial() *fakeStream {
+	return f.streamOn(f.pool.Open("client", false, func() { f.t.Error("a connection was dropped") }, time.Now()))
+}
+
+func (f *fakeFeed) streamOn(connection *memory.Account) *fakeStream {
 	ctx, cancel := context.WithCancel(certs.WithGrant(f.t.Context(), &certs.Grant{Role: certs.Reader}))
 	s := &fakeStream{t: f.t, hangUp: cancel, requests: make(chan *pb.WatchRequest), responses: make(chan *pb.WatchResponse), ended: make(chan error, 1)}
-	s.ctx = memory.WithAccount(ctx, f.pool.Open("client", false, func() { f.t.Error("a connection was dropped") }, time.Now()))
+	s.ctx = memory.WithAccount(ctx, connection)
 	go func() {
 		s.ended <- f.watches.Watch(s)
 		cancel()
@@ -237,6 +243,32 @@ func TestSlowWatcherTakesBoundedMemoryAndMissesNothing(t *testing.T) {
 		}
 		if f.open.Load() != 1 {
 			t.Errorf("watches that have caught up have %d feeds", f.open.Load())
+		}
+	})
+}
+
+func TestStalledStreamsShareTheirConnectionsRoom(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		const streams = 20
+		slow := f.dial()
+		slow.create(watchOf("a", "", 0))
+		for range streams - 1 {
+			f.streamOn(memory.AccountOf(slow.ctx)).create(watchOf("a", "", 0))
+		}
+		var revisions []int64
+		for range 100 {
+			revisions = append(revisions, f.write(100<<10, "a"))
+		}
+		if time.Sleep(time.Second); f.pool.Used() > outboxBytes+streams*leastOutboxBytes {
+			t.Errorf("they hold %d bytes", f.pool.Used())
+		}
+		f.opened.Store(0)
+		for _, revision := range revisions {
+			slow.expect(0, revision, 1)
+			time.Sleep(time.Second)
+		}
+		if f.opened.Load() > 30 {
+			t.Errorf("the history was read %d times for %d events", f.opened.Load(), len(revisions))
 		}
 	})
 }
