@@ -21,8 +21,8 @@ const (
 	feedTick = 32 * feed.Grain
 	// A feed holds feedBytes at most. In a node it is sure only of leastFeedBytes.
 	feedBytes, leastFeedBytes = 128 << 20, 32 << 10
-	// It has so many reads under way, each for so large a page.
-	feedWidth, feedPageBytes = 512, 64 << 10
+	// It has so many reads under way, each for so large a page. On the smallest node that must leave room for the changes.
+	feedWidth, feedPageBytes = 384, 16 << 10
 	// It asks this often which ranges have merged, and who leads them.
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
