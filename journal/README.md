@@ -117,6 +117,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [structure](structure.md) | How was the core cut into parts and renamed, and what showed that its behavior stayed the same? |
 | [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
 | [backups](backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
+| [feed](feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
 | [restore](restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
 | [lost-majority](lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
 | [recovery-model](recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
