@@ -67,6 +67,8 @@ func (m *moment) Set(text string) (err error) {
 	case notAgo != nil || m.text == "0":
 		if m.timestamp, err = parseTimestamp(m.text); errors.Is(err, errNoTime) {
 			return errors.New("give a timestamp, a time ago such as -2s, -10m or -48h, or a time such as 2030-01-02T15:04:05Z")
+		} else if 0 < m.timestamp && m.timestamp < 1e6 { // it is a date in no other unit either
+			return nil
 		}
 	case m.text[0] != '-':
 		return fmt.Errorf("a time ago has a minus sign, as in -%s", strings.TrimPrefix(m.text, "+"))
@@ -90,9 +92,6 @@ var errNoTime = errors.New("give a timestamp, or a time such as 2030-01-02T15:04
 func parseTimestamp(text string) (int64, error) {
 	text = strings.ToUpper(strings.Trim(strings.TrimSpace(text), `"`)) // jq prints the quotes unless it is given -r
 	if ts, err := strconv.ParseInt(text, 10, 64); err == nil && ts > 0 {
-		if ts < 1e6 { // it is a date in no other unit either
-			return ts, nil
-		}
 		return ts, seampb.CheckDate(ts)
 	}
 	if strings.Index(text, "T") == len(time.DateOnly) {
