@@ -23,6 +23,8 @@ func TestUsageErrors(t *testing.T) {
 		"put k":                            "either a VALUE or --stdin",
 		"add k -1 --min":                   "needs an argument",
 		"get k --at yesterday":             "a time ago such as -2s",
+		"scan --prefix=a/":                 "--prefix is a switch",
+		"put k -x":                         `must follow "--"`,
 		"range split":                      "missing KEY",
 		"certs":                            "missing HOST",
 		"local --nodes 0":                  "--nodes",

@@ -51,6 +51,16 @@ func readDecimal(cmd *cobra.Command) {
 	}
 }
 
+// explainFlagError names the cause where a value was taken for a flag, or given to one that has none.
+func explainFlagError(_ *cobra.Command, err error) error {
+	if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok && bad.GetFlag().NoOptDefVal != "" {
+		return fmt.Errorf(`--%s is a switch, and takes no "=%s"`, bad.GetFlag().Name, bad.GetValue())
+	} else if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
+		return fmt.Errorf(`%w; flags begin with two dashes, and a key or value that begins with one must follow "--"`, err)
+	}
+	return err
+}
+
 // A moment is the value of --at. The zero moment is the present.
 type moment struct {
 	text      string

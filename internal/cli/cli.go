@@ -110,6 +110,7 @@ func newRoot() *cobra.Command {
 	}
 	root.AddCommand(newVersion())
 	readDecimal(root)
+	root.SetFlagErrorFunc(explainFlagError)
 	return root
 }
 
