@@ -21,6 +21,8 @@ A script loses a number in two ways. It may print the double, which gives the sh
 A write takes a multiple of 32 µs if that is within 512 µs of the clock, and otherwise a whole microsecond. A range that is half a second ahead counts by nanoseconds, as before.
 It gets there only by over a million writes a second, or if a reader has pushed it to the limit. So no rate is capped, and none moves the cluster's clock.
 
+One key took 224,000 to 228,000 adds a second before, and 228,000 to 252,000 after, in three runs each by turns on three shared cores. Its last timestamp was behind the clock each time.
+
 ## What else had to change
 
 - **Reads.** An empty entry raises a range to a multiple of 32 µs, so a read's revision is as round as a write's.
@@ -33,6 +35,7 @@ It gets there only by over a million writes a second, or if a reader has pushed 
 
 - I rounded the closed timestamp when thresholds raise it. That changed the result of an entry of 9dd52c34, which `TestOldEntriesKeepTheirResults` caught.
 - The simulated coordinator first read the clock by a call that draws a random number. That changed every script's story, and in `txn_one_decision` a caller missed an answer that the store had given in time. It now draws none.
+- The outside checker has a coordinator of its own, which I left without a clock. Every storm panicked until that was fixed.
 
 ## What is left
 
