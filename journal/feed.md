@@ -29,6 +29,9 @@ Spilling to disk, or failing and halving the period, were the options. Instead a
 Two faults were found by reading, before any test. A gRPC reader that took nothing left a response of up to 3 MiB uncounted for each feed.
 And on a small node the allowance for 512 reads of 64 KiB would have used all the spare memory, and left a round 32 KiB for its changes.
 
+The first test of slow readers failed once in ten runs. It waited for its newest feed to be refused, and counted as open the older ones that the node had ended instead. It now counts those that go on, against the same bound.
+Its message also showed that the largest value is 1.5 MiB, and not 1. A response could thus pass the 4 MiB that gRPC's clients take, and they could never have got beyond it.
+
 ## The interval
 
 A round costs each range a read, and an idle one also an entry. The interval therefore grows with the root of the number of ranges, and a round spreads its reads over most of it. The delay is then between one and two intervals.

@@ -11,7 +11,7 @@ import (
 
 const (
 	// With one more change and what that replaced, a response is still within the 4 MiB that gRPC's clients take by default.
-	watchBytes = 1 << 20
+	watchBytes = 512 << 10
 	// A feed that has stood still this long ends, since this node may be the one that is cut off.
 	watchPatience = 15 * time.Second
 )

@@ -3,6 +3,8 @@ package publicapi_test
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +26,9 @@ import (
 // watch returns a feed with its first response.
 func watch(t *testing.T, conn *grpc.ClientConn, r *apipb.WatchRequest) (apipb.Seam_WatchClient, *apipb.WatchResponse, error) {
 	stream, err := apipb.NewSeamClient(conn).Watch(t.Context(), r)
-	must(t, err)
+	if err != nil {
+		return nil, nil, err
+	}
 	first, err := stream.Recv()
 	return stream, first, err
 }
@@ -60,6 +64,25 @@ func TestWatchSplitsALargeTimestampAndGivesNoCheckpointWithin(t *testing.T) {
 		if _, _, err := watch(t, c.Conn(0), bad); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("%v: %v", bad, err)
 		}
+	}
+}
+
+func TestWatchKeepsAResponseWithinWhatClientsTake(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1})
+	api, after := apipb.NewSeamClient(c.Conn(0)), int64(0)
+	for key, size := range map[string]int{"a": 1<<20 - 1<<10, strings.Repeat("b", client.MaxKeySize): client.MaxValueSize} {
+		put, err := api.Put(t.Context(), &apipb.PutRequest{Key: key, ValueBytes: make([]byte, size)})
+		must(t, err)
+		after = put.Timestamp
+	}
+	c.play(fmt.Sprintf(`commit {"operations":[{"delete":{"key":"a"}},{"put":{"key":%q,"value":%q}}]}`,
+		strings.Repeat("b", client.MaxKeySize), strings.Repeat("v", client.MaxValueSize)), `200 timestamp`)
+	stream, _, err := watch(t, c.Conn(0), &apipb.WatchRequest{After: &after, ReturnPrevious: true})
+	must(t, err)
+	for seen := 0; seen < 2 && !t.Failed(); {
+		resp, err := stream.Recv()
+		must(t, err)
+		seen += len(resp.Changes)
 	}
 }
 
@@ -99,18 +122,29 @@ func TestFeedsThatNobodyReadsAreRefusedBeforeTheyFillTheNode(t *testing.T) {
 	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 	must(t, err)
 	defer conn.Close()
-	// Each that has been sent one value is left with the next.
-	for open := int64(0); err == nil; open++ {
-		if open*client.MaxValueSize > memory.Overdraft*memory.PlanFor(memory.Smallest).Clients {
-			t.Fatalf("the node holds a value for each of %d feeds", open)
+	// receives reports whether a feed goes on for so many values, each of which is a response.
+	receives := func(stream apipb.Seam_WatchClient, values int) bool {
+		for values > 0 {
+			resp, err := stream.Recv()
+			if err != nil {
+				return false
+			}
+			values -= len(resp.Changes)
 		}
-		var stream apipb.Seam_WatchClient
-		var resp *apipb.WatchResponse
-		for stream, resp, err = watch(t, conn, &apipb.WatchRequest{After: &first.Checkpoint}); err == nil && len(resp.Changes) == 0; {
-			resp, err = stream.Recv()
+		return true
+	}
+	// Each that has been sent one value is left with the next, unless the node ends it.
+	room := int(memory.Overdraft * memory.PlanFor(memory.Smallest).Clients / client.MaxValueSize)
+	var waiting []apipb.Seam_WatchClient
+	for range 2 * room {
+		stream, _, err := watch(t, conn, &apipb.WatchRequest{After: &first.Checkpoint})
+		if err == nil && receives(stream, 1) {
+			waiting = append(waiting, stream)
 		}
 	}
-	t.Log(err)
+	if kept := slices.DeleteFunc(waiting, func(stream apipb.Seam_WatchClient) bool { return !receives(stream, 1) }); len(kept) > room {
+		t.Errorf("the node held a value for each of %d feeds, and has room for %d", len(kept), room)
+	}
 	c.play(`put {"key":"a","value":"b"}`, `200 timestamp`)
 }
 
