@@ -15,6 +15,8 @@ import (
 
 const (
 	redialPause = 50 * time.Millisecond
+	// So many hangUps in a row count as a refusal.
+	hangUps = 3
 
 	// maxQueued is the backlog for one peer beyond which frames are dropped.
 	maxQueued = 16 << 20
@@ -208,8 +210,9 @@ func (l *link) run() {
 		l.noteDial(err)
 		if err != nil {
 			l.dropQueue()
-			hungUp = l.refusals == 1
-			sleep.For(l.e.ctx, redialPause)
+			if hungUp = isHangUp(err) && l.refusals < hangUps; !hungUp || l.refusals > 1 { // the first may have met the dying listener
+				sleep.For(l.e.ctx, redialPause)
+			}
 			continue
 		}
 		// A slow opening suggests a long round trip.
@@ -221,7 +224,7 @@ func (l *link) run() {
 
 func isHangUp(err error) bool { return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) }
 
-// noteDial tells the judge of a refusal. A hang-up is one too, if it happens twice:
+// noteDial tells the judge of a refusal. A hang-up is one too, if it keeps happening:
 // that is how a proxy says that nothing is behind it.
 func (l *link) noteDial(err error) {
 	refused := errors.Is(err, syscall.ECONNREFUSED)
@@ -229,7 +232,7 @@ func (l *link) noteDial(err error) {
 		l.refusals = 0
 		return
 	}
-	if l.refusals++; l.judge != nil && (refused || l.refusals > 1) {
+	if l.refusals++; l.judge != nil && (refused || l.refusals >= hangUps) {
 		l.judge.Refused(l.to)
 	}
 }
