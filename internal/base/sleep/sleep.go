@@ -27,6 +27,14 @@ var origin = func() time.Time {
 // LastPoint is the latest point of the grid. A clock that counts from it has its round times on the grid.
 func LastPoint() time.Time { return origin.Add(time.Since(origin).Truncate(grid)) }
 
+// UntilAwake is the wait for the next point of the grid, or 0 if the process is still awake from the last.
+func UntilAwake() time.Duration {
+	if past := time.Since(origin) % grid; past > grid/5 {
+		return grid - past
+	}
+	return 0
+}
+
 // OnGrid shortens a wait to end on the grid, unless it is short already.
 func OnGrid(d time.Duration) time.Duration {
 	if d < grid {

@@ -19,9 +19,10 @@ import (
 const (
 	// chosenNeighbors is how many a node picks. About as many again pick it.
 	chosenNeighbors = 3
-	// newsPause follows a message, to let more news gather. Among many stores there is always more, so while it
-	// keeps coming the pause doubles, up to pausePerStore for each and longestNewsPause in all.
-	newsPause, pausePerStore, longestNewsPause = 20 * time.Millisecond, 2 * time.Millisecond, 300 * time.Millisecond
+	// A pause follows a message, to let more news gather. Every node hears of every change, so it grows with the stores.
+	pausePerStore, leastNewsPause, longestNewsPause = time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond
+	// Among more than fewStores, news also waits until the nodes are awake anyway.
+	fewStores = 30
 	// An empty message goes out after newsIdle, and a connection is dropped after newsTimeout.
 	newsIdle    = time.Second
 	newsTimeout = 3 * time.Second
@@ -169,7 +170,7 @@ func (t *told) takeOut(routes []*seampb.Route) []*seampb.Route {
 func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor, told *told) {
 	idle := time.NewTimer(newsIdle)
 	defer idle.Stop()
-	for overdue, pause := false, time.Duration(0); ; {
+	for overdue := false; ; {
 		news := &News{Reached: at}
 		moreRoutes := m.cfg.Directory.Changed()
 		news.Routes, at.Routes = m.cfg.Directory.Changes(at.Routes, routesPerMessage)
@@ -180,7 +181,7 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		moreRecords := m.spread
 		news.Records, at.Records = m.protocol.News(at.Records), m.roster.position
 		news.Alive = m.aliveHash
-		longest := min(time.Duration(len(m.roster.entries))*pausePerStore, longestNewsPause)
+		stores := len(m.roster.alive)
 		m.mu.Unlock()
 
 		if overdue || len(news.Routes)+len(news.Records) > 0 {
@@ -193,10 +194,8 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		if len(news.Routes) == routesPerMessage {
 			continue
 		} else if len(news.Routes)+len(news.Records) > 0 {
-			pause = max(min(2*pause, longest), newsPause)
-			sleep.About(ctx, pause)
+			sleep.About(ctx, min(max(time.Duration(stores)*pausePerStore, leastNewsPause), longestNewsPause))
 		}
-		restedAt := time.Now()
 		select {
 		case <-moreRoutes:
 		case <-moreRecords:
@@ -205,8 +204,8 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		case <-ctx.Done():
 			return
 		}
-		if time.Since(restedAt) > longest {
-			pause = 0
+		if wait := sleep.UntilAwake(); stores > fewStores && wait > 0 {
+			sleep.For(ctx, wait)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (m *Membership) maintain() {
 			return
 		}
 		if early := time.Until(notBefore); early > 0 {
-			sleep.For(m.ctx, early)
+			sleep.About(m.ctx, early)
 		}
 		m.Refresh()
 		notBefore = time.Now().Add(time.Duration(len(m.View().Members)) * viewPause)
