@@ -1374,6 +1374,7 @@ Heartbeats and idle timers now fall at other moments, which shifted every seed's
 - The script `five_replicas` ends with its one range on C, D and E, not A, B and C. `bug_range_id_given_twice` draws another random range ID.
 - A simulated call that runs out of time now reports the last reason that a range gave it. It used to report its last attempt, which goes astray one time in twenty.
   That had failed `TestVoterRefusesASnapshotThatItsDataContradicts` and `bug_reboot_then_a_lost_store`. A write in doubt is retried as before.
+- `sleepers` waited in vain for 4,015 leaders of 4,012 ranges, since it had added up the nodes' counts while leaders moved. It and `one-way` now wait for as many leaders as there are ranges.
 
 Two more tests failed, and the product was mended. `subsumption_after_a_new_split` missed its second by 25 ms, so a follower that never answers gets a heartbeat every 0.5 s, not 0.8.
 `TestTransactionGetsPastRivalSessions` had passed with 12 seeds of 16, since a session that asked 20 ms late lost its place in line. It now keeps it, and all 16 pass.

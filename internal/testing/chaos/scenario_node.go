@@ -62,12 +62,12 @@ func (r *run) loseLeaders(t *traffic, victim *local.Node, how string, harm func(
 		return err
 	}
 	rest := others(r.cluster.Nodes(), victim)
-	led, kept := r.metric(victim, leadersGauge), r.total(rest, leadersGauge)
+	led := r.metric(victim, leadersGauge)
 	won, began := r.growth(rest, elections), r.now()
 	if err := harm(); err != nil {
 		return err
 	}
-	took, err := r.timed(r.reaches(rest, leadersGauge, max(led+kept, r.metric(rest[0], "seam_cluster_ranges"))))
+	took, err := r.timed(r.reaches(rest, leadersGauge, r.metric(rest[0], "seam_cluster_ranges")))
 	sleep(r.ctx, 3*time.Second)
 	r.measure("%v %s: its %d ranges had new leaders after %v, and there were %d elections; %s", victim, how, led, took, won(), t.since(began))
 	return errors.Join(err, expect(took <= failoverLimit, "the failover took more than %v", failoverLimit),
