@@ -107,6 +107,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [five-replicas](five-replicas.md) | How does a range come to keep five replicas, and where do they go? |
 | [gathered-marks](gathered-marks.md) | How does a read cover every range, without every node asking every store? |
 | [idle-nodes](idle-nodes.md) | What does a node spend while its cluster is idle? |
+| [resting-peers](resting-peers.md) | Why did 300 nodes that had just moved ranges fill a machine? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
 | [fleet](fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
 

@@ -34,3 +34,25 @@ The longest write took 1.00 to 1.03 s. The survivors give up on a peer after 0.8
 With 8,000 ranges and 330,000 ops/s it took 1.25 s. A node that was itself frozen a few seconds before grants its peers [slack](overload.md), and then it took 1.5 s.
 
 The timeout of 800 ms was left alone. A cut link must find its relay within it, and a healthy echo can be 375 ms old.
+
+## A busy link gets no longer than an idle one
+
+An idle link's last echo is about 200 ms old when its peer freezes, so the timeout of 800 ms ran out 600 ms later. A busy link's echo is fresh. It got all 800, and the wait for the next tick.
+
+| option | |
+| --- | --- |
+| give up on any link that has carried nothing for 600 ms | An idle link then no longer outlasted an outage of 600 ms, and `TestDelaysEarnSlackForAWhile` failed. |
+| a timeout of 250 ms, which would also cover a kill | It would depose leaders that a busy host holds up. Not built. |
+| a thread or a process that keeps a socket, and closes it before the memory is freed | It needs C or assembly, and a connection more for each peer. Not built: huge pages are freed quickly enough. |
+| **600 ms on a busy link only, and a timer for that moment** | Slack is added to it as before. Both survivors now give up together. |
+
+A dial that meets the dying listener is also repeated at once, and not after 50 ms. Three hang-ups make a refusal, so a proxy gets as long as it did.
+
+One run had 8,000 ranges and 25,000 ops/s, with three nodes and the driver on four shared cores, before that last change.
+
+| | noticed after | the longest write |
+| --- | --- | --- |
+| frozen | 600 ms | 891 ms |
+| killed, with 2.8 GB, of which 2.3 in huge pages | 147 ms, of which 100 until the process was gone | not kept apart; that second's p99 was 223 ms |
+
+The scenarios `overload` and `overload-starved` had no failover on two cores. Both failed there since the driver could not offer its load, and the second also served 66% of its peak, where 70 is asked.

@@ -1,6 +1,7 @@
 # Idle nodes
 
 An idle node costs about 2% of a core, among 18 or among 48. The aim is 1%, and is **missed**. Most of it is being woken by heartbeats.
+[resting-peers.md](resting-peers.md) is later, and overturns two of the guesses below.
 
 ## Where it goes
 
