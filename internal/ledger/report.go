@@ -100,6 +100,15 @@ type House struct {
 	Added   int64 `json:"added"`
 	InDoubt int64 `json:"in_doubt"`
 	Total   int64 `json:"total"`
+	// Before is what the shard found there, from earlier runs.
+	Before int64 `json:"before,omitempty"`
+}
+
+// plus takes the later of each pair of readings. A shard may begin while another is still in the run
+// before, but the last to begin finds all of that run's adds, and none of this one's.
+func (h House) plus(o House) House {
+	before := max(h.Before, o.Before)
+	return House{h.Added + o.Added, h.InDoubt + o.InDoubt, max(h.Before+h.Total, o.Before+o.Total) - before, before}
 }
 
 func newReport(c Config, prefix string) *Report {
@@ -222,7 +231,7 @@ func (r *Report) add(o *Report) {
 	r.MergesAsked += o.MergesAsked
 	r.ArchivedSpans += o.ArchivedSpans
 	r.VerifiedKeys += o.VerifiedKeys
-	r.House = House{r.House.Added + o.House.Added, r.House.InDoubt + o.House.InDoubt, max(r.House.Total, o.House.Total)}
+	r.House = r.House.plus(o.House)
 	r.Wrong = append(r.Wrong, o.Wrong[:min(len(o.Wrong), keptComplaints-len(r.Wrong))]...)
 	r.Failures = append(r.Failures, o.Failures[:min(len(o.Failures), keptComplaints-len(r.Failures))]...)
 	r.Covers = append(r.Covers, o.Covers...)

@@ -138,5 +138,5 @@ func (r *run) checkHouse(ctx context.Context) (House, error) {
 		wrong = r.oracle.Saw(read, seen)
 	}
 	r.judgeKey(houseKey, wrong)
-	return House{Added: r.houseAdded.Load(), InDoubt: r.houseOpen.Load(), Total: seen.Value - r.houseBefore}, nil
+	return House{Added: r.houseAdded.Load(), InDoubt: r.houseOpen.Load(), Total: seen.Value - r.houseBefore, Before: r.houseBefore}, nil
 }
