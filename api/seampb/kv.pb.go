@@ -1303,7 +1303,8 @@ type Read struct {
 	MaxBytes uint32 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Lets a node that answers a BOUNDS, or a COUNT at a timestamp, go on past its
 	// range by asking the ranges beyond. It then gives their largest timestamp and
-	// the sum of their counts. It may stop at the end of any of them.
+	// the sum of their counts. It may stop at the end of any of them. With a LOOK,
+	// it lets the node take all the steps for the span: see Response.fixed.
 	Relay bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Has a BOUNDS return the replica's account of itself too. If the read is
 	// CURRENT, a majority has thereby confirmed the descriptor. It waits for no
@@ -1711,6 +1712,8 @@ type Response struct {
 	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
 	// The range holds all of the span that was asked for, even if a limit came first.
 	Whole bool `protobuf:"varint,20,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The node relayed a LOOK, and has sealed all of its span at timestamp.
+	Fixed bool `protobuf:"varint,525,opt,name=fixed,proto3" json:"fixed,omitempty"`
 	// Only for a witnessed read. The answer may be stale, and must not be used until a
 	// word bears out the claim. If none does, read again without a witness.
 	Claim *Claim `protobuf:"bytes,30,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -1881,6 +1884,13 @@ func (x *Response) GetByFollower() bool {
 func (x *Response) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Response) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
 	}
 	return false
 }
@@ -3373,7 +3383,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aRESTORE\x10\x82\x01\x12\x10\n" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\x8e\a\n" +
+	"\x04KEEP\x10\x05\"\xa5\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3394,7 +3404,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\arestore\x18\x82\x01 \x01(\v2\x16.seam.v1.RestoreStatusR\arestore\x12\x1f\n" +
 	"\vby_follower\x18\x0e \x01(\bR\n" +
 	"byFollower\x12\x14\n" +
-	"\x05whole\x18\x14 \x01(\bR\x05whole\x12$\n" +
+	"\x05whole\x18\x14 \x01(\bR\x05whole\x12\x15\n" +
+	"\x05fixed\x18\x8d\x04 \x01(\bR\x05fixed\x12$\n" +
 	"\x05claim\x18\x1e \x01(\v2\x0e.seam.v1.ClaimR\x05claim\x12\x18\n" +
 	"\awritten\x18\x15 \x01(\x10R\awritten\x12\x12\n" +
 	"\x04rest\x18\x16 \x01(\x03R\x04rest\x12\x18\n" +

@@ -25,6 +25,8 @@ const (
 	// the caller goes on from there. It may reach a node that the relay cannot.
 	relayWait = 2 * time.Second
 	maxRelays = 256
+	// fixWait takes its place for a current scan, which may first owe the writers a second's rest.
+	fixWait = 5 * time.Second
 )
 
 // endOfRun returns the first cached boundary from key on at which a run begins, or end.
@@ -39,6 +41,26 @@ func (c *Client) endOfRun(key, end []byte) []byte {
 	return end
 }
 
+// Wide asks for routes only if the cached ones do not show the span to be narrow.
+func (s scanner) Wide(span keys.Span) bool {
+	if len(s.c.nodes.stores()) <= relayAbove {
+		return false
+	}
+	for key, count := span.Start, 0; count < trustedRoutes; count++ {
+		route := s.c.routes.Lookup(key)
+		if route == nil {
+			break
+		}
+		if key = route.Range.End; len(key) == 0 || !keys.Before(key, span.End) {
+			return false
+		}
+	}
+	if len(s.Routes(span, meanRun)) < meanRun {
+		s.c.checkRoutes(s.ctx, span, meanRun, false)
+	}
+	return len(s.Routes(span, meanRun)) == meanRun
+}
+
 // Relay is for a client that runs inside a node. It extends the node's answer to
 // a read over the ranges beyond, as [seampb.Read.Relay] allows.
 func (c *Client) Relay(read *seampb.Read, resp *seampb.Response) {
@@ -47,15 +69,33 @@ func (c *Client) Relay(read *seampb.Read, resp *seampb.Response) {
 	if !more || resp.Error != nil || !sums {
 		return
 	}
+	if read.Fix != nil {
+		c.relayFix(read, resp)
+		return
+	}
 	// A current count is of one range: each of the others would pick its own timestamp.
 	current := read.Mode == seampb.Read_CURRENT && read.Shape == seampb.Read_BOUNDS
 	if !current && read.Mode != seampb.Read_AT {
 		return
 	}
-	question := question{string(rest.Start), string(rest.End), read.Shape, read.Mode, read.Timestamp, read.Confirmed}
+	question := question{string(rest.Start), string(rest.End), read.Shape, read.Mode, read.Timestamp, read.Confirmed, false}
 	if r := c.relays.join(c, question); r != nil {
 		<-r.done
 		resp.Timestamp, resp.Count, resp.Resume = max(resp.Timestamp, r.timestamp), resp.Count+r.count, r.resume
+	}
+}
+
+// relayFix seals a span for a caller whose first range has answered. It does not for a limited
+// one, whose fences are rationed and this node's are not.
+func (c *Client) relayFix(read *seampb.Read, look *seampb.Response) {
+	if read.Fix.Limited {
+		return
+	}
+	if r := c.relays.join(c, question{start: string(read.Key), end: string(read.End), fix: true}); r != nil {
+		// The look's timestamp is as fresh as the caller needs. A round that met a deposed leader may be earlier.
+		if <-r.done; r.fixed && r.timestamp >= look.Timestamp {
+			look.Timestamp, look.Fixed = r.timestamp, true
+		}
 	}
 }
 
@@ -65,6 +105,7 @@ type question struct {
 	mode       seampb.Read_Mode
 	timestamp  int64
 	confirmed  bool
+	fix        bool
 }
 
 // A round is one walk, on behalf of all who asked the same before it began.
@@ -73,6 +114,7 @@ type round struct {
 	timestamp int64
 	count     uint64
 	resume    []byte
+	fixed     bool
 }
 
 // relays has an entry for each question that is being walked: the round that is to
@@ -118,6 +160,10 @@ func (rs *relays) begin(q question) *round {
 // walk goes as far as it can. The caller meets any error itself, at resume.
 func (r *round) walk(c *Client, q question) {
 	defer close(r.done)
+	if q.fix {
+		r.fix(c, keys.Span{Start: []byte(q.start), End: []byte(q.end)})
+		return
+	}
 	ctx, cancel := context.WithTimeout(c.lifetime, relayWait)
 	defer cancel()
 	w := walk{c: c, width: maxWidth}
@@ -138,3 +184,15 @@ func (r *round) walk(c *Client, q question) {
 		r.resume = nil
 	}
 }
+
+func (r *round) fix(c *Client, span keys.Span) {
+	ctx, cancel := context.WithTimeout(c.lifetime, fixWait)
+	defer cancel()
+	timestamp, err := scan.Fix(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, false, span)
+	r.timestamp, r.fixed = timestamp, err == nil
+}
+
+// direct is the scanner of a relay, which passes nothing on.
+type direct struct{ scanner }
+
+func (direct) Wide(keys.Span) bool { return false }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -17,9 +18,14 @@ func relaying(t *testing.T) *fake {
 }
 
 func TestWideCountMeetsFewNodes(t *testing.T) {
+	t.Run("snapshot", func(t *testing.T) { countMeetsFewNodes(t, Snapshot()) })
+	t.Run("current", func(t *testing.T) { countMeetsFewNodes(t) })
+}
+
+func countMeetsFewNodes(t *testing.T, options ...ReadOption) {
 	f := relaying(t)
 	c := f.client(Config{Endpoints: []string{f.nodes[0].addr}})
-	count, timestamp, err := c.Count(testContext(t), nil, nil, Snapshot())
+	count, timestamp, err := c.Count(testContext(t), nil, nil, options...)
 	if count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
 		t.Fatalf("counted %d keys at %d: %v", count, timestamp, err)
 	}
@@ -79,5 +85,40 @@ func TestRoundIsSharedOnlyBeforeItBegins(t *testing.T) {
 	}
 	if rs.join(nil, q) == first {
 		t.Error("a caller joined a round that had begun")
+	}
+}
+
+func TestRelayClaimsOnlyAnInstantThatWillDo(t *testing.T) {
+	f := relaying(t)
+	fixed := func(limited bool, looked int64) bool {
+		look := &seampb.Response{Timestamp: looked, Resume: []byte(nthKey(1))}
+		f.relay.Load().Relay(&seampb.Read{Shape: seampb.Read_BOUNDS, Fix: &seampb.Fix{Step: seampb.Fix_LOOK, Limited: limited}}, look)
+		return look.Fixed
+	}
+	if !fixed(false, fakeEpoch) {
+		t.Error("it did not seal a quiet span")
+	}
+	if fixed(true, fakeEpoch) {
+		t.Error("it lent its own fences to a limited caller")
+	}
+	if fixed(false, fakeEpoch+fakeKeys+1) {
+		t.Error("it gave a timestamp before the one that the caller needs")
+	}
+	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+		if req.Read.GetFix().GetStep() == seampb.Fix_SEAL {
+			return failure(seampb.Error_REFUSED)
+		}
+		return nil
+	})
+	if fixed(false, 0) {
+		t.Error("it claimed a span whose seals failed")
+	}
+}
+
+func TestCallerSealsWhatTheRelayDidNot(t *testing.T) {
+	c := relaying(t).client(Config{})
+	c.config.Limited = func(context.Context) bool { return true }
+	if count, timestamp, err := c.Count(testContext(t), nil, nil); count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
+		t.Errorf("counted %d keys at %d: %v", count, timestamp, err)
 	}
 }

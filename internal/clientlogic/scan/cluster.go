@@ -37,6 +37,8 @@ type Cluster interface {
 	Routes(span keys.Span, limit int) []*seampb.Route
 	// Tail returns the part of a span that seems to be in its last so many ranges. It is never empty.
 	Tail(span keys.Span, ranges int) keys.Span
+	// Wide reports whether a span seems to have so many leaders that a node should seal it for the caller.
+	Wide(keys.Span) bool
 	// Pause waits for up to that long.
 	Pause(time.Duration) error
 	// Now is the cluster's clock. No answer depends on it.

@@ -67,13 +67,29 @@ type attempts struct {
 
 func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
 	sofar := attempts{first: c.Now()}
+	mayRelay := len(spans) == 1 && want.provisionalFloor == 0
 	for ; sofar.failed < maxAttempts; sofar.failed++ {
+		if mayRelay && c.Wide(spans[0]) {
+			if timestamp, ok, err := relay(c, spans[0], want.fresh); ok || err != nil {
+				return timestamp, err
+			}
+			mayRelay = false // the caller may reach a node that the relay cannot
+		}
 		timestamp, ok, err := try(c, spans, want, &sofar)
 		if ok || err != nil {
 			return timestamp, err
 		}
 	}
 	return 0, ErrTooBusy
+}
+
+// relay leaves the span to the leader of its first range, which seals it once for all who are waiting.
+// Callers that each fenced thousands of ranges would keep the writers waiting until every fence had run out.
+func relay(c Cluster, span keys.Span, fresh bool) (timestamp int64, ok bool, err error) {
+	read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK})
+	read.Fresh, read.Relay = fresh, true
+	resp, err := askOne(c, read)
+	return resp.GetTimestamp(), resp.GetFixed(), err
 }
 
 func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {

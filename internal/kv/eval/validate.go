@@ -138,7 +138,7 @@ func validateRead(r *seampb.Read) *seampb.Error {
 		return invalid("unknown shape of read %d", r.Shape)
 	case (r.Mode == seampb.Read_AT || r.IfUnchanged) && r.Timestamp < 0:
 		return invalid("the timestamp %d is negative", r.Timestamp)
-	case r.Fix != nil && (r.Mode != seampb.Read_CURRENT || r.Shape != seampb.Read_BOUNDS || r.Relay):
+	case r.Fix != nil && (r.Mode != seampb.Read_CURRENT || r.Shape != seampb.Read_BOUNDS || r.Relay && r.Fix.Step != seampb.Fix_LOOK):
 		return invalid("only a current read of bounds that is not relayed can fix a timestamp")
 	case r.IfUnchanged && (r.Mode != seampb.Read_CURRENT || r.Shape == seampb.Read_BOUNDS || r.Relay):
 		return invalid("only a current read of data that is not relayed can ask whether that has changed")

@@ -184,6 +184,9 @@ func (s *Server) submit(reqs []room.Request, to Responder) (why string) {
 func (t *ticket) submitRelayed(req *seampb.Request) {
 	reqs := room.Outside(req)
 	to := relayed{t, req.Read.CloneVT()}
+	if to.read.Fix != nil && !t.Unlimited() {
+		to.read.Fix.Limited = true
+	}
 	if t.s.submit(reqs, to) != "" {
 		t.submitGroup(reqs)
 	}

@@ -153,6 +153,8 @@ func (s *scanner) walk(w scan.Walk, span keys.Span) (more bool, err error) {
 	return err == nil, err
 }
 
+func (s *scanner) Wide(keys.Span) bool { return false }
+
 func (s *scanner) Pause(d time.Duration) error {
 	if s.c.After(min(d, max(s.deadline-s.c.now, 0)/4), func() { s.resume() }); !s.wait(struct{}{}) {
 		return errOver
