@@ -20,6 +20,8 @@ const (
 	// While a range is hot, one request in sampleEvery has its key kept.
 	sampleEvery = 31
 	sampleSize  = 256
+	// A split must leave the left half one in leastShare of the newest samples.
+	leastShare = 12
 	// hotFor is how long a range must be hot before it splits by load. One that is several
 	// times too hot waits as many times less, if the split will divide the requests to come.
 	hotFor = 5 * time.Second
@@ -132,8 +134,13 @@ func (m *Meter) busyMedian(span keys.Span) []byte {
 	samples := m.samplesIn(span)
 	key := median(samples)
 	// Keys that only rise, as a journal's do, would all go to the right half, and have it split again.
-	newest := samples[len(samples)*3/4:]
-	if hot < hotFor && !slices.ContainsFunc(newest, func(k []byte) bool { return bytes.Compare(k, key) < 0 }) {
+	newest, left := samples[len(samples)*3/4:], 0
+	for _, k := range newest {
+		if bytes.Compare(k, key) < 0 {
+			left++
+		}
+	}
+	if hot < hotFor && left == 0 || left < len(newest)/leastShare {
 		return nil
 	}
 	m.restartSamples(m.countedAt)
