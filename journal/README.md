@@ -65,6 +65,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
 | [request-path](request-path.md) | Who owns a request's memory, so that it makes no garbage? |
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
+| [steady-tail](steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
 | [dead-keys](dead-keys.md) | How does a scan get past what was deleted? |
