@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -70,14 +69,6 @@ func (out *outcome) giveUp(store uint64, reads []*Read) {
 
 var spareReplies = sync.Pool{New: func() any { return new(admission.Replies) }}
 
-func prefetchRead(read **Read, depth int) {
-	if depth == 0 {
-		prefetch.Value((*read).unsettled)
-	} else {
-		(*read).Call.Room.PrefetchRead()
-	}
-}
-
 // carryOut lets go of each response, since a round that nobody answers keeps its reads.
 func (c *Confirmer) carryOut(out *outcome) {
 	for _, q := range out.questions {
@@ -86,12 +77,11 @@ func (c *Confirmer) carryOut(out *outcome) {
 	}
 	if len(out.confirmed) > 0 {
 		replies := spareReplies.Get().(*admission.Replies)
-		prefetch.Each(out.confirmed, 2, prefetchRead, func(confirmed **Read) {
-			read := *confirmed
+		for _, read := range out.confirmed {
 			c.release(read)
 			replies.Add(read.Call, read.Response)
 			read.Reading = replica.Reading{}
-		})
+		}
 		replies.Send()
 		spareReplies.Put(replies)
 	}

@@ -12,7 +12,6 @@ import (
 	"unsafe"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // A Request is one to submit.
@@ -38,28 +37,6 @@ type Room struct {
 
 // Size is the memory that the room takes.
 func (r *Room) Size() int64 { return int64(unsafe.Sizeof(*r)) + int64(cap(r.long)) }
-
-// usualBytes is as much of a room's bytes as most requests use.
-const usualBytes = 256
-
-// PrefetchRead is for a core that takes over a room from another. The room may be nil.
-func (r *Room) PrefetchRead() {
-	if r != nil {
-		prefetch.Value(&r.request)
-		prefetch.Value(&r.read)
-		prefetch.Value(&r.reply)
-		prefetch.Slice(r.bytes[:usualBytes])
-	}
-}
-
-// PrefetchWrite is PrefetchRead for a write.
-func (r *Room) PrefetchWrite() {
-	if r != nil {
-		prefetch.Value(&r.request)
-		prefetch.Value(&r.write)
-		prefetch.Slice(r.bytes[:usualBytes])
-	}
-}
 
 // A Write is a write, with memory for the messages that most hold.
 type Write struct {

@@ -151,11 +151,6 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 // prefetchVersions has the lookups of the next few writes of each replica wait for memory together.
 func (w *worker) prefetchVersions(group []*replica.Replica) {
 	ahead, engine := &w.applier.ahead, w.store.env.Engine
-	for depth := range 3 {
-		for _, r := range group {
-			r.Requests().PrefetchProposed(depth)
-		}
-	}
 	for _, r := range group {
 		for _, entry := range r.Raft().NextEntries() {
 			prefetch.Slice(entry)

@@ -37,12 +37,6 @@ type assignedCall struct {
 	replica *replica.Replica
 }
 
-// prefetch fetches the request, and returns the replica for eachPrefetched to fetch.
-func (c assignedCall) prefetch() *replica.Replica {
-	c.Room.PrefetchWrite()
-	return c.replica
-}
-
 // awaited is what a worker wants to be woken for, besides the inputs that always do that.
 type awaited struct{ log, acks bool }
 

@@ -75,25 +75,6 @@ func (q *Queue) Prefetch() {
 	prefetch.Next(q.answers)
 }
 
-// PrefetchProposed fetches, at depths from 0 to 2, the first proposal that waits to be applied, and its first requests.
-func (q *Queue) PrefetchProposed(depth int) {
-	if len(q.proposed) == 0 {
-		return
-	}
-	switch p := q.proposed[0]; depth {
-	case 0:
-		prefetch.Value(p)
-	case 1:
-		prefetch.Slice(p.calls)
-		prefetch.Slice(p.writes.Writes)
-		prefetch.Next(p.responses)
-	case 2:
-		for i := range min(len(p.calls), prefetch.Group) {
-			p.calls[i].Room.PrefetchWrite()
-		}
-	}
-}
-
 // Elected begins a term in which the replica leads, and a controller decides for it.
 func (q *Queue) Elected(c *controller.Controller) {
 	q.leading = &leadership{Controller: c}
