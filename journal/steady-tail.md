@@ -48,6 +48,20 @@ The clearer sign for six workers is the seconds just after the pause: 7 or 8 ms,
 
 Of the first four, only the heap's huge pages were measured by themselves. Two clusters ran at once on the same four cores, at 50,000 ops/s in 6,000 ranges. An op cost 30.4 µs without and 25.7 with, and prefetching 1.11 s against 0.63.
 
+Memory that is made ready costs its CPU sooner, and some is never used. In the first 4 s of a new cluster on three crowded cores, an op cost 11.6 and 12.7 µs, against 9.9 and 11.7 before. Without spinning it was 11.8 and 12.2.
+
+## Trials that showed no gain
+
+These were turned on and off at random, every 50 ms, in one run of 80,000 ops/s with all four processes on four cores. Each figure is the median ratio between neighboring periods. Two switches that did nothing gave 0.996 and 1.002, and 0.98 and 1.04.
+
+| with, against without | CPU | a write's mean latency | |
+| --- | --- | --- | --- |
+| each worker keeps its thread, so as to keep its core's cache | 1.048 | 1.30 | left out |
+| prefetching a request where another core takes it over | 1.002 | 1.01 | "kv: prefetch a request where another core takes it over", removed by "kv: drop the prefetch of requests, which gained nothing" |
+| spinning locks | 1.005 | 1.00 | kept |
+
+So spinning does no harm where cores are crowded, which was the fear. Its gain on cores of a node's own was not measured by itself.
+
 ## Wrong guesses
 
 - The collector was a ninth of the tail. Only once the rest was mended did it become a fifth, and the driver's another tenth.
@@ -57,4 +71,5 @@ Of the first four, only the heap's huge pages were measured by themselves. Two c
 ## Not built
 
 - **Followers that reuse their frames.** Those and the leaders' entries are two fifths of the garbage. But decoded writes point into entries, so each thing that keeps a key would have to be shown to copy it.
+- **Spacing out the rounds that confirm reads.** Their writes to sockets are about 3% of a profile, and only a timer finer than Go's would keep callers that wait for each other from stalling.
 - **Fewer objects for a range.** There are still about 50, and marking takes 80 ms, through which the workers fall behind by up to 70.
