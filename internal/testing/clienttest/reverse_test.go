@@ -26,7 +26,7 @@ func TestReverseScans(t *testing.T) {
 		all = append(all, string(key(i)))
 	}
 	for _, c := range []*client.Client{writer, stale, clientOf(t, cluster.Endpoints()...)} {
-		for _, limit := range []int{0, 1, 7, 25, 40} {
+		for _, limit := range []int{40, 0, 1, 7, 25} {
 			var got []string
 			var end []byte
 			for when, more := (client.ReadOption{}), true; more; {
