@@ -1382,3 +1382,10 @@ Two more tests failed, and the product was mended. `subsumption_after_a_new_spli
 ## The lost home
 
 `TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions` chooses its journal after the first kill ([why](bugs/bug-home-without-a-majority.md)). This awaits a second reader.
+
+## Reverse scans and frozen clients
+
+No second reader has seen these.
+
+- About a third of the span scans of the simulator and the outside checker, and of the replay's public ones, now go in reverse. The checks are the same.
+- `TestSilentClientIsDropped` now also demands that a client with no call open is kept for 30 keepalives. No test has a silent client with a call open.
