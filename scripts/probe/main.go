@@ -44,7 +44,7 @@ func run(args []string) error {
 	case len(args) >= 2 && args[0] == "spread":
 		return spread(args[1:])
 	}
-	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR...")
+	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...]")
 }
 
 // bareTLS returns the configuration for both ends of a connection, or nil. They share the nodes' certificate.
