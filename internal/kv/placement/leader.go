@@ -19,6 +19,9 @@ const (
 	// detourPace slows cold ranges' transfers to a store that has too many leaders itself.
 	// It does not stop them, as the voter that has too few may never be fit.
 	detourPace = 0.1
+	// A store that stands in for one of three has standsIn times its share of the leaders. It stands in for a second only if
+	// it is farQuicker: that one may be slow from doing the same, and one store cannot do what was too much for two.
+	standsIn, farQuicker = 1.5, 3
 )
 
 // cold ranges make no difference to their stores' load.
@@ -89,6 +92,9 @@ func (p *plan) leaveSlowStore() Step {
 	}
 	return p.transferAmong("the store is slow", func(s *store) bool {
 		m, _ := p.member(s)
+		if float64(s.Leaders) > standsIn*p.c.meanLeaders+p.c.leaderTolerance() && m.Wait > own.Wait/farQuicker {
+			return false
+		}
 		if m.Shed == 0 {
 			return p.fit(s) && m.Wait < own.Wait
 		}

@@ -387,6 +387,19 @@ func TestLaggingStoreRelievesOnlyASlowerLeader(t *testing.T) {
 	}
 }
 
+func TestStoreStandsInForTwoOnlyIfItIsFarQuicker(t *testing.T) {
+	stores := parseStores("a1 b2 c3")
+	stores[0].Leaders, stores[1].Leaders = 120, 180
+	c, rnd := NewCluster(stores), rand.New(rand.NewPCG(1, 1))
+	for wait, want := range map[time.Duration]bool{2 * time.Millisecond: true, 6 * time.Millisecond: false} {
+		r := parseRange("1 2 3")
+		r.Members[0].Wait, r.Members[0].Shed, r.Members[1].Wait, r.Members[2].CaughtUp = 10*time.Millisecond, 1, wait, false
+		if handed := Next(c, r, rnd).Action == Transfer; handed != want {
+			t.Errorf("with a wait of %v, it is given more leaders: %v", wait, handed)
+		}
+	}
+}
+
 func TestBusyRangesMoveThroughABacklog(t *testing.T) {
 	stores := parseStores("a1 b2 c3 a4 b5 c6")
 	for i := range Replication {
