@@ -1,5 +1,7 @@
 # Stepping aside
 
+**It was removed**, since it [gained nothing in a cluster](#in-a-cluster), twice. The last commit that has it is the one before "mvcc: compactions no longer step aside".
+
 ## The problem
 
 Compactions overlapped 81% of the writes near the p99, and 8% of those near the median. A write needs about ten wake-ups, and each can wait out a compaction's slice.
@@ -42,8 +44,15 @@ Three nodes of 8 cores and 1 GiB served 450,000 ops/s for 12 s, on a quiet 32-co
 | never stepping aside | 62, 35 | 32, 18 | 39.1, 37.6 | 13, 0.8 |
 | after each block | 43, 43, 40, 27 | 30, 25, 28, 19 | 40.3, 40.5, 40.3, 39.9 | 9, 9, 0.8, 1.0 |
 
-**That shows no gain in the p99, and a cost of about 2 µs an op.** Hence the 250 µs, which is about a sixth as often. That was not run in a cluster.
-It stays for the benchmark's figures, above all without spare processors. Try next a node with none, at full size.
+**That shows no gain in the p99, and a cost of about 2 µs an op.** Hence the 250 µs, which is about a sixth as often.
+That form was then run on three nodes of one core and 192 MiB, on a shared machine, with 2.5 million accounts at 34,000 ops/s for 21 s, in turns.
+
+| | write p99 (ms) | that of the median second | µs an op |
+| --- | --- | --- | --- |
+| never stepping aside | 22.5, 17.7, 23.4 | 20.4, 15.4, 14.0 | 71.7, 64.3, 62.1 |
+| every 250 µs | 17.9, 18.5, 22.3 | 15.7, 16.6, 19.3 | 69.4, 70.4, 69.3 |
+
+Those nodes had spare processors too. A node under a container's quota has none, and by the benchmark it may lose by the removal. That was not measured in a cluster.
 
 ## Wrong turns
 

@@ -29,7 +29,7 @@ span's buffered writes. And ingests that wait behind a memtable, which were how 
 ## What it gains
 
 `BenchmarkLedger` has one node's engine, at a twentieth of the full size. The two engines ran side by side, on two cores each of a shared machine, and changed cores each time.
-The new one also [steps aside](stepping-aside.md), which costs it a little.
+The new one also [stepped aside](stepping-aside.md), which cost it a little.
 
     go test ./internal/kv/eval -run - -bench Ledger -benchtime 200x -ledger.scale 20 -ledger.rate 45000
 

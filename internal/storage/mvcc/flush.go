@@ -32,9 +32,7 @@ type flusher struct {
 	cuts [][]byte
 	// fleeting has the fleeting keys that the tables hold.
 	fleeting map[string]bool
-	// waiting counts those who need a flush to end.
-	waiting atomic.Int32
-	count   atomic.Int64
+	count    atomic.Int64
 }
 
 func (e *Engine) flushSoon() {
@@ -56,12 +54,8 @@ func (e *Engine) flushSealed() error {
 }
 
 func (e *Engine) lockFlusher() (unlock func()) {
-	e.flusher.waiting.Add(1)
 	e.flusher.mu.Lock()
-	return func() {
-		e.flusher.mu.Unlock()
-		e.flusher.waiting.Add(-1)
-	}
+	return e.flusher.mu.Unlock
 }
 
 // flush puts all that is committed in tables.

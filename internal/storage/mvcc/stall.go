@@ -42,12 +42,6 @@ func (e *Engine) awaitCompactions() {
 	}
 }
 
-// hurried reports whether flushes and compactions must keep their cores, since they are behind or are waited for.
-func (e *Engine) hurried() bool {
-	return e.lastSublevels.Load() >= behindSublevels || e.behind.held.Load() > int64(e.opts.bufferBytes()+e.opts.maxBuffered())/2 ||
-		e.flusher.waiting.Load() > 0 || e.room.reclaiming.Load() > 0 || e.interrupted.Load()
-}
-
 // Interrupt lets writers through that wait for compactions, from now on. Call it before
 // waiting for the engine's users to finish.
 func (e *Engine) Interrupt() { e.interrupted.Store(true) }

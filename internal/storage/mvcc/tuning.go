@@ -101,7 +101,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	}
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
-	pointread.Prepare(o, timestampIfAny, e.hurried)
+	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.Experimental.LevelMultiplier = 5
 	o.EnsureDefaults()

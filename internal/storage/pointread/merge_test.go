@@ -18,7 +18,7 @@ func TestMergeDoesNotUseAListingThatWasReplaced(t *testing.T) {
 	} {
 		disk := vfs.NewMem()
 		o := &pebble.Options{FS: enginefs.Sealed(disk, 0, nil), FormatMajorVersion: pebble.FormatTableFormatV6, DisableAutomaticCompactions: true}
-		Prepare(o, func([]byte) int64 { return 1 }, func() bool { return true })
+		Prepare(o, func([]byte) int64 { return 1 })
 		o.EnsureDefaults()
 		db, err := pebble.Open("db", o)
 		equal(t, err, nil)

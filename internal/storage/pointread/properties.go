@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-
-	"github.com/seamkv/seam/internal/base/yield"
 )
 
 // Each block records its latest timestamp. A table records the same, and then an ID.
@@ -24,11 +22,11 @@ type tableID [16]byte
 var tableIDs atomic.Uint64
 
 // Prepare has Pebble write tables as this package reads them. timestampOf returns a stored
-// key's timestamp, or 0 if it has none. Whoever writes a table steps aside between its blocks, unless hurried.
-func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64, hurried func() bool) {
+// key's timestamp, or 0 if it has none.
+func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64) {
 	o.Levels[0].FilterPolicy = filterPolicy{} // the other levels follow
 	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{
-		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf, hurried: hurried} },
+		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf} },
 	}
 	// An older version's value stays beside its key, where it costs no second read.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
@@ -39,8 +37,6 @@ func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64, hurried f
 // collector makes the properties of one table.
 type collector struct {
 	timestampOf  func([]byte) int64
-	hurried      func() bool
-	task         yield.Task
 	block, table int64
 }
 
@@ -54,9 +50,6 @@ func (c *collector) AddPointKey(key sstable.InternalKey, _ []byte) error {
 func (c *collector) FinishDataBlock(buf []byte) ([]byte, error) {
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(c.block))
 	c.table, c.block = max(c.table, c.block), 0
-	if !c.hurried() {
-		c.task.Step() // Pebble holds no lock here
-	}
 	return buf, nil
 }
 

@@ -45,7 +45,7 @@ var outside = map[string]string{
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The
 // first joins a store to them, and the second names unfinished files. The others only wait for Pebble, which has its own, or pace it.
-var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/backup/bucket.go", "internal/storage/enginefs/backoff.go", "internal/base/spin/spin.go", "internal/base/yield/yield.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
+var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/backup/bucket.go", "internal/storage/enginefs/backoff.go", "internal/base/spin/spin.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
 
 // A file is a source file that is neither a test nor generated.
 type file struct {
