@@ -67,6 +67,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [steady-tail](steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
+| [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? (Removed.) |
+| [sharing-the-disk](sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
 | [dead-keys](dead-keys.md) | How does a scan get past what was deleted? |
 | [late-apply](late-apply.md) | When does a follower apply? |
@@ -78,6 +80,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
 | [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
 | [catching-up](catching-up.md) | Why did a returning follower slow its leaders? |
+| [coming-back](coming-back.md) | Why did a restart under the full load end in a collapse? |
 | [transport](transport.md) | Frames or gRPC streams, between nodes? |
 | [round-trips](round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
 | [client](client.md) | How does the Go client batch, route and wait? |

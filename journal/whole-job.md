@@ -74,8 +74,18 @@ The driver's own lag reached 10 s too. There were 1,744 merges. The replicas wer
 An op took 35.7 µs and 1,484 bytes. A node's memory peaked at 7,344 MiB. Its folder grew from 18 GiB after the load to 24.7, so the disk, which had 78 GiB free, was nearly full at the end.
 When the trouble began it still had about 10 GiB, and no node warned of it.
 
-**The cause was not found**, as no profile was taken. At this cost the nodes use 6.5 of their 8 cores, which leaves little for a node that catches up with cold caches. The shared disk is the other suspect.
-Next, repeat the restart with `--profile` and a record of the disk's traffic, and try 250,000 ops/s at this size.
+No profile was taken. [coming-back.md](coming-back.md) has a second run, the likely causes, and what was changed.
+
+## Cold tables
+
+Three nodes of one core, on a shared machine, had 580 MiB each and caches of 112 MiB. They served 12,000 ops/s. This is one run each, of 16 and 21 s.
+
+| | write p50 | write p99 | that of the median second | current read p99 | µs an op |
+| --- | --- | --- | --- | --- | --- |
+| warm, just after the load | 1.52 | 7.1 | 5.0 | 3.6 | 162 |
+| `--cold` | 1.73 | 8.1 | 6.7 | 4.6 | 183 |
+
+That is 1.13 times over the run, but 1.36 in the median second. So the target of 1.25 is not shown.
 
 ## Backup, restore and salvage
 
