@@ -7,7 +7,8 @@
 # The servers get twelve CPUs from FIRST_CPU on (0), and the driver DRIVER_CPUS (12-19). Their data
 # goes under DATA (../bin/bench), which must be on a real disk with 8 GB free. SEAM and POSTGRES_DRIVER name
 # programs to use in place of building them. NODES (3) and CORES (4) change Seam's cluster, and FAULT=KILL or STOP
-# sends that signal to its busiest node, half way through. PostgreSQL is Debian's package "postgresql".
+# sends that signal to its coordinator, half way through. PROFILE names a file for that node's CPU profile.
+# PostgreSQL is Debian's package "postgresql".
 set -euo pipefail
 cd "$(dirname "$0")"
 system=$1 rates=$2 first=${FIRST_CPU:-0} seconds=${SECONDS_EACH:-20} pids=() as=()
@@ -83,8 +84,12 @@ ticks() {
 		sed 's/.*) //' | awk '{ sum += $12 + $13 } END { print sum }'
 }
 
-# busiest is the server that has used the most CPU time, which is the coordinator.
-busiest() { for pid in "${pids[@]}"; do sed 's/.*) //' "/proc/$pid/stat" | awk -v pid="$pid" '{ print $12 + $13, pid }'; done | sort -n | tail -1 | cut -d' ' -f2; }
+# coordinator is the number of the server that has run the most transactions.
+coordinator() {
+	for i in $(seq "$nodes"); do
+		curl -s "http://127.0.0.1:$((port + 50 + i))/metrics" | awk -v i="$i" '/^seam_txn_coordinated_total/ { print $2, i }'
+	done | sort -g | tail -1 | cut -d' ' -f2
+}
 
 case $system in
 seam)
@@ -104,7 +109,8 @@ for rate in ${rates//,/ }; do
 	spent=0
 	while read -r line; do
 		if [[ $line == running* ]] && ((spent == 0)); then
-			[[ -z ${FAULT:-} ]] || { sleep $((seconds / 2)) && kill -"$FAULT" "$(busiest)"; } &
+			[[ -z ${FAULT:-} ]] || { sleep $((seconds / 2)) && kill -"$FAULT" "${pids[$(coordinator) - 1]}"; } &
+			[[ -z ${PROFILE:-} ]] || curl -so "$PROFILE" "http://127.0.0.1:$((port + 50 + $(coordinator)))/debug/pprof/profile?seconds=$((seconds - 1))" &
 			before=$(ticks) && sleep "$seconds" && spent=$(($(ticks) - before))
 		fi
 		last=$line
