@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	// A leader that keeps reminding of a lock, and has not been reached for unreachedAfter, may end the session.
 	unreachedAfter = 5 * time.Second
 )
-
-var overlap = os.Getenv("SEAM_OVERLAP")
 
 // A session has all that is known under one Open. If it is lost, all of that is dropped at once.
 type session struct {
@@ -111,19 +108,7 @@ func (s *session) advance() time.Duration {
 			s.busyAt = s.now
 		}
 		s.news, s.wakeAt = false, Never
-		switch {
-		case s != s.session:
-			s.exchange()
-		case overlap == "0":
-			if s.mustExchange || !s.runBatch() {
-				s.exchange()
-			}
-		case overlap == "2" && s.mustExchange:
-			if s.exchange(); s.atHome == 0 {
-				s.runBatch()
-			}
-		default:
-			s.runBatch()
+		if s.mustExchange || s != s.session || !s.runBatch() {
 			s.exchange()
 		}
 	}
@@ -153,7 +138,7 @@ func (s *session) tick() {
 // probeHome commits an empty batch at a home that has not been heard from lately, while the Locks are on their way. A real one
 // at a home that has lost its majority would be left in doubt, and keep its keys locked for as long. Until it is sent, they can still be released.
 func (s *session) probeHome() {
-	if s.atHome != 0 || s != s.session || s.now-s.answeredAt < s.patience() {
+	if s != s.session || s.now-s.answeredAt < s.patience() {
 		return
 	}
 	s.atHome = max(s.now, 1)

@@ -166,14 +166,13 @@ func (s *session) ready(t *Transaction) bool {
 	if !t.joined {
 		return false
 	}
-	granted, kept, holds, follows := true, false, false, false
+	granted, kept, holds := true, false, false
 	var fenced, busy, late *slot
 	for l, wants := range t.slots {
 		if l.serves(wants) {
 			kept, holds = kept || l.keptIn == s.passes, true
 			continue
 		}
-		follows = follows || l.batch != nil && overlap != "0"
 		switch granted = false; {
 		case s.noteRefusal(t, l, wants) && l.refusal == steps.Fenced:
 			fenced = l
@@ -200,7 +199,7 @@ func (s *session) ready(t *Transaction) bool {
 		if s.narrow(t, cmp.Or(busy, late), false) {
 			t.timeouts++
 		}
-	case (follows || t.passes >= mostPasses) && !t.narrowed && !t.surveying:
+	case t.passes >= mostPasses && !t.narrowed && !t.surveying:
 		for l := range t.slots {
 			l.keptIn = s.passes
 		}
