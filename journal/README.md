@@ -26,6 +26,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
 | [transactions](transactions.md) | How does money move between ranges, when a few accounts are in most transfers? |
 | [batched-transactions](batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
+| [overlapping-rounds](overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
 | [locks-in-the-ranges](locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
 | [a-node-coordinates](a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
 | [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |

@@ -1333,7 +1333,7 @@ These were not listed above.
 | test | verdict |
 | --- | --- |
 | `TestCoordinatorCannotFillMemoryWithLocks` | **Weaker** for the same reason as `costly`. `TestLocksAreBoundedInAllRangesTogether` stops recovery, and so holds the bound itself. |
-| `FuzzSteps` is gone | **Weaker.** Nothing fuzzes steps in `eval` alone. `FuzzRequests`, `FuzzSubmit` and the two tests of arbitrary steps remain. |
+| `FuzzSteps` is gone | **Weaker.** Nothing fuzzes steps in `eval` alone. `FuzzRequests`, `FuzzSubmit` and the two tests of arbitrary steps remain. A later `FuzzSteps`, in `kv/locks`, covers the lists and the table, but not `eval`. |
 | `holds_test.go` in `kv/holds` is gone, and `kv/locks` has no test | **Weaker.** No test compares the saved records with the table. `TestArbitraryStepsLeaveUnlikeReplicasAlike` now restarts by a snapshot's encoding, so only whole stores load the records. |
 | `TestWhateverIsDecidedFitsInAResolve` is gone | **Weaker.** A batch must still fit in a request (`mostBatchBytes`), and no test was found that goes to that edge. |
 | `TestRestartAfterAMergeLeavesHoldsInTheSameOrder`, `TestSplitSearchSharesNoHoldsWithItsWorker`, `vote_spans_test.go`, and four tests of `store/hostile_test.go` | Gone with their mechanisms. Locks never overlap, a table never changes, and a range reads no span for a step. |
