@@ -44,3 +44,11 @@ Both failed only `sufficient`, whose demand was left as it is for two minutes.
 
 **What is left.** The full `wide` was not played with these fixes, nor was 16a4e62d beside them, so some of the gap may remain.
 A fence still does not have a dead coordinator's locks recovered at once. They go after about 300 ms, and spoil the attempts before that. What that costs was not measured.
+
+## Traced later
+
+One run of `wide`, cut to 7 nodes and 25 s with seed 5, had four cores to itself. Of its 75 current counts 71 succeeded, beside 420 Go transfers. It failed only `sufficient`, whose demand is for two minutes.
+Nothing had changed between fences and locks, and 16a4e62d was not played beside it. So this does not show that the gap is closed.
+
+Among all its scans, 681 seals found a change, and 159 of those found a lock. A fence gave up waiting for a lock 155 times, and in 132 the lock was older than the fence.
+Fences had run out before their seals 775 times. So longer first fences are the next thing to try, and not a new rule for transactions.
