@@ -1389,3 +1389,8 @@ No second reader has seen these.
 
 - About a third of the span scans of the simulator and the outside checker, and of the replay's public ones, now go in reverse. The checks are the same.
 - `TestSilentClientIsDropped` now also demands that a client with no call open is kept for 30 keepalives. No test has a silent client with a call open.
+
+## A stale log
+
+`TestStaleOrSwappedLogIsNeverServedFrom` failed in about one run of 40. Nothing made the node sync its log after the copy was taken, and without a sync the copy is not stale.
+It now makes a write that needs that node, and passed 128 runs. Its assertion is the same. This awaits a second reader.

@@ -116,6 +116,11 @@ func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 			must(t, os.CopyFS(wrong, os.DirFS(logOf(t, configs[source]))))
 			cluster.Restart(source)
 			cluster.WaitHealthy()
+			cluster.Stop(0) // so that the write is in both other logs, and the copy lacks something
+			_, err := connect(t, cluster.Endpoints(), nil).Put(t.Context(), []byte("k"), []byte("v"))
+			must(t, err)
+			cluster.Restart(0)
+			cluster.WaitHealthy()
 			cluster.Stop(2)
 			log := logOf(t, configs[2])
 			must(t, os.RemoveAll(log))
