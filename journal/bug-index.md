@@ -292,3 +292,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | |
 | [The recovery of many dead locks choked itself](bugs/bug-flood-of-dead-locks.md) | |
 | [A coordinator tried homes that had no majority](bugs/bug-home-without-a-majority.md) | |
+| [A voter that had missed a split waited for gossip](bugs/bug-missed-split-waited-for-gossip.md) | |

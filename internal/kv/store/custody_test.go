@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -66,5 +67,30 @@ func TestOnlyANewerReplicaStandsInForTheLastCopy(t *testing.T) {
 	c.ask(split("m"))
 	if c.run(time.Second); !answers() {
 		t.Error("the two halves do not stand in for the whole")
+	}
+}
+
+// It must ask the right half's voters before it takes the left half's snapshot, and no gossip tells it who they are.
+func TestVoterThatMissedASplitCatchesUpWithoutGossip(t *testing.T) {
+	c := newStepped(t, func(s *settings.Settings) { s.RangeMergeAfter = time.Hour })
+	c.run(5 * time.Second)
+	behind := c.stores[2]
+	c.tap = func(b *wire.Batch) {
+		if b.To == behind.ID() || b.From == behind.ID() {
+			b.To = 0
+		}
+	}
+	c.distrust(2)
+	if c.run(5 * time.Second); !c.ask(split("k")) {
+		t.Fatal("the split failed")
+	}
+	for i := range 30 {
+		c.ask(put("b", fmt.Sprint(i)))
+	}
+	c.run(time.Minute)
+	c.tap = func(*wire.Batch) {}
+	c.tell(func(s *placement.Store) { s.Status = placement.Live })
+	if c.run(10 * time.Second); live(behind.Store) != 2 {
+		t.Errorf("it has %v", behind.Replicas())
 	}
 }

@@ -136,6 +136,8 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 			continue
 		}
 		if err := s.maySubsume(h, held.Value, plan); err != nil {
+			// One that has missed a split must know whom to ask before it gives up these keys (R16).
+			s.env.Directory.Learn(&seampb.Route{Range: desc})
 			w := s.workerOf(held.Value.RangeID())
 			if w.Post(held.Value.Wake); h.Pressing {
 				w.Post(held.Value.Raft().AskToBePressed)
