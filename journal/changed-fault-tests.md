@@ -1394,3 +1394,4 @@ No second reader has seen these.
 
 `TestStaleOrSwappedLogIsNeverServedFrom` failed in about one run of 40. Nothing made the node sync its log after the copy was taken, and without a sync the copy is not stale.
 It now makes a write that needs that node, and passed 128 runs. Its assertion is the same. This awaits a second reader.
+- `TestSilentClientIsDropped` now also demands that a client with no call open is kept for 30 keepalives. `TestSilentClientWithACallOpenIsDroppedSooner` holds the old limit.

@@ -19,7 +19,7 @@ Certificates take turns. A response of up to 1 MiB does not wait unless the pool
 
 ## What it gained
 
-In 6 s, a hundred clients got 157 answers and four got 113, with no error and no connection dropped. Three nodes and the clients shared three cores, in one run.
+In 20 s, a hundred clients got 382 answers and four got 515, with no error and no connection dropped. A run of 6 s gave 157 and 113. Three nodes and the clients shared three cores.
 Beside a hundred read-only `Txn`s of that size, a list of 50 keys took 3 ms at the median.
 
 A `RangeStream`, and the measuring of a write's response, were at first left out. With `node.memory=512MiB` a hundred of those still lost connections, so they wait in line too:

@@ -330,6 +330,20 @@ func TestDrainTakesStreamsThatWereOnTheirWay(t *testing.T) {
 	p.expect("1 data 5, 1 status 0, closed")
 }
 
+func TestSilentClientWithACallOpenIsDroppedSooner(t *testing.T) {
+	f := newFixture(t)
+	p := f.peer()
+	p.call(1, "Hold", "")
+	call := <-f.held
+	for range 3 { // it was heard, is pinged, and has not answered
+		call.c.keepAlive()
+	}
+	if call.c.ctx.Err() == nil {
+		t.Error("its connection was kept")
+	}
+	call.Reply([]byte{}, nil)
+}
+
 func TestSilentClientIsDropped(t *testing.T) {
 	f := newFixture(t)
 	f.keepalive = 20 * time.Millisecond
