@@ -3,7 +3,7 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups and wide. They run side by side, and each takes
+# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups, feeds and wide. They run side by side, and each takes
 # up to twelve minutes on four cores, but for wide. That takes three, and its 27 nodes need many idle cores.
 # Run it from the project's root. The lanes disks and fives need root,
 # and disks needs strace. OUT gets each run's log, and the evidence of those that fail.
@@ -11,7 +11,7 @@ set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups wide
+(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups feeds wide
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -68,6 +68,10 @@ backups() {
 	play backup scenario backup
 	replay restored-odd --nodes 3 --duration 80s --backup --odd-keys --largest-value 1400000 --certs "$out/certs" --faults kill,pause,hail,stop
 	replay restored-five --nodes 5 --replicas 5 --duration 60s --backup --faults hail,kill-majority,clock-one
+}
+
+feeds() {
+	for name in feed feed-copy etcd-watch; do play "$name" scenario "$name"; done
 }
 
 wide() { play wide scenario wide; }

@@ -110,6 +110,7 @@ var Scenarios = []Scenario{
 	// Unusual callers in a storm.
 	{"wide", Quick, wideScript, "scans and counts of every range stay exact during a storm, on enough nodes to be relayed"},
 	{"feed", Manual, oneSize(feedScript()), "a feed has exactly the ledger's acknowledged writes and archival, during a storm"},
+	{"feed-copy", Manual, oneSize(feedCopyScript()), "copies that are kept by feeds alone equal a scan at every checkpoint, during a storm with archival and transfers"},
 	{"etcd-watch", Quick, etcdWatchScript, "etcd's client watches a storm from any node, and gets each change once, in order, and no half of a revision"},
 	{"large-values", Quick, largeValuesScript, "replicas agree although bursts of small writes find large values, during a storm"},
 	{"access", Manual, oneSize(accessScript()), "strangers, readers, and limited and revoked certificates get no more than they may, during a storm"},

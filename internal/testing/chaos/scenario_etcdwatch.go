@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,13 +44,8 @@ func etcdWatchScript(full bool) Script {
 		if err := errors.Join(r.dealNamed(names, duration), r.heal()); err != nil {
 			return err
 		}
-		ops, end := r.since(0), int64(1)
-		for _, op := range ops {
-			if op.Outcome == checker.OK {
-				end = max(end, op.TS)
-			}
-		}
-		last.Store(end)
+		ops := r.since(0)
+		last.Store(latestAnswer(ops))
 		defer time.AfterFunc(settleLimit, cancel).Stop()
 		if err := watching.Wait(); err != nil {
 			return err
@@ -96,11 +90,7 @@ func (w *watchedCopy) follow(responses clientv3.WatchChan, last *atomic.Int64) e
 
 // judge replays the events. Each must follow on its key's last, the copy must equal reads at its revisions, and no acknowledged put may be missing.
 func (w *watchedCopy) judge(ctx context.Context, ops []*checker.Op) error {
-	type version struct {
-		key string
-		at  int64
-	}
-	state, seen := map[string]*mvccpb.KeyValue{}, map[version]bool{}
+	state, seen := map[string]*mvccpb.KeyValue{}, map[fedVersion]bool{}
 	for i, events := range w.revisions {
 		at := events[0].Kv.ModRevision
 		for _, e := range events {
@@ -109,7 +99,7 @@ func (w *watchedCopy) judge(ctx context.Context, ops []*checker.Op) error {
 			if !proto.Equal(e.PrevKv, old) || e.Type == mvccpb.DELETE && old == nil || e.Type == mvccpb.PUT && e.Kv.Version <= old.GetVersion() {
 				return fmt.Errorf("the %v of %s at %d follows the version at %d, but the watch last had the one at %d", e.Type, key, at, e.PrevKv.GetModRevision(), old.GetModRevision())
 			}
-			if state[key], seen[version{key, at}] = e.Kv, true; e.Type == mvccpb.DELETE {
+			if state[key], seen[fedVersion{key, at}] = e.Kv, true; e.Type == mvccpb.DELETE {
 				delete(state, key)
 			}
 		}
@@ -119,12 +109,7 @@ func (w *watchedCopy) judge(ctx context.Context, ops []*checker.Op) error {
 			}
 		}
 	}
-	for _, op := range ops {
-		if op.Kind == checker.Put && op.Outcome == checker.OK && strings.HasPrefix(op.Key, w.prefix) && !seen[version{op.Key, op.TS}] {
-			return fmt.Errorf("the watch of %s missed the put of %s at %d", w.prefix, op.Key, op.TS)
-		}
-	}
-	return nil
+	return missedPut(ops, w.prefix, seen)
 }
 
 func (w *watchedCopy) compare(ctx context.Context, state map[string]*mvccpb.KeyValue, at int64) error {
