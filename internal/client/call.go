@@ -336,7 +336,7 @@ func (k *call) send(sender *Batch) (local *seampb.Request, failure *seampb.Error
 		return nil, failure, nil
 	}
 	if w := k.req.Write; w != nil {
-		k.retry.Prepare(w, k.c.estimate(), k.c.mono()-k.asked)
+		k.retry.Prepare(w, k.c.birth(), k.c.mono()-k.asked)
 		k.incarnation = k.heard[k.store]
 	}
 	if k.req.Txn != nil {

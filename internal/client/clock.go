@@ -32,13 +32,13 @@ func (c *Client) Now() int64 {
 			return time.Now().UnixNano()
 		}
 	}
-	return seampb.Round(c.clock.reach(c.estimate()))
+	return seampb.Round(c.clock.reach(seampb.Round(c.estimate())))
 }
 
 func (c *Client) knowsTime() bool { return c.config.Local != nil || c.clock.offset.Load() != 0 }
 
-// estimate is the time at which writes are born. Unlike Now it follows a cluster whose
-// clocks are set back, or the ranges would refuse those writes.
+// estimate is the cluster's clock. Unlike Now it follows a cluster whose
+// clocks are set back, or the ranges would refuse the writes that are born by it.
 func (c *Client) estimate() int64 {
 	if c.config.Local != nil {
 		return c.config.Local.Now()
@@ -47,6 +47,12 @@ func (c *Client) estimate() int64 {
 		return offset + int64(c.mono())
 	}
 	return time.Now().UnixNano()
+}
+
+// birth is the time at which a write is born. If Now may have rounded this moment up, the write must commit after that too.
+func (c *Client) birth() int64 {
+	now := c.estimate()
+	return max(now, min(seampb.Round(now), c.clock.floor.Load()))
 }
 
 // observeClock takes a reading that a node made at some time since asked. One that seems behind may only

@@ -56,3 +56,13 @@ func TestTheFirstNowIsTheClusters(t *testing.T) {
 		t.Fatalf("Now is %d, and the cluster's clock %d", now, fakeEpoch)
 	}
 }
+
+func TestAWriteIsBornNoEarlierThanANowThatWasRoundedUp(t *testing.T) {
+	c := newFake(t, 1).warm(Config{})
+	for range 1000 {
+		offset := c.clock.offset.Load()
+		if now, born := c.Now(), c.birth(); born < now && c.clock.offset.Load() == offset {
+			t.Fatalf("Now was %d, and then a write was born at %d", now, born)
+		}
+	}
+}
