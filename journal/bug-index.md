@@ -293,3 +293,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [The recovery of many dead locks choked itself](bugs/bug-flood-of-dead-locks.md) | |
 | [A coordinator tried homes that had no majority](bugs/bug-home-without-a-majority.md) | |
 | [A voter that had missed a split waited for gossip](bugs/bug-missed-split-waited-for-gossip.md) | |
+| [Stalled watchers starved other clients](bugs/bug-stalled-watchers-starved-others.md) | |
+| [A write could commit at the `Now` before it](bugs/bug-write-at-an-earlier-now.md) | |

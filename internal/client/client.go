@@ -110,9 +110,13 @@ type Local interface {
 
 // An Account is the memory that a [Local] node lets one of its callers take.
 type Account interface {
-	// TakeSpare counts bytes for work that can be done without, or reports that there is no room.
+	// Take counts bytes, or reports that there is no room.
+	Take(bytes int64) bool
+	// TakeSpare is Take for work that can be done without.
 	TakeSpare(bytes int64) bool
 	Release(bytes int64)
+	// Limit is what all of the node's callers may take together.
+	Limit() int64
 }
 
 // Responder receives the responses to requests given to a [Local]. Respond
@@ -150,6 +154,8 @@ type Client struct {
 	gathering  gathering
 	// feeds has each open one's follower as a key.
 	feeds sync.Map
+	// feedsHold is what their rounds have charged to accounts.
+	feedsHold atomic.Int64
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_       [64]byte

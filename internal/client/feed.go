@@ -21,6 +21,8 @@ const (
 	feedTick = 32 * feed.Grain
 	// A feed holds feedBytes at most. In a node it is sure only of leastFeedBytes.
 	feedBytes, leastFeedBytes = 128 << 20, 32 << 10
+	// A slow reader keeps its round for as long as it likes. So rounds grow past smallRoundBytes only within a share of the node's memory.
+	smallRoundBytes, feedsShare = 1 << 20, 8
 	// It has so many reads under way, each for so large a page. On the smallest node that must leave room for the changes.
 	feedWidth, feedPageBytes = 384, 16 << 10
 	// It asks this often which ranges have merged, and who leads them.
@@ -226,7 +228,7 @@ func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response
 		}
 		r.mu.Lock()
 		read = r.Take(read, page)
-		fits := r.fits(r.Size())
+		fits := r.hold(r.Size(), Account.Take) // what is not yet counted is one change, and the feed cannot do without that
 		r.mu.Unlock()
 		if !fits {
 			return nil, errNoRoomForFeed
@@ -240,15 +242,22 @@ func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response
 var pieceEnded = new(seampb.Response)
 
 func (r *feedRound) fits(bytes int64) bool {
+	return r.hold(bytes, func(a Account, more int64) bool {
+		return (bytes <= smallRoundBytes || r.c.feedsHold.Load()+more <= a.Limit()/feedsShare) && a.TakeSpare(more)
+	})
+}
+
+func (r *feedRound) hold(bytes int64, take func(Account, int64) bool) bool {
 	more := bytes - leastFeedBytes - r.charged
 	if bytes > feedBytes || r.released {
 		return false
 	} else if r.account == nil || more <= 0 {
 		return true
-	} else if !r.account.TakeSpare(more) {
+	} else if !take(r.account, more) {
 		return false
 	}
 	r.charged += more
+	r.c.feedsHold.Add(more)
 	return true
 }
 
@@ -260,6 +269,7 @@ func (r *feedRound) release() {
 	defer r.mu.Unlock()
 	if r.charged > 0 {
 		r.account.Release(r.charged)
+		r.c.feedsHold.Add(-r.charged)
 	}
 	r.charged, r.released = 0, true
 }

@@ -53,8 +53,9 @@ type Watches struct {
 	mu      sync.Mutex
 	count   int
 	readers map[topic][]*reader
-	// unsent is the size of each connection's outboxes.
-	unsent map[*memory.Account]int64
+	// unsent is the size of each connection's outboxes, and allUnsent their sum.
+	unsent    map[*memory.Account]int64
+	allUnsent int64
 }
 
 func newWatches(cluster watchedCluster, node Node) *Watches {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -26,7 +28,7 @@ const (
 	exactTopics = 32
 	// retryAfter is about the pause after a failure that may pass.
 	retryAfter = 200 * time.Millisecond
-	// overloadPatience is how long a reader may be refused before a client is told.
+	// overloadPatience is how long a reader may be refused before a client is sent elsewhere.
 	overloadPatience = 30 * time.Second
 )
 
@@ -98,33 +100,43 @@ func (s *Watches) readerNear(t topic, cursor int64, except *reader) *reader {
 
 // read runs a reader, and alone changes its cursor. The feed's memory counts for the stream of one of its watches.
 func (s *Watches) read(ctx context.Context, r *reader) {
-	for admitted := time.Now(); ctx.Err() == nil; sleep.For(ctx, rand.N(2*retryAfter)) {
-		payer := s.anyStreamOf(r)
+	for admitted := time.Now(); ctx.Err() == nil; {
+		payer, from := s.anyWatchOf(r), r.cursor
 		if payer == nil {
 			return
 		}
-		switch err := s.follow(ctx, r, payer); {
-		case errors.Is(err, client.ErrOverloaded):
-			if time.Since(admitted) > overloadPatience {
-				payer.end(statusOf(ctx, err))
-			}
-		case err == nil, client.IsRetryable(err), errors.Is(err, client.ErrFuture), ctx.Err() != nil:
+		err := s.follow(ctx, r, payer)
+		if r.cursor > from || !errors.Is(err, client.ErrOverloaded) {
 			admitted = time.Now()
+		}
+		switch {
+		case err == nil:
+			continue
+		case time.Since(admitted) > overloadPatience: // any other code would end the client's watches for good
+			payer.stream.end(status.Error(codes.Unavailable, "seam: "+err.Error()))
+		case client.IsRetryable(err), errors.Is(err, client.ErrFuture), ctx.Err() != nil:
 		case errors.Is(err, client.ErrTooOld): // history goes all the time, so the revision to name is well inside it
 			s.giveUp(r, max(r.cursor+2, s.cluster.Now()-int64(s.node.History.Kept()/2)))
 		default:
-			payer.end(statusOf(ctx, err))
+			payer.stream.end(statusOf(ctx, err))
 		}
+		sleep.For(ctx, rand.N(2*retryAfter))
 	}
 }
 
-func (s *Watches) anyStreamOf(r *reader) *watchStream {
+func (s *Watches) anyWatchOf(r *reader) *watch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for w := range r.watches {
-		return w.stream
+		return w
 	}
 	return nil
+}
+
+func (s *Watches) serves(r *reader, w *watch) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return w.reader == r
 }
 
 // giveUp ends a reader that cannot get to a revision. A watch that wants less than the reader may fare better by itself.
@@ -142,7 +154,7 @@ func (s *Watches) giveUp(r *reader, revision int64) {
 
 // follow gives a reader's watches whole revisions. Those that come in parts may take half of the largest response, in all readers together.
 // It returns nil if the reader should open the feed anew.
-func (s *Watches) follow(ctx context.Context, r *reader, payer *watchStream) error {
+func (s *Watches) follow(ctx context.Context, r *reader, payer *watch) error {
 	if r.cursor-s.cluster.Now() > int64(time.Minute) {
 		return client.ErrFuture
 	}
@@ -150,7 +162,7 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watchStream) err
 	var held int64
 	defer func() { s.unfinished.Add(-held) }()
 	options := client.WatchOptions{After: r.cursor, Previous: r.previous}
-	for batch, err := range s.cluster.Watch(memory.WithAccount(ctx, payer.account), []byte(r.start), []byte(r.end), options) {
+	for batch, err := range s.cluster.Watch(memory.WithAccount(ctx, payer.stream.account), []byte(r.start), []byte(r.end), options) {
 		if err != nil {
 			return err
 		}
@@ -169,9 +181,9 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watchStream) err
 			s.giveUp(r, events[len(events)-1].Kv.ModRevision+1)
 			return nil
 		case all > most:
-			return nil
+			return client.ErrUnavailable
 		}
-		if payer.ctx.Err() != nil {
+		if !s.serves(r, payer) { // if it has stalled, its connection has no room
 			return nil
 		}
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// A connection's streams share outboxBytes for their unsent events, but each may have leastOutboxBytes, or one revision.
 	outboxBytes, leastOutboxBytes = 16 << 20, 1 << 20
+	// A stream that is never read keeps its outbox for ever. So connections get more than the least only within a share of the pool.
+	outboxesShare = 8
 	// fragmentBytes is well under the 4 MiB that gRPC's libraries receive by default, as is the largest event.
 	fragmentBytes = 1 << 20
 	// notifyEvery keeps the revision from which an idle watch would resume well inside the history.
@@ -111,7 +113,8 @@ func (st *watchStream) takeRoom(bytes int64) bool {
 		return st.account.Take(bytes)
 	}
 	fits := st.unsent+bytes <= leastOutboxBytes || st.s.unsent[st.account]+bytes <= outboxBytes
-	return fits && st.account.TakeSpare(bytes)
+	fair := st.s.unsent[st.account]+bytes <= leastOutboxBytes || st.s.allUnsent+bytes <= st.account.Limit()/outboxesShare
+	return fits && fair && st.account.TakeSpare(bytes)
 }
 
 // pause runs under mu.
@@ -263,6 +266,7 @@ func (st *watchStream) flush() error {
 // count and release run under mu.
 func (st *watchStream) count(bytes int64) {
 	st.unsent += bytes
+	st.s.allUnsent += bytes
 	if st.s.unsent[st.account] += bytes; st.s.unsent[st.account] == 0 {
 		delete(st.s.unsent, st.account)
 	}

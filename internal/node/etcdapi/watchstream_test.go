@@ -37,14 +37,17 @@ type fakeFeed struct {
 	stop    chan struct{}
 	cutOff  atomic.Bool
 	// stuck is a key whose feeds do not advance.
-	stuck     atomic.Value
-	collected atomic.Int64
+	stuck      atomic.Value
+	collected  atomic.Int64
+	overloaded atomic.Bool
+	// payer is the account of the feed that last got on.
+	payer atomic.Pointer[memory.Account]
 
 	mu      sync.Mutex
 	changes []client.Change
 }
 
-const fakePool = 128 << 20
+const fakePool = 256 << 20
 
 // withFakeFeed also checks that nothing is left once the streams have ended.
 func withFakeFeed(t *testing.T, test func(t *testing.T, f *fakeFeed)) {
@@ -104,6 +107,10 @@ func (f *fakeFeed) Watch(ctx context.Context, start, end []byte, o client.WatchO
 					yield(client.ChangeBatch{}, ctx.Err())
 					return
 				}
+			}
+			if f.payer.Store(memory.AccountOf(ctx)); f.overloaded.Load() {
+				yield(client.ChangeBatch{}, client.ErrOverloaded)
+				return
 			}
 			batch = client.ChangeBatch{Checkpoint: f.Now()}
 			f.mu.Lock()
