@@ -1,6 +1,6 @@
 # A limited client's flood of large writes delays the others
 
-This was the known issue `flood-of-large-writes`. It cost time and no data (P45).
+This is fixed only in part: `intruder` still fails on a starved machine. It costs time and no data (P45).
 
 **How it showed.** Beside Commits that each read 2 MiB, [another's put waited for 1 to 2.3 s](bug-processor-shares.md). And `intruder` failed, with its three nodes, load and attacker on four cores (seed 412826110).
 Its attack "listings of many holds" sends Prepares with keys of 4 KB to every node as fast as it can. The fault `wipe` first waits for the cluster to be whole, and a follower of the attacked range stayed behind for the whole minute.
@@ -32,5 +32,9 @@ One certificate flooded a range for 5 s, and another put a key in it every 10 ms
 | 16 KB | 385 ms, 1.7 s | 36 ms, 0.3 s |
 
 **What is left.** The disk and the processor's time for decoding are not divided, and nothing slows a flood for the slower follower.
+
+After the fix, `intruder` **failed** in its one run, with everything on three cores of a busy machine (seed 685723477). The first 13 attacks were played.
+From "slow scans among large writes" on, status called one to five ranges unavailable for a minute, since their leaders kept callers waiting. That attack had failed before too (N33, N41).
+Its cause was not found, and no small test shows it.
 
 **The tests** are `TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut` and `TestLargeWritesOfALimitedCallerWaitForCommits`. The scenario `intruder` is unchanged.
