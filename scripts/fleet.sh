@@ -10,6 +10,7 @@
 #   serve [FLAGS]        start the servers that are not running, with more flags for "seam start"
 #   cpu SECONDS          print the cores that the servers use, and that the whole machine does
 #   lag SECONDS          keep one of its servers lagging
+#   pause SECONDS...     stop its first server for each of those times, 10 s apart
 #   profile SECONDS      save a CPU profile of its first server
 #   wipe                 kill the servers, and delete their data
 # On each driver:
@@ -90,6 +91,12 @@ cpu)
 		'{ printf "servers %.2f machine %.2f stolen %.2f\n", ($4 - $1) / ticks, ($5 - $2) / ticks, ($6 - $3) / ticks }'
 	;;
 lag) "$scripts/lag.sh" "$LOGS" "$HOST" "$each" 30 "$1" ;;
+pause)
+	for seconds; do
+		kill -STOP "$(<"$LOGS/0.pid")" && sleep "$seconds"
+		kill -CONT "$(<"$LOGS/0.pid")" && sleep 10
+	done
+	;;
 profile)
 	curl -sSf ${SEAM_CERTS:+--proto-default https --cacert "$SEAM_CERTS/ca.crt" --cert "$SEAM_CERTS/admin.crt" --key "$SEAM_CERTS/admin.key"} \
 		-o "$LOGS/$EPOCHSECONDS.cpu" "$HOST:$((port + 1))/debug/pprof/profile?seconds=$1"
