@@ -188,7 +188,12 @@ func (r *round) walk(c *Client, q question) {
 func (r *round) fix(c *Client, span keys.Span) {
 	ctx, cancel := context.WithTimeout(c.lifetime, fixWait)
 	defer cancel()
-	timestamp, err := scan.Fix(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, false, span)
+	// Each range is given apart, so that all are looked at at once. A walk would wait for the slowest of every 128.
+	var pieces []keys.Span
+	for ct := (cutter{c: c, rest: span}); !ct.done; {
+		pieces = append(pieces, ct.next(ctx))
+	}
+	timestamp, err := scan.Fix(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, false, pieces...)
 	r.timestamp, r.fixed = timestamp, err == nil
 }
 
