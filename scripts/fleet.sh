@@ -53,7 +53,7 @@ scaleout) # a closed loop, unless --rate is given
 	;;
 storm) # with the settings that "seam-chaos record" asks for
 	rate=$((8 * servers))
-	settings=(node.memory=512MiB log.max-bytes=128MiB range.max-bytes=16KiB range.min-bytes=8KiB range.merge-after=1s range.cold-load=1000
+	settings=(node.memory=1536MiB log.max-bytes=128MiB range.max-bytes=16KiB range.min-bytes=8KiB range.merge-after=1s range.cold-load=1000
 		log.max-entries=16 history.keep=10s node.dead-after=5s)
 	ledger=(--accounts $((100 * servers)) --archive)
 	;;
@@ -113,7 +113,7 @@ drive)
 		--json --period 10s --each-second "${@:3}" >"$LOGS/$1.$SHARD.json" 2>"$LOGS/$1.$SHARD.seconds"
 	;;
 found)
-	"$SEAM" init
+	"$SEAM" init --timeout 2m
 	until (($("$SEAM" node list | grep -cw live) == servers)); do sleep 1; done
 	echo "$servers servers are live after $SECONDS s"
 	;;
