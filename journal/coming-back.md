@@ -45,6 +45,24 @@ The second row's difference is probably noise: in both runs the node was still a
 
 A view that stayed open kept whole write buffers, outside `node.memory`: up to 144 waiting digests, and the snapshots, could each have their own. Once a buffer is in the tables, such a view now gets a copy of its own part (`mvcc/linger.go`).
 
+## At full size, with all the changes
+
+These three runs of 72d10b79 followed each other on one ledger, with `--keep`. That build also has more workers, and other changes. No answer was wrong.
+
+| flags of `job.sh full` | waited for the host | write p50, p99, p99.9, longest | each 5 s: the write p99 of the median second |
+| --- | --- | --- | --- |
+| `--duration 126s --faults restart --fault-every 135s --fault-for 5s -- --settle 10s` | **1,359 s** | 5,530, 15,262, 18,498, 21,004 | 45 32 56 87 85 282 1,436, and then about 5,000 to 20,000 |
+| `--rates 330000 --duration 52s --faults kill --fault-every 60s` | 36 s | 4.1, 20.7, 391, 711 | 9 7 8 12 14 11 11 7 7 7 |
+| `--rates 330000 --duration 42s --faults pause --fault-every 60s --fault-for 5s` | 6 s | 3.3, 10.3, 28.8, 254 | 8 8 11 7 9 11 8 7 |
+
+**The first collapsed, and 11.6 million requests failed.** Its host was starved, and some syncs took hundreds of milliseconds. The drain was refused, so no node was restarted. It says nothing of the changes, but shows two faults that remain:
+
+- One node led nothing for the first 84 s, while the others were overworked. It had probably been avoided during the load, and a probation does not end when the others need help.
+- From 95 to 105 s each node used 1.5 cores, and its rounds took under a millisecond or so, yet requests were 13 s late. So the driver or the client is slow to get out of a deep backlog. That was not profiled.
+
+At 330,000 ops/s both faults came at 20 s, and no request failed. The killed node was ready 6.2 s after its start, had rounds of 10 ms, and led again about 25 s after the kill.
+While it caught up, the worst second had a p99 of 23 ms. So the target, of 10 from 2 s on, is missed. Each run also had a second of over 100 ms at its start, with empty caches.
+
 ## What did not help, and wrong guesses
 
 - **Counting a store as lagging while it is refilled.** At 20,000 ops/s the write p99 was 15.3 ms against 16.2. It is 6 ms before a refill, and 11 to 22 during one either way. So **a refill still breaks the p99** on such small nodes. The digests that follow each snapshot were 7% of a sender's CPU over a whole run.

@@ -20,7 +20,7 @@ Each row is one run of 1.5 s, on a shared machine.
 | 12 | **128** | 1,714 | 1.12, 2.8 |
 
 So tables now go in pieces of 128 KiB, and not 512. The price is a lower peak for one compaction: by calculation 128 MB/s on a disk that takes 1 ms. More of them run when one is not enough.
-It was not measured by itself in a cluster.
+It was not measured by itself in a cluster. The one full load since took 414 s against 278, but on a starved host. So a cost to bulk loads is not ruled out.
 
 ## Cuts at leaps
 
