@@ -14,6 +14,8 @@ Half of a node's pool for clients is "spare". Feeds and outboxes took as much of
 
 The 30 s of patience with an overload also counted from when the feed was opened. So a watch that was older than that ended at its first refusal.
 
+Watches that shared a range's feed also kept its bounds after it had split. Those made on a new cluster would follow every write for ever, and wait for every range. They now move to their own range's feed. This was shown only on a fake cluster.
+
 Many stalled connections still keep about 1 MiB each, as they can with any unread answer.
 
 **The tests** are in `client/feed_test.go` and `etcdapi/watchmemory_test.go`.

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,5 +53,20 @@ func TestWatchOutlastsAnOverloadOrIsSentElsewhere(t *testing.T) {
 		if time.Sleep(2 * overloadPatience); len(s.ended) == 0 || status.Code(<-s.ended) != codes.Unavailable {
 			t.Error("the stream has not ended with Unavailable, after which etcd's client resumes")
 		}
+	})
+}
+
+func TestSharedFeedShrinksWithItsRange(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s := f.dial()
+		for i := range exactTopics {
+			s.create(watchOf(fmt.Sprint(i), "", 0))
+		}
+		s.create(watchOf("c", "", 0))
+		f.split.Store(true)
+		s.expect(exactTopics, f.write(1, "c"), 1)
+		f.stuck.Store("x")
+		time.Sleep(time.Second)
+		s.expect(exactTopics, f.write(1, "c"), 1)
 	})
 }

@@ -57,14 +57,19 @@ func (s *Watches) present(ctx context.Context, span keys.Span) (int64, error) {
 	}
 }
 
-// join, leave and readerNear run under mu.
-func (s *Watches) join(w *watch) {
+// topicFor, join, leave and readerNear run under mu.
+func (s *Watches) topicFor(w *watch) topic {
 	t := topic{string(w.span.Start), string(w.span.End), w.previous}
 	if !w.alone && s.readers[t] == nil && len(s.readers) >= exactTopics {
 		if d := s.cluster.CachedRange(w.span.Start, nil); d != nil && d.Span().Covers(w.span) {
 			t.start, t.end = string(d.Start), string(d.End)
 		}
 	}
+	return t
+}
+
+func (s *Watches) join(w *watch) {
+	t := s.topicFor(w)
 	if w.reader = s.readerNear(t, w.cursor, nil); w.reader == nil || w.alone && w.reader.cursor != w.cursor {
 		ctx, stop := context.WithCancel(context.Background())
 		w.reader = &reader{topic: t, stop: stop, cursor: w.cursor, watches: map[*watch]bool{}}
@@ -190,13 +195,14 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch) error {
 	return nil
 }
 
-// deliver also hands the watches to another reader, if one is just behind.
+// deliver also hands the watches to another reader, if one is just behind, or if the range that they shared has split.
 func (s *Watches) deliver(r *reader, events []*mvccpb.Event, checkpoint int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var byKey []*mvccpb.Event
 	r.cursor = checkpoint
-	other := s.readerNear(r.topic, checkpoint, r)
+	other, d := s.readerNear(r.topic, checkpoint, r), s.cluster.CachedRange([]byte(r.start), nil)
+	split := d != nil && keys.CompareEnds(d.End, []byte(r.end)) < 0
 	for w := range r.watches {
 		own := events
 		if len(events) > 0 && !r.isFor(w) {
@@ -205,7 +211,10 @@ func (s *Watches) deliver(r *reader, events []*mvccpb.Event, checkpoint int64) {
 			}
 			own = within(byKey, w.span)
 		}
-		if w.offer(own, checkpoint); other != nil && w.reader == r && !w.alone {
+		if w.offer(own, checkpoint); split && w.reader == r && !r.isFor(w) && s.topicFor(w) != r.topic {
+			s.leave(w)
+			s.join(w)
+		} else if other != nil && w.reader == r && !w.alone {
 			s.leave(w)
 			w.reader, other.watches[w] = other, true
 		}

@@ -40,6 +40,8 @@ type fakeFeed struct {
 	stuck      atomic.Value
 	collected  atomic.Int64
 	overloaded atomic.Bool
+	// split is set once the range has split at "m".
+	split atomic.Bool
 	// payer is the account of the feed that last got on.
 	payer atomic.Pointer[memory.Account]
 
@@ -69,8 +71,13 @@ func withFakeFeed(t *testing.T, test func(t *testing.T, f *fakeFeed)) {
 
 func (f *fakeFeed) Now() int64                                       { return time.Now().UnixNano() }
 func (f *fakeFeed) CoveringTimestamp(context.Context) (int64, error) { return f.Now(), nil }
-func (f *fakeFeed) CachedRange([]byte, *seampb.Route) *seampb.Descriptor {
-	return &seampb.Descriptor{}
+func (f *fakeFeed) CachedRange(key []byte, _ *seampb.Route) *seampb.Descriptor {
+	if !f.split.Load() {
+		return &seampb.Descriptor{}
+	} else if string(key) < "m" {
+		return &seampb.Descriptor{End: []byte("m")}
+	}
+	return &seampb.Descriptor{Start: []byte("m")}
 }
 
 // write commits values of one size at one revision.
