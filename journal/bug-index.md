@@ -124,7 +124,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [`TestFollowerReadsChooseTheirReplica` failed now and then](bugs/bug-flaky-follower-reads-choose.md) | |
 | [Four tests of identity failed on a crowded machine](bugs/bug-flaky-identity-tests.md) | |
 | [`TestWrongAnswersAreCaught` failed now and then](bugs/bug-flaky-wrong-answers-are-caught.md) | |
-| [A limited client's flood of large writes delays the others](bugs/bug-flood-of-large-writes.md) | |
+| [A limited client's flood of large writes delays the others](bugs/bug-flood-of-large-writes.md) | `flood-of-large-writes` |
 | [A forced removal beside a disk that was known to be old](bugs/bug-forced-removal-beside-an-old-disk.md) | |
 | [A caller forges a Resolve of its own transaction](bugs/bug-forged-resolve.md) | |
 | [A range that had been merged away came back on a restored disk](bugs/bug-forgotten-range-revived.md) | |
@@ -289,7 +289,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [One small transaction could ask a node for an answer of a gigabyte](bugs/bug-one-value-read-many-times.md) | |
 | [A backup to a dead mount never ended](bugs/bug-backup-to-a-dead-mount.md) | |
 | [A transaction in doubt could be called invalid](bugs/bug-too-large-in-doubt.md) | |
-| [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | |
+| [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | `starved-wide-scans` |
 | [The recovery of many dead locks choked itself](bugs/bug-flood-of-dead-locks.md) | |
 | [A coordinator tried homes that had no majority](bugs/bug-home-without-a-majority.md) | |
 | [A voter that had missed a split waited for gossip](bugs/bug-missed-split-waited-for-gossip.md) | |

@@ -35,6 +35,27 @@ One certificate flooded a range for 5 s, and another put a key in it every 10 ms
 
 After the fix, `intruder` **failed** in its one run, with everything on three cores of a busy machine (seed 685723477). The first 13 attacks were played.
 From "slow scans among large writes" on, status called one to five ranges unavailable for a minute, since their leaders kept callers waiting. That attack had failed before too (N33, N41).
-Its cause was not found, and no small test shows it.
 
 **The tests** are `TestLargeWritesOfALimitedCallerAreNotAheadOfAnothersPut` and `TestLargeWritesOfALimitedCallerWaitForCommits`. The scenario `intruder` is unchanged.
+
+## Slow scans among large writes, traced
+
+That attack was played alone, with no fault, and with the nodes and the driver on three cores. Status called ranges unavailable within ten seconds. Each figure is from one node in one run.
+
+The first guess was that the scans take the processor, and the second that status counts the attacker's own waits. Scans took 12% of a node's time. Most who were sent away were other callers, in other ranges.
+They had waited a second for a merge, a new leader or a lock. Those take several commits each, and every step of a commit was slow.
+
+**Nothing bounds the bytes a second that a limited caller makes a node handle.** A write of 1 MiB is read and decoded before it is refused, and one that is admitted is logged, flushed and compacted.
+The heap stood at its limit of 192 MiB. In a trace of 2 s the collector ran 19 times, marked for 1.2 s, and stopped the world for 0.23 s.
+
+A pause after each refusal, which held refused bytes to 16 MiB a second, was not enough. The time that it freed went to admitted writes. It is the commit "trial: pause a limited caller's stream after a refusal", on a branch.
+
+| | as it is | with the pause |
+| --- | --- | --- |
+| `seam_wait_seconds` for the CPU, the disk and the network | 0.19, 0.21, 0.13 | 0.07, 0.03, 0.08 |
+| requests shed, in about 35 and 45 s | 188,000 | 63,000 |
+| sent to peers in that time | 123 MB | 395 MB |
+| times that status named an unavailable range | 17 of 19 | 13 of 17 |
+
+The next thing to try is that pause together with a rate for a limited caller's admitted bytes, which falls as the node's waits grow.
+`TestRangesStayAvailableBesideSlowScansAmongLargeWrites` shows the bug, and is expected to fail.

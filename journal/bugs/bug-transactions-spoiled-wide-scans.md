@@ -52,3 +52,5 @@ Nothing had changed between fences and locks, and 16a4e62d was not played beside
 
 Among all its scans, 681 seals found a change, and 159 of those found a lock. A fence gave up waiting for a lock 155 times, and in 132 the lock was older than the fence.
 Fences had run out before their seals 775 times. So longer first fences are the next thing to try, and not a new rule for transactions.
+
+This is the known issue `starved-wide-scans`. `TestScanGetsThroughThoughItsSealsTakeOverASecond` shows its worst form, in which even the longest fence runs out, and is expected to fail.
