@@ -1362,11 +1362,12 @@ The storms of backups are left out of the race build, as those of restores are. 
 
 ## Round timestamps
 
-No second reader has seen these.
+A second reader found these **as strict**, by reading. That included each place that raises a closed timestamp, none of which leaves it provisional.
 
 - `TestReadThatHasProofIsNeverProvisional` is gone with its mechanism: no range is left at a provisional timestamp. `TestRevisionsSurviveADouble` and the mutant `closed-is-round` hold that.
 - `TestMarkCoversWritesThatSkipAProvisionalTimestamp` became `TestReachCoversAnEntrysWrites`, which compares with the real evaluation, and `TestMarkCoversEntriesThatQueueUp`.
 - The helpers of `eval`'s tests and of `salvage/tails_test.go` set a clock so slow that timestamps count from 1, as those tests expect.
+
 ## Timers on one grid
 
 Heartbeats and idle timers now fall at other moments, which shifted every seed's story. No limit, timing, workload or seed was changed. These await a second reader.

@@ -59,3 +59,6 @@ At 5,000 transfers a second on ten ranges, `seam watch --json` of everything rai
 ## What the storms found
 
 Neither the simulator nor the scenario `feed` has found a wrong change. One mutant survived, and was no fault: it let in a change at the key where a round ends, which has always been read already.
+
+A second reader added the scenario `feed-copy`. Four copies equalled a scan at 6,076 checkpoints, through 980 merges and 371 subsumed replicas. A variant with clocks off by up to a year, and 25 s of history, passed 8,105.
+The scenario fails a build whose feeds ignore locks. The faults that this reader found were [about memory](bugs/bug-stalled-watchers-starved-others.md).
