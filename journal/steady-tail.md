@@ -50,6 +50,28 @@ Of the first four, only the heap's huge pages were measured by themselves. Two c
 
 Memory that is made ready costs its CPU sooner, and some is never used. In the first 4 s of a new cluster on three crowded cores, an op cost 11.6 and 12.7 µs, against 9.9 and 11.7 before. Without spinning it was 11.8 and 12.2.
 
+## The result
+
+**The limit is still missed.** These are from 67a7fdf7, with no probe, a new profile for the compiler, and the other changes of that time. No request failed, and no answer was wrong.
+
+| ops/s | µs an op | bytes an op | write p50, p99, p99.9 | each second's write p99 |
+| --- | --- | --- | --- | --- |
+| 550,000 | 30.5 | 861 | 4.9, 36, 82 | 152 7 10 17 10 8 12 8 15 14 24 78 55 14 11 36 41 36 29 38 10 9 13 10 |
+| 400,000 | 36.8 | 733 | 3.7, 21, 76 | 89 7 7 7 5 6 8 7 6 8 8 10 13 26 7 7 29 13 9 9 9 9 7 8 |
+| 550,000 | 29.7 | 697 | 3.8, 17.6, 32 | 27 7 7 7 9 7 6 12 7 22 10 9 10 6 6 9 32 13 13 11 10 7 8 34 |
+
+At 400,000 that is no better than [the earlier runs](whole-job.md#against-9dd52c34). The first second is still bad, though a buffer now keeps a sixteenth of itself ready, and the cause was not found.
+Before each of those runs, the two versions took turns at these, for 3 to 5 s each on nodes of four cores. A wait covers the whole turn.
+
+| | 9dd52c34 | 67a7fdf7 |
+| --- | --- | --- |
+| the peak, thousands of ops/s | 346, 563, 588 | 810, 992, 931 |
+| µs an op | 29.0, 19.4, 18.7 | 13.2, 11.0, 11.6 |
+| through etcd's API, thousands of ops/s | 122, 132, 135 | 191, 168, 195 |
+| µs an op | 86, 81, 80 | 53, 58, 52 |
+| write p50 at 1,000 ops/s | 1.27, 1.30, 1.28 | 1.13, 1.38, 1.13 |
+| waited | 5.9, 7.7, 0.6 | 12.7, 21.7, 5.0 |
+
 ## Trials that showed no gain
 
 These were turned on and off at random, every 50 ms, in one run of 80,000 ops/s with all four processes on four cores. Each figure is the median ratio between neighboring periods. Two switches that did nothing gave 0.996 and 1.002, and 0.98 and 1.04.
