@@ -77,6 +77,7 @@ type callState struct {
 	spin     uint32 // random: the replica to begin with
 	turn     int    // failures since route was news
 	failures int
+	refusals int // failures for overload
 	overdue  int // attempts that a node left unanswered for too long
 	last     *seampb.Error
 	inquiry  *inquiry // once a witness has been asked

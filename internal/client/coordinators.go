@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,10 @@ type candidates struct {
 	fetching atomic.Bool
 	// fetches counts those that found no node to use. It belongs to whoever set fetching.
 	fetches int
+
+	mu sync.Mutex
+	// waiting has the transactions that found no node to use. One timer runs while there are any.
+	waiting []*call
 }
 
 type candidate struct {
@@ -77,4 +82,37 @@ func (c *Client) listCandidates(needed bool) {
 		time.Sleep(searchPause)
 	}
 	cs.fetching.Store(false)
+}
+
+// awaitCoordinator runs under k.mu, and takes over the call. If each looked for itself, the backlog of an outage would fill the processors.
+func (c *Client) awaitCoordinator(k *call) {
+	cs := &c.candidates
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.waiting = append(cs.waiting, k); len(cs.waiting) == 1 {
+		time.AfterFunc(backoff(k.failures), c.lookForCoordinator)
+	}
+}
+
+// lookForCoordinator lets all who wait go if there is one, and otherwise those that have expired.
+func (c *Client) lookForCoordinator() {
+	cs, now := &c.candidates, c.mono()
+	found := c.coordinator(now, 0) != nil
+	var out []*call
+	cs.mu.Lock()
+	cs.waiting = slices.DeleteFunc(cs.waiting, func(k *call) bool {
+		if !found && k.expired(now) == nil {
+			k.failures++
+			return false
+		}
+		out = append(out, k)
+		return true
+	})
+	if len(cs.waiting) > 0 {
+		time.AfterFunc(backoff(cs.waiting[0].failures), c.lookForCoordinator)
+	} else {
+		cs.waiting = nil
+	}
+	cs.mu.Unlock()
+	attemptAll(out)
 }

@@ -16,6 +16,8 @@ const (
 	maxBackoff = 50 * time.Millisecond
 	// A node that says it is overloaded is left alone this much longer.
 	overloadFactor = 10
+	// The pause of a transaction that is refused again and again doubles up to this.
+	maxRefusedPause = 4 * time.Second
 	// By this long after its deadline, a context has ended.
 	pastDeadline = 5 * time.Millisecond
 	// A read that any replica can answer tries this many without a pause.
@@ -23,15 +25,24 @@ const (
 )
 
 // backoff returns the pause after a number of failures in a row.
-func backoff(failures int) time.Duration {
-	d := min(minBackoff<<min(max(failures-1, 0), 10), maxBackoff)
+func backoff(failures int) time.Duration { return doubled(minBackoff, maxBackoff, failures) }
+
+// doubled returns a jittered pause that doubles with each failure after the first.
+func doubled(least, most time.Duration, failures int) time.Duration {
+	d := min(least<<min(max(failures-1, 0), 10), most)
 	return d/2 + rand.N(d)
 }
 
 // overloadPause ends just after the time that is left, if that is sooner, since nothing else ends a call that has
 // no blocked caller. Any earlier, and the call would be sent once more, and a write might be left in doubt.
-func overloadPause(failures int, left time.Duration) time.Duration {
-	return min(overloadFactor*backoff(failures), max(left, 0)+pastDeadline)
+func (k *call) overloadPause(left time.Duration) time.Duration {
+	pause := overloadFactor * backoff(k.failures)
+	// Other calls wait unsent in a narrow window. Transactions reach the node, so if a backlog
+	// of them came back at a steady pace, refusing it would leave no time to work it off.
+	if k.refusals++; k.req.Txn != nil && k.c.config.OverloadTimeout == 0 {
+		pause = max(pause, doubled(2*overloadFactor*minBackoff, maxRefusedPause, k.refusals))
+	}
+	return min(pause, max(left, 0)+pastDeadline)
 }
 
 // failed takes the failure of an attempt, and ends the call or arranges another.
@@ -111,8 +122,20 @@ func (k *call) pauseForOverload() error {
 	if reason := k.expired(now); reason != nil {
 		return k.giveUp(reason)
 	}
-	time.AfterFunc(overloadPause(k.failures, k.deadline()-now), func() { k.c.overloaded.attempt(k) })
+	k.rest(k.overloadPause(k.deadline() - now))
 	return nil
+}
+
+// rest attempts the call after a pause. It wakes meanwhile, to notice a caller that has gone or a client that is closed.
+func (k *call) rest(pause time.Duration) {
+	nap := min(pause, maxHold)
+	time.AfterFunc(nap, func() {
+		if pause > nap && k.expired(k.c.mono()) == nil {
+			k.rest(pause - nap)
+		} else {
+			k.c.overloaded.attempt(k)
+		}
+	})
 }
 
 // verdict returns the error with which a failure ends the call, if it does.

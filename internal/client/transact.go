@@ -133,8 +133,11 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	}
 	k.failures++
 	pause, left := backoff(k.failures), k.deadline()-now
-	timedOut := e != errNoCoordinator && now-k.sent >= time.Duration(req.Timeout)
+	timedOut := now-k.sent >= time.Duration(req.Timeout)
 	switch {
+	case e == errNoCoordinator:
+		k.c.awaitCoordinator(k)
+		return false, nil
 	case e.Unfit && k.failures <= eagerReplicas:
 		return true, nil
 	case e.Code == seampb.Error_OVERLOADED:
