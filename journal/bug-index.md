@@ -295,3 +295,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A voter that had missed a split waited for gossip](bugs/bug-missed-split-waited-for-gossip.md) | |
 | [Stalled watchers starved other clients](bugs/bug-stalled-watchers-starved-others.md) | |
 | [A write could commit at the `Now` before it](bugs/bug-write-at-an-earlier-now.md) | |
+| [A backlog of transactions kept itself alive by its retries](bugs/bug-retries-of-a-backlog.md) | |

@@ -1382,7 +1382,9 @@ Two more tests failed, and the product was mended. `subsumption_after_a_new_spli
 
 ## The lost home
 
-`TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions` chooses its journal after the first kill ([why](bugs/bug-home-without-a-majority.md)). This awaits a second reader.
+`TestLostHomeHoldsUpOnlyTheKeysOfItsOwnTransactions` chooses its journal after the first kill ([why](bugs/bug-home-without-a-majority.md)).
+A second reader found it as strict: its load, its limits and its verdict are the same, and a dead node cannot join the journal's range.
+The kills are now an election apart, so the first transfer meets one new death where it met two. As before, nothing checks that the home has stayed on both victims, so a late move could make a run pass too easily, but not fail.
 
 ## Reverse scans and frozen clients
 

@@ -1,0 +1,27 @@
+# A backlog of transactions kept itself alive by its retries
+
+`TestClusterGetsOverTheBacklogOfAnOutage` offers half of what the cluster can carry, and stops every node for 5 s. On four cores it failed two runs of three,
+and the one run at `ebed4e26`: the cluster stayed overloaded for good. No answer was wrong. An earlier failure in CI, which was put down to the host's speed, showed the same halved rate.
+
+In a profile, the stores' workers had 7% of the time. Most of the rest went to two kinds of retry, each of which grew with the backlog.
+
+- **After a refusal as overload,** a transaction came back every 0.5 s, so about 36 times in its 15 s. Other calls wait unsent in a window of 512.
+  That of transactions is 8,192 for each client, so the node had to read and refuse them all. The pause now doubles with each refusal, up to 4 s, which leaves about 11 attempts.
+- **While no node could coordinate,** each transaction looked for one every 50 ms, on a timer of its own. They now wait in one list, with one timer.
+
+The trials offered a fixed 13,000 a second on four cores, whose capacity measured 19,400 to 25,000. Each row has two runs.
+
+| | paid from 15 s to 20 s after the outage | from 20 s to 25 s | offered in each |
+| --- | --- | --- | --- |
+| before | 23,637 and 34,583 | 29,340 and 18,577 | 65,000 |
+| pauses that double | 45,063 and 49,152 | 99,385 and 73,689 | 65,000 |
+| and one list | 73,958 and 89,530 | 122,003, and 64,962 with no backlog left | 65,000 |
+
+The list was not tried by itself. Only the last run had stopped failing transfers by 25 s. The test allows 55 s, and is unchanged.
+
+**The cost.** A transaction that has been refused six times or more may sleep for seconds after there is room again, and may run out of time meanwhile.
+A node's own client gives up after 2 s of refusals, so its pauses are as they were.
+
+**Still open.** Retries take about a quarter of the time while a backlog lasts. A window that shrinks at each refusal would end that, but must not let one full range shut out the others.
+
+The tests are in `internal/client/overload_test.go`, and the mutants are `steady-retries` and `each-seeks-a-coordinator`.
