@@ -15,6 +15,8 @@ const (
 	atOnce = 16
 	// The first in line looks for room this often. If there is none for giveUpAfter, all who wait are refused.
 	lookEvery, giveUpAfter = time.Millisecond, 4 * patience
+	// Each attempt begins with twice the room of the last, up to the pool's limit. One that is refused beyond that so often may never fit.
+	maxOutgrown = 3
 )
 
 // A Draft is the memory of a response that is being made, and could be made again.
@@ -65,14 +67,17 @@ func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error)
 	if d.account == nil {
 		return func() {}, read(ctx)
 	}
-	l := &d.account.pool.line
+	l, outgrown := &d.account.pool.line, 0
 	for ctx := context.WithValue(ctx, draftKey{}, d); ; {
 		err = read(ctx)
 		if l.leave(d, err == nil); err == nil {
 			return d.release, nil
 		}
+		if d.refused > d.account.Limit() {
+			outgrown++
+		}
 		need := 2 * d.refused
-		if d.release(); need == 0 || d.final || !l.wait(ctx, sleep, d, need) {
+		if d.release(); outgrown == maxOutgrown || need == 0 || d.final || !l.wait(ctx, sleep, d, need) {
 			return func() {}, err
 		}
 	}

@@ -99,3 +99,17 @@ func TestResponseThatIsPartlySentIsNotMadeAgain(t *testing.T) {
 		t.Errorf("after %d attempts it ended with %v", attempts, err)
 	}
 }
+
+func TestResponseThatNeverFitsIsRefused(t *testing.T) {
+	for _, c := range []struct{ held, size int64 }{{0, 80 << 20}, {2 << 20, 40 << 20}} {
+		synctest.Test(t, func(t *testing.T) {
+			a := NewPool(32<<20, 1).Open("a a", false, nil, time.Now())
+			a.Charge(c.held)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if pages, err := list(ctx, a, c.size, 0); err != errRefused || int64(pages) > 4*c.size>>19 || a.Held() != c.held {
+				t.Errorf("beside %d bytes, a list of %d pages read %d, and left %d bytes: %v", c.held, c.size>>19, pages, a.Held(), err)
+			}
+		})
+	}
+}

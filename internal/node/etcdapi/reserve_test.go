@@ -1,6 +1,7 @@
 package etcdapi_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -168,4 +169,16 @@ func TestEveryListOfACrowdIsAnswered(t *testing.T) {
 		}
 	}
 	wg.Wait()
+}
+
+// Each Range fits in a response, and the two outgrow the pool before the second is weighed.
+func TestTxnOfListsThatNeverFitGetsAnError(t *testing.T) {
+	t.Parallel()
+	c, _ := withMessages(t, 36)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	list := clientv3.OpGet("0", clientv3.WithPrefix())
+	if _, err := c.Txn(ctx).Then(list, list).Commit(); status.Code(err) != codes.ResourceExhausted || ctx.Err() != nil {
+		t.Errorf("it ended with %v", err)
+	}
 }
