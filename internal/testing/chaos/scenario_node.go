@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -62,16 +63,18 @@ func (r *run) loseLeaders(t *traffic, victim *local.Node, how string, harm func(
 		return err
 	}
 	rest := others(r.cluster.Nodes(), victim)
-	led := r.metric(victim, leadersGauge)
+	const rangesGauge = "seam_cluster_ranges"
+	led, ranges := r.metric(victim, leadersGauge), r.metric(rest[0], rangesGauge)
 	won, began := r.growth(rest, elections), r.now()
 	if err := harm(); err != nil {
 		return err
 	}
-	took, err := r.timed(r.reaches(rest, leadersGauge, r.metric(rest[0], "seam_cluster_ranges")))
+	ranges = cmp.Or(r.metric(rest[0], rangesGauge), ranges) // a scrape that fails gives 0
+	took, err := r.timed(r.reaches(rest, leadersGauge, ranges))
 	sleep(r.ctx, 3*time.Second)
 	r.measure("%v %s: its %d ranges had new leaders after %v, and there were %d elections; %s", victim, how, led, took, won(), t.since(began))
 	return errors.Join(err, expect(took <= failoverLimit, "the failover took more than %v", failoverLimit),
-		expect(won() <= led+led/4+5, "there was a storm of elections"))
+		expect(won() <= led+led/4+5, "there was a storm of elections"), expect(ranges > 0, "%v gave no count of the ranges", rest[0]))
 }
 
 // comeBack undoes the harm. The node may be handed leaders, but must not make the others hold elections.
