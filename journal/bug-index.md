@@ -296,3 +296,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Stalled watchers starved other clients](bugs/bug-stalled-watchers-starved-others.md) | |
 | [A write could commit at the `Now` before it](bugs/bug-write-at-an-earlier-now.md) | |
 | [A backlog of transactions kept itself alive by its retries](bugs/bug-retries-of-a-backlog.md) | |
+| [A response that could never fit was made again for ever](bugs/bug-response-made-again-for-ever.md) | |

@@ -187,7 +187,7 @@ That covers the last three sections, and the restored bounds. By reading the tes
 
 The same reader went through `internal/storage/pacedelete`, `rpc/hpack.go`, `rpc/admit.go`, `enginefs/room.go`, `node/disk.go` and `replica/roster.go`, which only their authors had read.
 None showed a way to a wrong answer or a crash. `room.go` showed [two leaks and a busy loop](bugs.md#compactions-that-a-full-disk-refused-kept-memory-testcompactionsleavethelastofthedisktoflushes).
-That reader mended the leaks (112afa8), so those few lines have had no second reading.
+That reader mended the leaks (112afa8), and another has since read those lines.
 
 ## A refusal that a success could pass for (a second reader: stricter)
 
@@ -768,7 +768,7 @@ A second reader who had not written the change went through the other changes to
 ## Decisions must be closed
 
 The check `holds` now also fails if `seam_txn_open_decisions` stays above 0 for a minute after the cluster has settled, and `no-exit` fails for a halted replica in `record` as it did in a storm.
-Nothing was loosened. No second reader has checked this.
+Nothing was loosened. [A second reader](#a-second-reader-on-the-rest) has checked this.
 
 ## A second copy set aside, on a machine that is short of room
 
@@ -1352,7 +1352,7 @@ An Unlock writes beneath the closed timestamp, so it was the case to fear. It ra
 
 ## Two tests that raced with Pebble's statistics
 
-Pebble reads a new table's statistics in the background. Both tests failed once under the race detector, and no second reader has seen these changes.
+Pebble reads a new table's statistics in the background. Both tests failed once under the race detector. [A second reader](#a-second-reader-on-the-rest) has seen these changes.
 
 - `TestSmallInstallsStayInTheMemTable` took its count of tombstones from those statistics, and so mostly saw 0 before they were read. When they were read in time (1 run in 150), it counted the deletion of the flushed packs.
   It now reads the properties of the one table that holds the range's keys, and demands no deletion there.
@@ -1370,7 +1370,7 @@ A second reader found these **as strict**, by reading. That included each place 
 
 ## Timers on one grid
 
-Heartbeats and idle timers now fall at other moments, which shifted every seed's story. No limit, timing, workload or seed was changed. These await a second reader.
+Heartbeats and idle timers now fall at other moments, which shifted every seed's story. No limit, timing, workload or seed was changed. [A second reader](#a-second-reader-on-the-rest) has seen these.
 
 - The script `five_replicas` ends with its one range on C, D and E, not A, B and C. `bug_range_id_given_twice` draws another random range ID.
 - A simulated call that runs out of time now reports the last reason that a range gave it. It used to report its last attempt, which goes astray one time in twenty.
@@ -1388,13 +1388,32 @@ The kills are now an election apart, so the first transfer meets one new death w
 
 ## Reverse scans and frozen clients
 
-No second reader has seen these.
+[A second reader](#a-second-reader-on-the-rest) has seen these.
 
 - About a third of the span scans of the simulator and the outside checker, and of the replay's public ones, now go in reverse. The checks are the same.
-- `TestSilentClientIsDropped` now also demands that a client with no call open is kept for 30 keepalives. No test has a silent client with a call open.
+- `TestSilentClientIsDropped` now also demands that a client with no call open is kept for 30 keepalives. `TestSilentClientWithACallOpenIsDroppedSooner` holds the old limit.
 
 ## A stale log
 
 `TestStaleOrSwappedLogIsNeverServedFrom` failed in about one run of 40. Nothing made the node sync its log after the copy was taken, and without a sync the copy is not stale.
-It now makes a write that needs that node, and passed 128 runs. Its assertion is the same. This awaits a second reader.
-- `TestSilentClientIsDropped` now also demands that a client with no call open is kept for 30 keepalives. `TestSilentClientWithACallOpenIsDroppedSooner` holds the old limit.
+It now makes a write that needs that node, and passed 128 runs. Its assertion is the same. [A second reader](#a-second-reader-on-the-rest) has seen this.
+
+## A second reader on the rest
+
+A second reader who wrote none of these read their diffs, and did not run them.
+
+| change | verdict |
+| --- | --- |
+| Decisions must be closed (9d577db5) | **Stricter.** It only adds demands, and the judge's test has a history that fails the first. |
+| `TestSmallInstallsStayInTheMemTable` (2d4d3624) | **Stricter.** The old count was mostly 0 whatever the table held. |
+| `TestDamagedFilterFailsTheEngine` | **As strict.** The bit and the demand are the same. |
+| The storms of backups (95659229) | **As strict** in the plain build. The race build also lost `TestChangesBehindTheGCThresholdAreRefused`, which shares their file. |
+| `TestReadThatHasProofIsNeverProvisional` (3e7ae345) | **Gone with its mechanism.** The client corrected any range that had a provisional timestamp. Now each place that raises a closed timestamp must avoid one, and no single test covers them all. |
+| `TestReachCoversAnEntrysWrites`, `TestMarkCoversEntriesThatQueueUp` | **Stricter.** They use the real evaluation, and the first still starts just short of a provisional timestamp. |
+| The slow clock in the tests of `eval` and `salvage` | **As strict.** But they so play only unrounded timestamps, which real ranges seldom give. Whole stores and the simulator play the round ones. |
+| `five_replicas`, `bug_range_id_given_twice` (1f7d1d72) | **As strict.** Three replicas are left, and the IDs still differ. |
+| A simulated call's last reason | **As strict** about answers, since it is a failure either way, and never one in doubt. **Weaker** about reasons: one early refusal would do, though every later attempt failed otherwise. |
+| The wait for new leaders (8cd14d2e) | The old sum was wrong, but the new wait was **weaker**: a failed scrape gave it a goal of 0. It now falls back on the count from before the fault, and fails if it has neither. That is this reader's own change. |
+| Reverse scans (d5863f5a) | **As strict.** A reverse answer is judged for all the keys that it speaks for. Forward scans are a third fewer. The mutant `gap cut` went, but one still takes out the same cut at its call. |
+| Silent clients (4490e85a, 8dc63b94) | **As strict**, for behavior that was changed on purpose. Both kinds must still be dropped. |
+| `TestStaleOrSwappedLogIsNeverServedFrom` (429ab7b0) | **The test was wrong**, and its demand is the same. The added write needs the victim's log. |
