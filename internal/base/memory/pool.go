@@ -314,6 +314,12 @@ func (p *Pool) Largest() int64 { return p.limit * 3 / 2 }
 // Release gives bytes back, which shows that the connection makes progress.
 func (a *Account) Release(bytes int64) { a.add(-bytes) }
 
+func (a *Account) noteProgress() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.progressed = true
+}
+
 // add returns the pool's new total.
 func (a *Account) add(bytes int64) int64 {
 	a.mu.Lock()
