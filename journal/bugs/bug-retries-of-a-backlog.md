@@ -18,6 +18,7 @@ The trials offered a fixed 13,000 a second on four cores, whose capacity measure
 | and one list | 73,958 and 89,530 | 122,003, and 64,962 with no backlog left | 65,000 |
 
 The list was not tried by itself. Only the last run had stopped failing transfers by 25 s. The test allows 55 s, and is unchanged.
+With both changes it passed twice on four cores: its last failure came by 15 s, and by 45 s with `GOMAXPROCS=32`. So its margin on so few cores is still thin.
 
 **The cost.** A transaction that has been refused six times or more may sleep for seconds after there is room again, and may run out of time meanwhile.
 A node's own client gives up after 2 s of refusals, so its pauses are as they were.
