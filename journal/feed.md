@@ -41,7 +41,22 @@ Rounds end at multiples of 33 ms, so any number of feeds of an idle range share 
 
 `seam bench ledger --feed` checks a feed of all its keys against the acknowledged writes, and also follows the house account alone. A delay counts from the change's timestamp.
 
-These are single runs, with three nodes and the driver on four cores of a busy machine. Most ranges were idle in most rounds, which is the worst case.
+`bench/job.sh large --rates 330000` ran with and without `-- --feed`, in turn on a 32-core machine: 8,000 ranges, archival and a paused node, for 15 s. The last row has the full rate, which is 150,000 writes a second, and no pause.
+
+| feed | CPU and garbage for an op | write p50, p99 | feed of all: p50, p99 | feed of one key | cores waited for the host |
+| --- | --: | --: | --: | --: | --: |
+| no | 30.8 µs, 934 B | 14.8, 259 ms | | | 296 s |
+| yes | 36.6 µs, 1,366 B | 17.0, 174 ms | 691, 1,234 ms | 36, 219 ms | 233 s |
+| no | 32.6 µs, 868 B | 8.8, 107 ms | | | 186 s |
+| yes | 36.7 µs, 1,403 B | 16.9, 135 ms | 692, 1,501 ms | 35, 165 ms | 218 s |
+| no | 34.0 µs, 840 B | 5.5, 111 ms | | | 148 s |
+| yes | 42.0 µs, 1,453 B | 6.7, 79 ms | 500, 1,020 ms | 26, 143 ms | 234 s, with the next |
+| yes, at 550,000 | 28.9 µs, 915 B | 11.1, 76 ms | 639, 1,298 ms | 31, 87 ms | |
+
+The feed kept up in every run, and had every acknowledged write. It cost 13 to 24% more CPU. **The feed of all missed its 1 s**, and that of one key missed its 100 ms in three runs of four.
+The host starved the machine, and the main job missed its own limit tenfold even with no feed. So these runs do not show what a quiet machine would do, nor whether the job holds its limits beside a feed.
+
+The next are single runs, with three nodes and the driver on four cores of a busy machine. Most ranges were idle in most rounds, which is the worst case.
 
 | ranges, ops/s | CPU for an op, without and with | write p99 | feed of all: p50, p99 | feed of one key |
 | --- | --: | --: | --: | --: |
