@@ -129,7 +129,7 @@ In its one run, every check held and no node exited by itself. It had 475,386 op
 236 subsumptions, and ended with 0 bytes staged. The same faults had passed at 13f18c3, 09e3581 and 45576ac, once each.
 
 The machines' power cut tears no 4 KiB block, and any fsync saves all renames, so only the simulator's disk tests those.
-[scale.md](../docs/scale.md) has the faults at 300 servers.
+[earlier-scale.md](earlier-scale.md) has the faults at 300 servers.
 
 ## Trials by hand
 

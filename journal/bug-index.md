@@ -297,3 +297,5 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A write could commit at the `Now` before it](bugs/bug-write-at-an-earlier-now.md) | |
 | [A backlog of transactions kept itself alive by its retries](bugs/bug-retries-of-a-backlog.md) | |
 | [A response that could never fit was made again for ever](bugs/bug-response-made-again-for-ever.md) | |
+| [Many scans of everything stopped all writes](fleet.md#scans-of-everything-stopped-all-writes) | |
+| [Journals' tails split for ever](fleet.md#journals-tails-split-for-ever) | |

@@ -72,7 +72,7 @@ The *limits* are a write p99 of 10 ms, a write p99.9 of 50 ms and a read p99 of 
 | 8,000 idle ranges in 3% of a core | 3.5 to 5.8% on a busy machine, in turn with 3.5 to 5.1% for the version before | **missed** |
 | the p99s are within 1.5 times the healthy ones, 5 s after a machine or a zone turns slow | the median second's were, for [each of five faults](../docs/resilience.md#slow-machines), in one run each | met |
 | a new load spreads over nine servers within 15 s, with no rise in p99 | in [9 to 11 s](new-load.md), with a write p99 of 7 to 12 meanwhile, against 6 to 7 at rest | the time is met, and the p99 **missed** |
-| a server does 85% as much among 48 as among 12 | [54 to 70%](../docs/scale.md#with-the-latest-changes), in one short run | **missed** |
+| a server does 85% as much among 48 as among 12 | [54 to 70%](earlier-scale.md#with-the-latest-changes), in one short run | **missed** |
 
 These older targets were last measured before the latest changes.
 

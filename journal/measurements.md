@@ -51,7 +51,7 @@ The comparison of peaks was poorly designed: a driver of 8 cores cannot saturate
 
 ## Scale
 
-Every figure in [scale.md](../docs/scale.md) is from `1693d2a`, except these.
+Every figure in [earlier-scale.md](earlier-scale.md) is from `1693d2a`, except these.
 
 | | commit |
 | --- | --- |

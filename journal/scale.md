@@ -1,6 +1,6 @@
 # What broke at 300 servers, and at 1,000
 
-The figures are from rented virtual machines, described in [docs/scale.md](../docs/scale.md). They are noisy, and each
+The figures are from rented virtual machines, described in [the earlier guide](earlier-scale.md). They are noisy, and each
 row is one run.
 
 ## A new cluster took its load on three nodes
@@ -75,7 +75,7 @@ It does show a gap: a client does not notice that the cluster behind its address
 
 With the storm's settings, ranges split far faster than they left the founders, at about 20 replicas a second. And when a
 founder was taken for dead, all its ranges added a learner within moments, and one leader did nothing but promote them,
-1,511 in one minute. The promise check failed on time limits ([docs/scale.md](../docs/scale.md) has the figures).
+1,511 in one minute. The promise check failed on time limits ([the earlier guide](earlier-scale.md) has the figures).
 
 Ranges now [move before they split, and learners are paced](placement.md#moving-before-splitting). The same storm on 48
 processes, with a founder paused for 4, 8 and 12 s, passed the promise check through all 48 (at 1357028, one run, 7 cores).
@@ -205,7 +205,7 @@ One run each, with other changes between the builds. A relay has a connection fr
 
 ## The rate that holds the limit
 
-[The search](../docs/scale.md#within-the-limit) used servers of 2 cores to make it affordable, and that was a poor choice. From 5,000 requests a second the floor's p99 was 30 to 53 ms
+[The search](earlier-scale.md#within-the-limit) used servers of 2 cores to make it affordable, and that was a poor choice. From 5,000 requests a second the floor's p99 was 30 to 53 ms
 while Seam used half a core, so the machine's tunnel is what was measured, and a limit of twice the floor is met by latencies that no ledger would accept.
 In the first step the floor of the 48 was probed mostly after the traffic had ended. That run is not used, and the probe then waited for the server's own first reads.
 

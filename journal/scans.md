@@ -118,8 +118,8 @@ pauses as its only fault, failed the check `across-keys` at the first try.
 
 ## What is left
 
-- A current scan meets every leader of its span, where a snapshot scan is relayed. In a cluster of hundreds of nodes, many callers that
-  scan everything should ask for snapshots, or the connections are the callers times the nodes. The etcd API has no such option, only `serializable`.
+- In a cluster of hundreds of nodes, current scans of everything [are shared, and still take seconds](fleet.md#scans-of-everything-stopped-all-writes).
+  Callers should ask for snapshots. The etcd API has no such option, only `serializable`.
 - A fence stops the writes of a whole range, even if the span covers only a part of it.
 - The rest between fences is kept by the callers. One that ignores it can keep a range's writes waiting a second at a time.
 
