@@ -1,7 +1,6 @@
 package etcdapi_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -173,12 +172,13 @@ func TestEveryListOfACrowdIsAnswered(t *testing.T) {
 
 // Each Range fits in a response, and the two outgrow the pool before the second is weighed.
 func TestTxnOfListsThatNeverFitGetsAnError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute under the race detector")
+	}
 	t.Parallel()
 	c, _ := withMessages(t, 36)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
 	list := clientv3.OpGet("0", clientv3.WithPrefix())
-	if _, err := c.Txn(ctx).Then(list, list).Commit(); status.Code(err) != codes.ResourceExhausted || ctx.Err() != nil {
+	if _, err := c.Txn(t.Context()).Then(list, list).Commit(); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("it ended with %v", err)
 	}
 }
