@@ -1,5 +1,9 @@
 package memory
 
+// SmallResponse is the size up to which a response is not refused for what else its connection holds.
+// That may be only room that other calls were spared, before someone else made the pool tight.
+const SmallResponse = 16 << 10
+
 // A Reservation is room for the response to a change, taken before the change is made. The caller could not
 // ask for that response again, so the pool does not drop its connection to make room for others.
 // It is for one goroutine at a time.
@@ -17,7 +21,7 @@ func (a *Account) Reserve(bytes int64) (Reservation, bool) {
 	defer p.mu.Unlock()
 	used := p.Used()
 	alone := used <= p.limit/4 && bytes <= p.Largest()
-	little := a.Held()+bytes <= allowance && used+bytes <= Overdraft*p.limit
+	little := (bytes <= SmallResponse || a.Held()+bytes <= allowance) && used+bytes <= Overdraft*p.limit
 	if used+bytes > p.limit && !alone && !little {
 		a.NoteRefusal()
 		return Reservation{}, false

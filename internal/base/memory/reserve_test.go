@@ -38,3 +38,21 @@ func TestConnectionIsNotDroppedForItsReservation(t *testing.T) {
 		t.Error("the room was not given back")
 	}
 }
+
+func TestSmallResponseHasRoomWhateverItsConnectionWasSpared(t *testing.T) {
+	const limit = 32 << 20
+	pool := NewPool(limit, 2)
+	modest, greedy := pool.Open("modest", false, nil, time.Now()), pool.Open("greedy", false, nil, time.Now())
+	_, spared := modest.ReserveSpare(2 * allowance)
+	greedy.Charge(limit)
+	if _, ok := modest.Reserve(100); !spared || !ok {
+		t.Error("a small write was refused beside another of its connection")
+	}
+	if _, ok := modest.Reserve(allowance / 2); ok {
+		t.Error("a larger one got room beyond the allowance")
+	}
+	greedy.Charge(Overdraft*limit - pool.Used())
+	if _, ok := modest.Reserve(100); ok {
+		t.Error("a small one got room beyond the overdraft")
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // smallResponse is the size up to which a response is not counted while it is being made.
-const smallResponse = 16 << 10
+const smallResponse = memory.SmallResponse
 
 var errNoMemory = status.Error(codes.ResourceExhausted, "seam: the node holds too many large requests and responses; try again")
 
