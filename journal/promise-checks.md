@@ -1049,3 +1049,96 @@ Two small changes to the product came later: the fix of wide scans, and that of 
 | --- | --- | --- |
 | N40 | `salvage-twice` again refused repeats that it could have answered. | Ranges that are doubtful from different times no longer merge by themselves. This seed and the earlier one then passed, once each, with the scenario unchanged. |
 | N44 | In `intruder`, three puts of other callers got a retryable `ResourceExhausted` during "transactions that read the past". | Not traced. The node's pool of large requests and responses was full. No answer was wrong. **Open.** |
+
+## The sixteenth check
+
+This follows the feed, etcd's watches, reverse scans, round timestamps, resting peers and relays that seal. All eleven lanes were played, with new seeds. Of the 64 runs, 60 passed.
+None showed a wrong answer, or a lost write that no salvage had announced. A lane had three or four cores, at times shared with another or with a compiler, and `wide` had seven.
+
+The list gained P144, P153 and P170 to P174, which only tests check. Only `wide` checks from outside a scan that a relay seals, and at most 23 of those ended.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 12024f6b | `every-fault` | 959511418 | 246,553 | passed |
+| 12024f6b | `every-fault-tls` | 338142654 | 230,748 | passed |
+| 12024f6b | `copies` | 28996370 | 167,674 | passed |
+| 12024f6b | `tangle` | 456492608 | 64,689 | passed |
+| 12024f6b | `mixed` | 690022855 | 19,928 + 40,024 | passed |
+| 12024f6b | `limited` | 892593359 | 13,933 + 25,291 | passed |
+| 12024f6b | `clocks` | 967322736 | 13,503 + 31,120 | passed |
+| 12024f6b | `large-values` | 722853407 | 15,012 + 24,719 | passed |
+| c25b5e80 | `pins` | 69609627 | 20,600 + 46,561 | passed |
+| c25b5e80 | `access` | 513642878 | 39,400 | passed |
+| c25b5e80 | `intruder` | 465218663 | 226,009 | **failed**: N44 |
+| c25b5e80 | `forger` | 51621745 | 82,020 | passed |
+| c25b5e80 | `alone` | 561854565 | 9,512 | passed |
+| c25b5e80 | `bank` | 59206400 | 28,415 | passed |
+| c25b5e80 | `dated-ids` | 686086210 | 7,958 | passed |
+| c25b5e80 | `dead-coordinators` | 434773922 | 2,184 | passed |
+| c25b5e80 | `deposed` | 413780881 | 19,446 | passed |
+| c25b5e80 | `elastic` | 874058311 | 177,360 | passed |
+| c25b5e80 | `fold-one-down` | 495338778 | 44,627 | passed |
+| c25b5e80 | `forgetful-reboot` | 472882756 | 20,423 | passed |
+| c25b5e80 | `reboot-in-turn` | 6918541 | 37,318 | passed |
+| c25b5e80 | `undecided` | 182025313 | 1,912 | passed |
+| c25b5e80 | `upgrade` | 118875508 | 101,413 | passed |
+| 17371980 | `five-mixed` | 564133946 | 14,825 + 27,369 | passed |
+| 17371980 | `five` | 62423015 | 42,637 | passed |
+| 17371980 | `five-ledger` | 455560367 | 55 | passed |
+| 17371980 | `policies` | 631631111 | 60,174 | passed |
+| 17371980 | `five-power` | 942958723 | 10,013 + 15,092 | passed |
+| c25b5e80 | `restored` | 785259959 | 7,754 + 28,237 | passed |
+| c25b5e80 | `backup` | 134332771 | 37 | passed |
+| c25b5e80 | `restored-odd` | 411181405 | 7,446 + 28,841 | passed |
+| c25b5e80 | `restored-five` | 304880764 | 5,332 + 20,309 | passed |
+| 17371980 | `salvage` | 625478212 | 7,927 + 25,203 | passed |
+| 17371980 | `stranded-1` | 430857226 | 11,228 + 28,344 | **failed**: N38 |
+| 17371980 | `stranded-2` | 99712335 | 6,370 + 16,225 | passed |
+| 17371980 | `salvage-reboot` | 944402766 | 28 | passed |
+| 17371980 | `salvage-two-of-five` | 376949844 | 28 | passed |
+| 17371980 | `salvage-two-of-three` | 676138152 | 28 | passed |
+| 17371980 | `salvage-three-of-five` | 519763882 | 28 | passed |
+| 17371980 | `salvage-old-disk` | 679366198 | 28 | passed |
+| 17371980 | `salvage-old-disks` | 436285204 | 28 | passed |
+| 17371980 | `salvage-clock` | 791696216 | 28 | passed |
+| 17371980 | `salvage-twice` | 698288144 | 28 | passed |
+| c25b5e80 | `power` | 761150498 | 17,319 + 32,238 | passed |
+| c25b5e80 | `slow-syncs` | 889873056 | 10,665 + 12,228 | passed |
+| c25b5e80 | `fsync` | 784921115 | 441 | passed |
+| c25b5e80 | `corrupt` | 186429255 | 4,038 | passed |
+| c25b5e80 | `disk-needed` | 776898017 | 278 | passed |
+| c25b5e80 | `disk-all-full` | 929911827 | 780 | passed |
+| c25b5e80 | `space` | 236777049 | 75,067 | passed |
+| c25b5e80 | `kept` | 550502759 | 26,292 | passed |
+| c25b5e80 | `unmended` | 824593094 | 82,871 | passed |
+| c25b5e80 | `disputed` | 639045457 | 128 | passed |
+| f0179d30 | `overload` | 580279463 | 28 | **failed**: N43 |
+| f0179d30 | `overload-etcd-crowd` | 194904349 | 28 | passed |
+| f0179d30 | `overload-large` | 258869633 | 28 | passed |
+| f0179d30 | `swamped` | 943302904 | 228 | passed |
+| f0179d30 | `spilled-ids` | 235705800 | 43,114 | passed |
+| f0179d30 | `held-scan` | 804226949 | 98 | passed |
+| f0179d30 | `bank-load` | 506820483 | 37 | passed |
+| f0179d30 | `feed` | 921733040 | 37 | passed |
+| f0179d30 | `feed-copy` | 935746555 | 81,829 | passed |
+| f0179d30 | `etcd-watch` | 80698373 | 72,508 | passed |
+| d827bf1f | `wide` | 473079154 | 117,393 | **failed**: N42 |
+
+| | failure | cause |
+| --- | --- | --- |
+| N38 | The second piece of a named span delete got "outcome unknown" after a salvage, for good. | It was sent 1.3 s before the cut, and its ID is in all three old logs. That fits the record that a salvage masks on purpose, as the guide says. The test is unchanged, so it can fail so again. |
+| N42 | `wide` had 12 and 11 current counts, of the 50 that it demands through each API. Every other check held. | The other 105 ran out of their 4 s. Nearly all that ended took 1 to 4 s, with 27 nodes on seven cores. **Open**, as `starved-wide-scans`. This run does not show how many failed for fences that ran out. |
+| N43 | In `overload` the driver could not offer three times the peak. The nodes served 94% of it. | The peak has risen, and four cores no longer do for the driver. See below. |
+| N44 | In `intruder`, two small puts got `ResourceExhausted`. | [Traced and fixed](bugs/bug-small-write-refused-for-spare-room.md). The same seed then passed in its one run, with the scenario unchanged. |
+
+Neither run of `intruder`, on four cores, failed at "slow scans among large writes". On three that is [still open](bugs/bug-flood-of-large-writes.md#slow-scans-among-large-writes-traced).
+
+These runs of `overload` traced N43. Each was made once, with the same seed. The driver's lag must stay under 250 ms.
+
+| nodes | driver | cores | ops/s offered | its lag's p99, ms | verdict |
+| --- | --- | --- | --- | --- | --- |
+| ebed4e26 | ebed4e26 | 4 | 197,000 | 109 | passed |
+| 12024f6b | 12024f6b | 4 | 244,000 | 909 | **failed** |
+| f0179d30 | ebed4e26 | 4 | 239,000 | 837 | **failed** |
+| f0179d30 | f0179d30 | 4 | 217,000 | 708 | **failed** |
+| f0179d30 | f0179d30 | 8 | 291,000 | 26 | passed |
