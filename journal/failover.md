@@ -55,4 +55,7 @@ One run had 8,000 ranges and 25,000 ops/s, with three nodes and the driver on fo
 | frozen | 600 ms | 891 ms |
 | killed, with 2.8 GB, of which 2.3 in huge pages | 147 ms, of which 100 until the process was gone | not kept apart; that second's p99 was 223 ms |
 
+On the quiet machine, at 330,000 ops/s, the longest write went from 1,105 ms to 233, 386 and 341 after a kill, and from 1,147 to 858, 817 and 845 after a freeze.
+The earlier runs were on a busier host, and much else changed between. Most of a kill's gain is probably from huge pages, which was not measured apart. With 60 million accounts one kill took 711 ms.
+
 The scenarios `overload` and `overload-starved` had no failover on two cores. Both failed there since the driver could not offer its load, and the second also served 66% of its peak, where 70 is asked.

@@ -39,7 +39,7 @@ The run had an earlier form of the pause, which doubled from 20 ms while news ke
 | etcd clients on every node, of 1,500 ops/s | | 1,498, with a write p99 of 341 ms and a read p99 of 764 |
 | the longest write as a zone freezes, straight after that | | **2.6 s, where the aim is 1** |
 
-The machine used 20 cores during the freeze, and had had delays of most of a second just before. Those earn [slack](overload.md), which is the likely cause. It was not traced. Among 48 nodes on 4 cores the same took 0.9 s before these changes.
+The machine used 20 cores during the freeze, and had had delays of most of a second just before. Those earn [slack](overload.md), which is the likely cause. It was not traced. Among 48 nodes on 4 cores the same took 0.89 s before these changes, and 0.76 after. The reboot of all 300 was cut off by the run's time limit.
 
 The parts were told apart on 48 nodes and 4 shared cores, with one run each. The same folders were started by each build, and measured from 5 s after all were ready.
 
@@ -49,7 +49,7 @@ The parts were told apart on 48 nodes and 4 shared cores, with one run each. The
 | all but the wall clock's grid | 1.32 |
 | and that, with clocks up to 3 ms apart, as on separate machines | 0.91 |
 
-A minute after the splits, with one clock, they used 0.66 where they had used 1.51. Resting, the probes and the pause were not measured apart.
+A minute after the splits, with one clock, they used 0.66 where they had used 1.51. With news that also waits for the grid they used 0.88 on a busier machine, so that gain is not shown. Resting, the probes and the pause were not measured apart.
 
 Three nodes with 8,000 idle ranges ran side by side with three of 9dd52c34 for 32 s. Each used 2.7% of a core, against 3.6, 3.9 and 4.0%.
 
