@@ -1,5 +1,7 @@
 package node
 
+import "github.com/seamkv/seam/internal/base/trial"
+
 import (
 	"context"
 	"os"
@@ -26,7 +28,7 @@ const spareProcessors = 2
 // rests on weak evidence (journal/tail-latency.md). No gain from GOMEMLIMIT was measured.
 func TuneRuntime(s settings.Settings) {
 	tuneMalloc()
-	if quota := cores < runtime.NumCPU(); !quota && os.Getenv("GOMAXPROCS") == "" {
+	if quota := cores < runtime.NumCPU(); !quota && !trial.Has("nospare") && os.Getenv("GOMAXPROCS") == "" {
 		// Go lets a flush or a compaction keep a processor for 10 ms at a time. With
 		// spare ones it is the kernel that decides, and it favors whoever just woke.
 		// Under a container's quota they would get the whole process throttled.

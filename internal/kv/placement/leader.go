@@ -1,5 +1,7 @@
 package placement
 
+import "github.com/seamkv/seam/internal/base/trial"
+
 import (
 	"slices"
 	"time"
@@ -77,7 +79,7 @@ func (p *plan) fit(s *store) bool {
 // waits for give way to that leader's requests, so otherwise neither would recover (journal/coming-back.md).
 func (p *plan) quickerThanLeader(m Member) bool {
 	own, _ := p.member(p.leader)
-	return m.Wait > 0 && m.Wait+time.Millisecond < own.Wait
+	return !trial.Has("novalve") && m.Wait > 0 && m.Wait+time.Millisecond < own.Wait
 }
 
 // leaveSlowStore hands the range over, if it is among those that its store sheds. It does not wait

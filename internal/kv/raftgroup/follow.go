@@ -1,5 +1,7 @@
 package raftgroup
 
+import "github.com/seamkv/seam/internal/base/trial"
+
 import (
 	"fmt"
 	"slices"
@@ -56,7 +58,7 @@ func (g *Group) takeHeartbeat(from Sender, m *wire.Message) {
 
 // noteLag records that the replica is far behind, unless it is a learner, of which that is expected.
 func (g *Group) noteLag() {
-	if m := g.desc().Replica(g.id); m != nil && !m.Learner {
+	if m := g.desc().Replica(g.id); m != nil && (!m.Learner || trial.Has("lagrefill")) {
 		g.env.Peers.NoteLag()
 	}
 }

@@ -1,5 +1,7 @@
 package raftgroup
 
+import "github.com/seamkv/seam/internal/base/trial"
+
 import (
 	"fmt"
 	"iter"
@@ -186,7 +188,7 @@ func (g *Group) raiseKept() {
 // owesInVain reports whether room is getting short, and the replica that lags needs a snapshot whatever is kept.
 // Such a log goes first, so that other ranges need none.
 func (g *Group) owesInVain() bool {
-	return g.kept > 0 && g.kept+1 < g.log.FirstIndex() && g.env.Log.LiveBytes() > g.env.Settings().LogMaxBytes/4
+	return !trial.Has("novain") && g.kept > 0 && g.kept+1 < g.log.FirstIndex() && g.env.Log.LiveBytes() > g.env.Settings().LogMaxBytes/4
 }
 
 // Truncate drops the entries that are durably applied here (R17), and that

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/seamkv/seam/internal/base/trial"
+
 import (
 	"time"
 
@@ -26,7 +28,7 @@ type backlogs struct {
 
 // join reports whether a replica is in the line, where it belongs.
 func (b *backlogs) join(r *replica.Replica, now time.Duration) bool {
-	if !r.Raft().HasBacklog() {
+	if !r.Raft().HasBacklog() || trial.Has("nobacklog") {
 		return false
 	}
 	if b.waiting == nil {

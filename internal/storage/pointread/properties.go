@@ -1,5 +1,7 @@
 package pointread
 
+import "github.com/seamkv/seam/internal/base/trial"
+
 import (
 	"encoding/binary"
 	"errors"
@@ -54,7 +56,7 @@ func (c *collector) AddPointKey(key sstable.InternalKey, _ []byte) error {
 func (c *collector) FinishDataBlock(buf []byte) ([]byte, error) {
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(c.block))
 	c.table, c.block = max(c.table, c.block), 0
-	if !c.hurried() {
+	if !c.hurried() && !trial.Has("noyield") {
 		c.task.Step() // Pebble holds no lock here
 	}
 	return buf, nil
