@@ -242,14 +242,28 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where fu
 	outcomes := make(chan outcome)
 	count, _ := e.unanswered.LoadOrStore(store, new(atomic.Int64))
 	unanswered := count.(*atomic.Int64)
+	var connected atomic.Int64
+	next := time.NewTimer(stagger)
 	for {
 		addr := where(store)
 		if addr == "" {
 			return nil, fmt.Errorf("no address is known for store %d", store)
 		}
-		next := time.NewTimer(stagger)
+		next.Reset(stagger)
+		before := connected.Load()
 		attempts.Go(func() {
-			conn, err := e.dial(ctx, lane, store, addr, func() { next.Reset(stagger << min(unanswered.Add(1), maxDoublings)) })
+			ctx, abandon := context.WithCancel(ctx)
+			defer abandon()
+			conn, err := e.dial(ctx, lane, store, addr, func() {
+				if connected.CompareAndSwap(before, before+1) {
+					next.Reset(stagger << min(unanswered.Add(1), maxDoublings))
+				} else { // no SYN was lost: the network is slow, and one handshake is enough
+					abandon()
+				}
+			})
+			if err != nil && ctx.Err() != nil {
+				return
+			}
 			if !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 				e.unanswered.Delete(store)
 			}
