@@ -93,6 +93,7 @@ func (l *Log) Flush() error {
 
 // flushOnce makes everything queued so far durable.
 func (l *Log) flushOnce() error {
+	spaceSyncs()
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
 	if l.failure != nil {

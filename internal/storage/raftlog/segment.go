@@ -60,6 +60,9 @@ func (l *Log) listSegments() ([]uint64, error) {
 }
 
 func (s *segment) write(b []byte, offset int64) error {
+	if s.tryWrite(b, offset) {
+		return nil
+	}
 	if _, err := s.file.WriteAt(b, offset); err != nil {
 		return err
 	}
