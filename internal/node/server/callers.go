@@ -41,6 +41,7 @@ type caller struct {
 	// requests is its part of the budget.
 	requests atomic.Int64
 	shedder  rpc.Shedder
+	refusals refusals
 	turns    [reports]chan struct{}
 	// decoders has a place for each of its large gRPC messages that is being decoded.
 	decoders chan struct{}

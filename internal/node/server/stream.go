@@ -36,6 +36,8 @@ type stream struct {
 	wake    chan struct{} // for the sender
 	drained chan struct{} // for the reader
 	turn    *rpc.Turn     // the reader's
+	// resumeAt is the reader's too: it reads nothing until then.
+	resumeAt time.Time
 	// coordinating is what its transactions take of the account.
 	coordinating atomic.Int64
 
@@ -154,11 +156,19 @@ func (st *stream) admit(reqs []room.Request, writes bool) *ticket {
 			return t
 		}
 	}
+	if !st.caller.unlimited {
+		st.resumeAt = st.caller.refusals.add(time.Now(), reqs)
+	}
 	st.s.refuseExcess(reqs, new(out))
 	return nil
 }
 
 func (st *stream) awaitRoom() error {
+	if !st.resumeAt.IsZero() {
+		st.turn.End()
+		time.Sleep(time.Until(st.resumeAt))
+		st.resumeAt = time.Time{}
+	}
 	for {
 		st.mu.Lock()
 		full := st.backlog > pauseBacklog || st.backlog > 0 && st.account.Crowded()
