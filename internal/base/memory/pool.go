@@ -64,8 +64,8 @@ type Account struct {
 	drop   func()
 	// reserved is set for a connection that keeps its place when there are too many.
 	reserved bool
-	// These are the sums over its reservations.
-	reservedBytes, unusedBytes atomic.Int64
+	// These are the sums over its reservations. spareBytes is what the spare ones have of unusedBytes.
+	reservedBytes, unusedBytes, spareBytes atomic.Int64
 
 	mu     spin.Mutex
 	held   int64

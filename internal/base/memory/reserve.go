@@ -8,6 +8,8 @@ type Reservation struct {
 	bytes   int64
 	// unused is the part of the account's balance that stands for the response, until that exists.
 	unused int64
+	// spare is set if the size is only a bound, which says nothing of how much the connection asks for.
+	spare bool
 }
 
 // Reserve makes a reservation, or reports that there is no room. It drops no connection.
@@ -17,12 +19,12 @@ func (a *Account) Reserve(bytes int64) (Reservation, bool) {
 	defer p.mu.Unlock()
 	used := p.Used()
 	alone := used <= p.limit/4 && bytes <= p.Largest()
-	little := a.Held()+bytes <= allowance && used+bytes <= Overdraft*p.limit
+	little := a.Held()-a.spareBytes.Load()+bytes <= allowance && used+bytes <= Overdraft*p.limit
 	if used+bytes > p.limit && !alone && !little {
 		a.NoteRefusal()
 		return Reservation{}, false
 	}
-	return a.reserve(bytes), true
+	return a.reserve(bytes, false), true
 }
 
 // ReserveSpare is Reserve for a caller that could find out how much less it needs.
@@ -33,11 +35,11 @@ func (a *Account) ReserveSpare(bytes int64) (Reservation, bool) {
 	if p.Used()+bytes > p.limit/2 {
 		return Reservation{}, false
 	}
-	return a.reserve(bytes), true
+	return a.reserve(bytes, true), true
 }
 
-func (a *Account) reserve(bytes int64) Reservation {
-	r := Reservation{account: a}
+func (a *Account) reserve(bytes int64, spare bool) Reservation {
+	r := Reservation{account: a, spare: spare}
 	r.change(bytes, bytes)
 	return r
 }
@@ -60,7 +62,9 @@ func (r *Reservation) change(bytes, unused int64) {
 	a.pool.reserved.Add(bytes)
 	a.reservedBytes.Add(bytes)
 	a.unusedBytes.Add(unused)
-	a.add(unused)
+	if a.add(unused); r.spare {
+		a.spareBytes.Add(unused)
+	}
 }
 
 // unreserved is what counts against a connection when one must be dropped to make room.

@@ -38,3 +38,20 @@ func TestConnectionIsNotDroppedForItsReservation(t *testing.T) {
 		t.Error("the room was not given back")
 	}
 }
+
+func TestSpareReservationDoesNotCountAgainstASmallOne(t *testing.T) {
+	const limit = 32 << 20
+	pool := NewPool(limit, 2)
+	modest, greedy := pool.Open("modest", false, nil, time.Now()), pool.Open("greedy", false, nil, time.Now())
+	spare, spared := modest.ReserveSpare(2 * allowance)
+	greedy.Charge(limit)
+	if _, ok := modest.Reserve(100); !spared || !ok {
+		t.Error("a small write was refused beside another of its connection")
+	}
+	for _, step := range []func(){func() {}, spare.Use, spare.Close} {
+		step()
+		if _, ok := modest.Reserve(allowance); ok {
+			t.Fatal("it got more than its allowance of a tight pool")
+		}
+	}
+}
