@@ -1417,3 +1417,9 @@ A second reader who wrote none of these read their diffs, and did not run them.
 | Reverse scans (d5863f5a) | **As strict.** A reverse answer is judged for all the keys that it speaks for. Forward scans are a third fewer. The mutant `gap cut` went, but one still takes out the same cut at its call. |
 | Silent clients (4490e85a, 8dc63b94) | **As strict**, for behavior that was changed on purpose. Both kinds must still be dropped. |
 | `TestStaleOrSwappedLogIsNeverServedFrom` (429ab7b0) | **The test was wrong**, and its demand is the same. The added write needs the victim's log. |
+
+## A Txn that passes a hold
+
+`TestTxnThatReadsOnlyThePastWaitsForNoHold` failed once beside all the other packages. It needs the Txn answered while a dead session's lock is still there, and made three tries, for holds of 5 s.
+A lock now lasts 150 ms, and a provisional read always pauses for 100 between its two rounds. That left 50 ms for several syncs, and 15 of 1,800 first tries missed it on crowded cores.
+It now tries for the same 15 s in all. A Txn that always waits for the lock fails every try. One that waits only sometimes could pass before, and is likelier to now.

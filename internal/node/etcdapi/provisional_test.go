@@ -272,7 +272,8 @@ func TestTxnThatReadsOnlyThePastWaitsForNoHold(t *testing.T) {
 	for name, c := range map[string]*clientv3.Client{"covering": dial(t, cluster.Endpoints()[0]), "provisional": serveAsCutOff(t, cluster, "")} {
 		for _, others := range [][]string{nil, {"z"}} {
 			passed := false
-			for try := 0; try < 3 && !passed; try++ { // a hold lasts for 5 s, and the machine may stall
+			// One that waits can never pass. One that does not may be too slow to show it, since a hold lasts for 150 ms.
+			for try, began := 0, time.Now(); !passed && time.Since(began) < 15*time.Second; try++ {
 				passed = passes(c, fmt.Sprint("a/", name, others, try), others)
 			}
 			if !passed {
