@@ -1422,4 +1422,8 @@ A second reader who wrote none of these read their diffs, and did not run them.
 
 `TestTxnThatReadsOnlyThePastWaitsForNoHold` failed once beside all the other packages. It needs the Txn answered while a dead session's lock is still there, and made three tries, for holds of 5 s.
 A lock now lasts 150 ms, and a provisional read always pauses for 100 between its two rounds. That left 50 ms for several syncs, and 15 of 1,800 first tries missed it on crowded cores.
-It now tries for the same 15 s in all. A Txn that always waits for the lock fails every try. One that waits only sometimes could pass before, and is likelier to now.
+The first repair tried for the same 15 s in all. A Txn that always waits for the lock fails every try. One that waits only sometimes could pass before, and was likelier to then.
+
+A second reader found that **the test was wrong**: nothing promises an answer within a lock's 150 ms. But the first repair was **weaker**, since one good try in dozens would do.
+The session's home is now an empty range that is closed for a restore. That ends no session, so the lock stays, and each case gets one try. This is **stricter** than either earlier form, and is that reader's own change.
+It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passesHolds` false, it fails at the Txn's deadline of 30 s. Only a stall that outlasts a call's timeout can still fail it.

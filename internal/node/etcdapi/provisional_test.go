@@ -243,41 +243,42 @@ func TestRevisionsNextToAProvisionalOneMeanTheSame(t *testing.T) {
 func TestTxnThatReadsOnlyThePastWaitsForNoHold(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1}), t.Context()
-	split(t, cluster, "m")
+	home := []byte("zz")
+	split(t, cluster, "m", string(home))
 	node := cutOff{kv: seampb.NewKVClient(cluster.Conn(0))}
-	// passes reports whether a Txn is answered before a hold on the key has been recovered.
-	passes := func(c *clientv3.Client, key string, others []string) bool {
-		old, err := c.Put(ctx, key, "old")
-		check(t, err)
-		now := time.Now().UnixNano()
-		step := &seampb.SessionStep{Session: &seampb.Session{Home: []byte("z"), Nonce: uint64(now), Opened: now}}
-		step.Locks = steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: []byte(key)}})
-		if locked := node.ask(ctx, &seampb.Request{Write: &seampb.Write{Key: []byte(key), Step: step}}); locked.Step == nil {
-			t.Fatalf("the Lock got %v", locked)
-		}
-		elsewhere, err := c.Put(ctx, "z", "")
-		check(t, err)
-		var reads []clientv3.Op
-		for _, key := range append([]string{key}, others...) {
-			reads = append(reads, clientv3.OpGet(key, clientv3.WithRev(old.Header.Revision)))
-		}
-		resp, err := c.Txn(ctx).Then(reads...).Commit()
-		check(t, err)
-		if got := resp.Responses[0].GetResponseRange().Kvs; len(got) != 1 || string(got[0].Value) != "old" || resp.Header.Revision < elsewhere.Header.Revision {
-			t.Errorf("after a write at %d, got %v", elsewhere.Header.Revision, resp)
-		}
-		list := &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: []byte(key), Boundary: []byte(key + "\x00")}
-		return len(node.ask(ctx, &seampb.Request{RangeOp: list}).Locks) > 0
+	// A range that is closed for a restore ends no session, so no lock with its home there is ever recovered.
+	closing := &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: home, Restore: &seampb.RestoreStep{Phase: seampb.Restoration_CLOSED}}
+	if closed := node.ask(ctx, &seampb.Request{RangeOp: closing}); closed.Restore.GetRestoration().GetPhase() != seampb.Restoration_CLOSED {
+		t.Fatalf("closing the home got %v", closed)
 	}
 	for name, c := range map[string]*clientv3.Client{"covering": dial(t, cluster.Endpoints()[0]), "provisional": serveAsCutOff(t, cluster, "")} {
 		for _, others := range [][]string{nil, {"z"}} {
-			passed := false
-			// One that waits can never pass. One that does not may be too slow to show it, since a hold lasts for 150 ms.
-			for try, began := 0, time.Now(); !passed && time.Since(began) < 15*time.Second; try++ {
-				passed = passes(c, fmt.Sprint("a/", name, others, try), others)
+			key := fmt.Sprint("a/", name, others)
+			old, err := c.Put(ctx, key, "old")
+			check(t, err)
+			now := time.Now().UnixNano()
+			step := &seampb.SessionStep{Session: &seampb.Session{Home: home, Nonce: uint64(now), Opened: now}}
+			step.Locks = steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: []byte(key)}})
+			if locked := node.ask(ctx, &seampb.Request{Write: &seampb.Write{Key: []byte(key), Step: step}}); locked.Step == nil {
+				t.Fatalf("the Lock got %v", locked)
 			}
-			if !passed {
-				t.Errorf("for a %s revision, a Txn of %d keys waited for the hold", name, 1+len(others))
+			elsewhere, err := c.Put(ctx, "z", "")
+			check(t, err)
+			var reads []clientv3.Op
+			for _, key := range append([]string{key}, others...) {
+				reads = append(reads, clientv3.OpGet(key, clientv3.WithRev(old.Header.Revision)))
+			}
+			bounded, cancel := context.WithTimeout(ctx, 30*time.Second)
+			resp, err := c.Txn(bounded).Then(reads...).Commit()
+			if cancel(); err != nil {
+				t.Fatalf("for a %s revision, a Txn of %d keys did not pass the hold: %v", name, len(reads), err)
+			}
+			if got := resp.Responses[0].GetResponseRange().Kvs; len(got) != 1 || string(got[0].Value) != "old" || resp.Header.Revision < elsewhere.Header.Revision {
+				t.Errorf("after a write at %d, got %v", elsewhere.Header.Revision, resp)
+			}
+			list := &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: []byte(key), Boundary: []byte(key + "\x00")}
+			if held := node.ask(ctx, &seampb.Request{RangeOp: list}); len(held.Locks) == 0 {
+				t.Errorf("the hold on %s did not outlast the Txn: %v", key, held)
 			}
 		}
 	}
