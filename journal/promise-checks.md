@@ -1142,3 +1142,13 @@ These runs of `overload` traced N43. Each was made once, with the same seed. The
 | f0179d30 | ebed4e26 | 4 | 239,000 | 837 | **failed** |
 | f0179d30 | f0179d30 | 4 | 217,000 | 708 | **failed** |
 | f0179d30 | f0179d30 | 8 | 291,000 | 26 | passed |
+
+## The sixteenth check, repeated
+
+All lanes ran again at d4b2fe46 with new seeds, and 61 of 64 runs passed. None showed a wrong value, or a lost write that no salvage had announced.
+
+| run | seed | what failed |
+| --- | --- | --- |
+| `intruder`, on 4 cores | 868891013 | After "slow scans among large writes", 4 ranges were still unavailable a minute later, one frozen for a merge. It is taken for `flood-of-large-writes`, though it outlasted the flood. |
+| `salvage-twice`, on 3 cores | 577099460 | After the second salvage, the check rejected the answers to 57 repeats. Those that it printed were "outcome unknown" where it demands the first answer. So N40 is back, or has another cause. **Not traced.** |
+| `wide`, on 32 idle cores | 505945663 | Only `sufficient`: 42 and 47 counts ended, of the 50 demanded. So idle cores do not cure `starved-wide-scans`. |
