@@ -1427,3 +1427,10 @@ The first repair tried for the same 15 s in all. A Txn that always waits for the
 A second reader found that **the test was wrong**: nothing promises an answer within a lock's 150 ms. But the first repair was **weaker**, since one good try in dozens would do.
 The session's home is now an empty range that is closed for a restore. That ends no session, so the lock stays, and each case gets one try. This is **stricter** than either earlier form, and is that reader's own change.
 It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passesHolds` false, it fails at the Txn's deadline of 30 s. Only a stall that outlasts a call's timeout can still fail it.
+
+## Dying coordinators and the forger
+
+| change | a second reader's verdict |
+| --- | --- |
+| `chaos/dying.go` | **As strict.** It follows the client's move, and gives its coordinator a clock. No fault or check changed. |
+| `chaos/scenario_forger.go` | **As strict.** The forged part ends at the first timestamp at which a write may commit, and no longer a fixed distance after now. No check changed. |
