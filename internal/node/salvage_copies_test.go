@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -35,14 +37,30 @@ func TestSalvageDoubtsARangeThatSplitAfterItsBackups(t *testing.T) {
 	s.put("new", voters...)
 	witness.hearGoOn(voters...)
 	eventually(t, "the fourth node to hear of the split", func() bool { return witness.status().GetRanges() == 2 })
+	// The nodes never meet. Or the fourth might tell the others, or they might record each other and pass for sound.
+	s.setCuts(func(_, _ *machine, _ transport.Lane) bool { return true })
 	s.startOn(backups, voters...)
 
-	run, err := s.operator(append(voters, witness)...).FindSurvivors(t.Context(), t.TempDir())
-	must(t, err)
-	must(t, run.End(t.Context()))
-	for _, source := range salvage.Plan(run.Survivors, nil) {
-		if source.Support != salvage.Support_MINORITY {
-			t.Errorf("a span that is known to lack writes is taken from %v", source)
+	operator := s.operator(append(voters, witness)...)
+	for _, run := range []string{"the first run", "a second run"} {
+		found, err := operator.FindSurvivors(t.Context(), t.TempDir())
+		must(t, err)
+		must(t, found.End(t.Context()))
+		for sign, dropOther := range map[string]func(*salvage.Survivor){
+			"the split":           func(v *salvage.Survivor) { v.Heard = nil },
+			"the counts of syncs": func(v *salvage.Survivor) { v.Known = nil },
+		} {
+			var survivors []*salvage.Survivor
+			for _, v := range found.Survivors {
+				v = proto.CloneOf(v)
+				dropOther(v)
+				survivors = append(survivors, v)
+			}
+			for _, source := range salvage.Plan(survivors, nil) {
+				if source.Support != salvage.Support_MINORITY {
+					t.Errorf("%s ignores %s, and takes a span that lacks writes from %v", run, sign, source)
+				}
+			}
 		}
 	}
 }

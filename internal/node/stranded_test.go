@@ -104,6 +104,7 @@ func removeBesideAnUnseenRestore(t *testing.T, unchecked bool) {
 	}
 	must(t, pay())
 	eventually(t, "the third node to have the payment", func() bool {
+		_ = c.TransferLeader(briefly(t), account, dead.node.StoreID()) // it gets nothing from any other leader
 		got, err := s.operator(third).Read(ctx, third.addr, &seampb.Read{Key: account, Mode: seampb.Read_RECENT})
 		return err == nil && string(got.Item.GetValue()) == "10"
 	})

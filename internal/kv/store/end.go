@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -20,11 +22,13 @@ import (
 // never started, so it votes, logs and applies nothing, and a salvage can read it any number of times (R36).
 
 // endedKey's record holds the incarnation that the store ended in. A later one may run on the disk, but cannot change it.
+// Its hearsay follows, which is otherwise only in memory, and may be the one sign that a range has lost writes.
 var endedKey = []byte("ended")
 
 func (s *Store) readEnded() error {
 	return s.env.Engine.ScanMeta(endedKey, func(_, value []byte) error {
-		if len(value) != 8 {
+		s.hearsayAtEnd = new(salvage.Survivor)
+		if len(value) < 8 || proto.Unmarshal(value[8:], s.hearsayAtEnd) != nil {
 			return fmt.Errorf("%w: the record of its end", ErrUndecodable)
 		}
 		s.endedIn = binary.BigEndian.Uint64(value)
@@ -43,8 +47,12 @@ func (s *Store) End() error {
 		if s.Ended() {
 			return nil
 		}
+		record, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, s.env.Incarnation), s.hearsay())
+		if err != nil {
+			return err
+		}
 		b := s.env.Engine.NewBatch()
-		b.SetMeta(endedKey, binary.BigEndian.AppendUint64(nil, s.env.Incarnation))
+		b.SetMeta(endedKey, record)
 		if err := errors.Join(b.Commit(), s.env.Engine.Sync()); err != nil {
 			s.fail(err)
 			return err
@@ -81,19 +89,9 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 	v := &salvage.Survivor{Store: s.env.Store, Incarnation: s.env.Incarnation, Ended: s.Ended(), Damaged: s.Damaged(), Past: s.past, RewoundAt: s.rewoundAt}
 	if s.Ended() {
 		v.Incarnation = s.endedIn
+		proto.Merge(v, s.hearsayAtEnd)
 	}
-	for _, route := range s.env.Directory.Span(keys.Span{}, 0) {
-		v.Known = append(v.Known, route.Range)
-	}
-	if disks := s.env.Disks; disks != nil {
-		processes := s.Fellows()
-		for _, left := range s.past {
-			processes = append(processes, &seampb.Process{Store: s.env.Store, Incarnation: left.Incarnation})
-		}
-		for _, p := range processes {
-			v.Heard = append(v.Heard, &wire.Reach{Store: p.Store, Incarnation: p.Incarnation, Syncs: disks.Reached(p.Store, p.Incarnation)})
-		}
-	}
+	proto.Merge(v, s.hearsay())
 	return v, s.whileOpen(func() error {
 		s.world.Lock()
 		defer s.world.Unlock()
@@ -104,6 +102,29 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 		}
 		return apply.EachReplicaTombstone(s.env.Engine, v.AddTombstone)
 	})
+}
+
+// hearsay returns the descriptors that the node has learned, and how far it has heard other disks get.
+func (s *Store) hearsay() *salvage.Survivor {
+	v := new(salvage.Survivor)
+	for _, route := range s.env.Directory.Span(keys.Span{}, 0) {
+		v.Known = append(v.Known, route.Range)
+	}
+	if disks := s.env.Disks; disks != nil {
+		processes := s.Fellows()
+		for _, left := range s.past {
+			processes = append(processes, &seampb.Process{Store: s.env.Store, Incarnation: left.Incarnation})
+		}
+		cluster := s.env.Cluster()
+		for _, id := range cluster.IDs() {
+			other, _ := cluster.Store(id)
+			processes = append(processes, &seampb.Process{Store: id, Incarnation: other.Incarnation})
+		}
+		for _, p := range processes {
+			v.Heard = append(v.Heard, &wire.Reach{Store: p.Store, Incarnation: p.Incarnation, Syncs: disks.Reached(p.Store, p.Incarnation)})
+		}
+	}
+	return v
 }
 
 func describe(v *salvage.Survivor, r *replica.Replica) error {

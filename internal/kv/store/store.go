@@ -24,6 +24,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
+	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -48,7 +49,8 @@ type Store struct {
 	staging     *staging.Area
 	keeper      keeper
 	// endedIn is the incarnation that the store had ended in when it was opened, or 0.
-	endedIn uint64
+	endedIn      uint64
+	hearsayAtEnd *salvage.Survivor
 
 	// world is held shared by a worker in a round, and exclusively by one that
 	// runs steps involving several replicas. Those steps never wait for a sync.
