@@ -1434,3 +1434,10 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 | --- | --- |
 | `chaos/dying.go` | **As strict.** It follows the client's move, and gives its coordinator a clock. No fault or check changed. |
 | `chaos/scenario_forger.go` | **As strict.** The forged part ends at the first timestamp at which a write may commit, and no longer a fixed distance after now. No check changed. |
+
+## The node's tests, made steady
+
+| test | change | a second reader's verdict |
+| --- | --- | --- |
+| `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | |
+| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. | |
