@@ -32,8 +32,8 @@ func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 		return
 	}
 	k := b.next
-	if b.next = takeCall(); k == nil {
-		k = takeCall()
+	if b.next = b.c.takeCall(); k == nil {
+		k = b.c.takeCall()
 	}
 	op.fill(k.begin(b.c, ctx))
 	if k.done, k.batch = done, b; !k.admit() {
@@ -88,7 +88,7 @@ func (b *Batch) attempt(k *call) {
 func (b *Batch) Flush() {
 	b.attemptKept()
 	if b.next != nil {
-		callPool.Put(b.next)
+		b.c.spareCalls.Put(b.next)
 		b.next = nil
 	}
 	for _, cn := range b.conns {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/frame"
+	"github.com/seamkv/seam/internal/net/socket"
 )
 
 // echo answers every request at once, for as little as it can, so that a benchmark
@@ -44,7 +46,11 @@ func echoCluster(b *testing.B) (*fake, *Client, func(i int64) Op) {
 	const ranges = 8000
 	f := newFake(b, 3)
 	for _, n := range f.nodes {
-		n.serve("127.0.0.1:0", echo(f.id))
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			b.Fatal(err)
+		}
+		n.serve(l, echo(f.id))
 	}
 	accounts := make([][]byte, ranges)
 	for i := range accounts {
@@ -54,7 +60,7 @@ func echoCluster(b *testing.B) (*fake, *Client, func(i int64) Op) {
 	for i, r := range f.ranges {
 		r.route.Leader = uint64(i%3 + 1)
 	}
-	c, balance := f.client(Config{}), make([]byte, 150)
+	c, balance := f.client(Config{Dial: socket.Dial}), make([]byte, 150)
 	op := func(i int64) Op {
 		account := accounts[i*7919%ranges]
 		if i%11 < 3 {

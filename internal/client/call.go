@@ -92,16 +92,17 @@ type callState struct {
 	original place    // if the call is a hedge
 }
 
-var callPool = sync.Pool{New: func() any { return &call{wake: make(chan struct{}, 1)} }}
-
-func takeCall() *call {
-	k := callPool.Get().(*call)
+func (c *Client) takeCall() *call {
+	k, ok := c.spareCalls.Get().(*call)
+	if !ok {
+		return &call{wake: make(chan struct{}, 1)}
+	}
 	prefetch.Value(&k.mu) // it last ended on another processor
 	prefetch.Value(&k.callState)
 	return k
 }
 
-func (c *Client) newCall(ctx context.Context) *call { return takeCall().begin(c, ctx) }
+func (c *Client) newCall(ctx context.Context) *call { return c.takeCall().begin(c, ctx) }
 
 func (k *call) begin(c *Client, ctx context.Context) *call {
 	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
@@ -113,8 +114,9 @@ func (k *call) recycle() {
 	if k.req.Read == nil {
 		k.writeRoom = writeRoom{}
 	}
+	c := k.c
 	k.callState = callState{}
-	callPool.Put(k)
+	c.spareCalls.Put(k)
 }
 
 func (k *call) setRead(key []byte, shape seampb.Read_Shape, o readOptions) {

@@ -152,6 +152,7 @@ type Client struct {
 	marks      markRounds
 	candidates candidates
 	gathering  gathering
+	spareCalls sync.Pool
 	// feeds has each open one's follower as a key.
 	feeds sync.Map
 	// feedsHold is what their rounds have charged to accounts.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -9,60 +10,71 @@ import (
 
 // The fake's clock stands still, so an answer that is held up bears an old reading, as a paused node's does.
 func TestNowKeepsGoingPastAReadingThatWasHeldUp(t *testing.T) {
-	const pause = 200 * time.Millisecond
-	f := newFake(t, 1)
-	c := f.warm(Config{})
-	before := c.Now()
-	f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
-		f.clock = c.Now()
-		time.Sleep(pause)
-		return nil
-	})
-	if _, err := c.Put(testContext(t), []byte("k"), nil); err != nil {
-		t.Fatal(err)
-	}
-	if passed := time.Duration(c.Now() - before); passed < pause {
-		t.Fatalf("Now moved by %v in %v", passed, pause)
-	}
-}
-
-func TestNowCoversTimestampsThatWereGiven(t *testing.T) {
-	f := newFake(t, 1)
-	c, ahead := f.warm(Config{}), fakeEpoch+int64(time.Hour)
-	f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return &seampb.Response{Timestamp: ahead} })
-	if put, err := c.Put(testContext(t), []byte("k"), nil); err != nil || c.Now() < put.Timestamp {
-		t.Fatalf("Now is %d after a write at %d: %v", c.Now(), put.Timestamp, err)
-	}
-}
-
-func TestBirthsFollowAClockThatIsSetBackAndNowDoesNot(t *testing.T) {
-	f := newFake(t, 1)
-	c := f.warm(Config{})
-	before := c.Now()
-	f.locked(func() { f.clock -= int64(time.Hour) })
-	for range 2 {
-		f.sightings()
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 200 * time.Millisecond
+		f := newFake(t, 1)
+		c := f.warm(Config{})
+		before := c.Now()
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+			f.clock = c.Now()
+			time.Sleep(pause)
+			return nil
+		})
 		if _, err := c.Put(testContext(t), []byte("k"), nil); err != nil {
 			t.Fatal(err)
 		}
-	}
-	if born := f.sightings()[0].req.Write.Born; born > before-int64(time.Hour)/2 || c.Now() < before {
-		t.Fatalf("Now went from %d to %d, and a write was born at %d", before, c.Now(), born)
-	}
+		if passed := time.Duration(c.Now() - before); passed < pause {
+			t.Fatalf("Now moved by %v in %v", passed, pause)
+		}
+	})
+}
+
+func TestNowCoversTimestampsThatWereGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		c, ahead := f.warm(Config{}), fakeEpoch+int64(time.Hour)
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return &seampb.Response{Timestamp: ahead} })
+		if put, err := c.Put(testContext(t), []byte("k"), nil); err != nil || c.Now() < put.Timestamp {
+			t.Fatalf("Now is %d after a write at %d: %v", c.Now(), put.Timestamp, err)
+		}
+	})
+}
+
+func TestBirthsFollowAClockThatIsSetBackAndNowDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		c := f.warm(Config{})
+		before := c.Now()
+		f.locked(func() { f.clock -= int64(time.Hour) })
+		for range 2 {
+			f.sightings()
+			if _, err := c.Put(testContext(t), []byte("k"), nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if born := f.sightings()[0].req.Write.Born; born > before-int64(time.Hour)/2 || c.Now() < before {
+			t.Fatalf("Now went from %d to %d, and a write was born at %d", before, c.Now(), born)
+		}
+	})
 }
 
 func TestTheFirstNowIsTheClusters(t *testing.T) {
-	if now := newFake(t, 1).client(Config{}).Now(); now < fakeEpoch || now > fakeEpoch+int64(time.Hour) {
-		t.Fatalf("Now is %d, and the cluster's clock %d", now, fakeEpoch)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		if now := newFake(t, 1).client(Config{}).Now(); now < fakeEpoch || now > fakeEpoch+int64(time.Hour) {
+			t.Fatalf("Now is %d, and the cluster's clock %d", now, fakeEpoch)
+		}
+	})
 }
 
 func TestAWriteIsBornNoEarlierThanANowThatWasRoundedUp(t *testing.T) {
-	c := newFake(t, 1).warm(Config{})
-	for range 1000 {
-		offset := c.clock.offset.Load()
-		if now, born := c.Now(), c.birth(); born < now && c.clock.offset.Load() == offset {
-			t.Fatalf("Now was %d, and then a write was born at %d", now, born)
+	synctest.Test(t, func(t *testing.T) {
+		c := newFake(t, 1).warm(Config{})
+		for range 1000 {
+			time.Sleep(997 * time.Nanosecond) // each time to another point between two round ones
+			offset := c.clock.offset.Load()
+			if now, born := c.Now(), c.birth(); born < now && c.clock.offset.Load() == offset {
+				t.Fatalf("Now was %d, and then a write was born at %d", now, born)
+			}
 		}
-	}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -15,38 +16,37 @@ import (
 // A cluster of 100 nodes comes back at other addresses, as pods do, and packets to the old ones are dropped.
 // The client's one endpoint is a name, which follows it. Any search must try that.
 func TestFindsAClusterThatHasMoved(t *testing.T) {
-	t.Parallel()
-	const name = "seam.example:7400"
-	f := newFake(t, 100)
-	var vanished sync.Map
-	c := f.warm(Config{Endpoints: []string{name}, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr == name {
-			f.locked(func() { addr = f.nodes[0].addr })
+	synctest.Test(t, func(t *testing.T) {
+		const name = "seam.example:7400"
+		f := newFake(t, 100)
+		var vanished sync.Map
+		c := f.warm(Config{Endpoints: []string{name}, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == name {
+				f.locked(func() { addr = f.nodes[0].addr })
+			}
+			if _, gone := vanished.Load(addr); gone {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return dialInMemory(ctx, addr)
+		}})
+		for _, n := range f.nodes {
+			vanished.Store(n.addr, true)
+			n.stop()
 		}
-		if _, gone := vanished.Load(addr); gone {
-			<-ctx.Done()
-			return nil, ctx.Err()
+		for endpoint := c.nodes.at(name); !endpoint.down.Load(); {
+			_, _ = endpoint.routes(briefly(t, hedgeAfter), new(seampb.RoutesRequest))
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	}})
-	for _, n := range f.nodes {
-		vanished.Store(n.addr, true)
-		n.stop()
-	}
-	for endpoint := c.nodes.at(name); !endpoint.down.Load(); {
-		_, _ = endpoint.routes(briefly(t, hedgeAfter), new(seampb.RoutesRequest))
-	}
-	for _, n := range f.nodes {
-		for old := true; old; _, old = vanished.Load(n.addr) {
-			n.serve("127.0.0.1:0", n.answerBatch)
+		for _, n := range f.nodes {
+			n.serve(listenAt(t, newAddress()), n.answerBatch)
 		}
-	}
-	for skip := 10; skip < 100; skip += 40 {
-		if _, err := c.fetchRoutes(testContext(t), keys.Span{}, 1, skip); err == nil {
-			return
+		for skip := 10; skip < 100; skip += 40 {
+			if _, err := c.fetchRoutes(testContext(t), keys.Span{}, 1, skip); err == nil {
+				return
+			}
 		}
-	}
-	t.Error("three searches did not get to the endpoint")
+		t.Error("three searches did not get to the endpoint")
+	})
 }
 
 // Only one of the names may have followed the cluster. A client that is seldom used begins each search afresh.

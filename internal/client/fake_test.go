@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,14 +19,14 @@ import (
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
-// A fake is a cluster whose nodes speak the real protocol over loopback, share
-// one copy of the data, and misbehave on request. Every range is on every node.
+// A fake is a cluster whose nodes speak the real protocol over a network in memory, share
+// one copy of the data, and misbehave on request. Every range is on every node. Use it inside synctest.Test.
 type fake struct {
 	t     testing.TB
 	id    string
 	nodes []*fakeNode
 
-	mu       sync.Mutex
+	mu       mutex
 	clock    int64
 	ranges   []*fakeRange
 	nextID   uint64
@@ -40,6 +39,12 @@ type fake struct {
 	// relay, if set, is the client inside every node.
 	relay atomic.Pointer[Client]
 }
+
+// A mutex lets the clock of package synctest go on while it is waited for, as a sync.Mutex does not.
+type mutex chan struct{}
+
+func (m mutex) Lock()   { m <- struct{}{} }
+func (m mutex) Unlock() { <-m }
 
 var noAnswer = &seampb.Response{}
 
@@ -60,8 +65,8 @@ type fakeNode struct {
 	// advertised, if set, is the address that the nodes give for it.
 	advertised string
 	stop       func() // closes the listener and its connections
-	// frozen is held to make the node silent, with its connections open.
-	frozen   sync.RWMutex
+	// frozen makes the node silent, with its connections open.
+	frozen   atomic.Bool
 	draining atomic.Bool
 	// copied makes it a process that the others have not admitted.
 	copied  atomic.Bool
@@ -80,10 +85,12 @@ const fakeEpoch = int64(1) << 50
 
 func newFake(t testing.TB, nodes int) *fake {
 	f := &fake{t: t, id: rand.Text(), clock: fakeEpoch, versions: make(map[string][]*seampb.Item), fences: make(map[uint64]keys.Span), nextID: 2}
+	f.mu = make(mutex, 1)
+	t.Cleanup(func() { time.Sleep(time.Second) }) // the clock stops with the test, and closed clients may be in a pause
 	first := &seampb.Descriptor{Id: 1, Generation: 1}
 	for i := range nodes {
 		n := &fakeNode{f: f, store: uint64(i + 1)}
-		n.serve("127.0.0.1:0", n.answerBatch)
+		n.serve(listenAt(t, newAddress()), n.answerBatch)
 		f.nodes = append(f.nodes, n)
 		first.Members = append(first.Members, &seampb.Member{Store: n.store})
 	}
@@ -92,11 +99,7 @@ func newFake(t testing.TB, nodes int) *fake {
 }
 
 // serve answers each RequestBatch with answerBatch's result, if it has one.
-func (n *fakeNode) serve(addr string, answerBatch func([]byte) frame.Message) {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		n.f.t.Fatal(err)
-	}
+func (n *fakeNode) serve(listener net.Listener, answerBatch func([]byte) frame.Message) {
 	lifetime, cancel := context.WithCancel(context.Background())
 	stop := func() { cancel(); listener.Close() }
 	n.f.locked(func() { n.addr, n.stop = listener.Addr().String(), stop })
@@ -115,7 +118,10 @@ func (n *fakeNode) converse(lifetime context.Context, nc net.Conn, answerBatch f
 	in.Discard(len(frame.ClientMagic) + 1)
 	for out := []byte(nil); ; nc.Write(out) {
 		body, err := frame.Read(in, 2*maxRequestBytes)
-		if n.awaitThaw(); err != nil || lifetime.Err() != nil {
+		if n.frozen.Load() {
+			<-lifetime.Done()
+		}
+		if err != nil || lifetime.Err() != nil {
 			return
 		}
 		var reply frame.Message
@@ -133,15 +139,7 @@ func (n *fakeNode) converse(lifetime context.Context, nc net.Conn, answerBatch f
 }
 
 // freeze silences the node until the test ends.
-func (n *fakeNode) freeze() {
-	n.frozen.Lock()
-	n.f.t.Cleanup(n.frozen.Unlock)
-}
-
-func (n *fakeNode) awaitThaw() {
-	n.frozen.RLock()
-	defer n.frozen.RUnlock()
-}
+func (n *fakeNode) freeze() { n.frozen.Store(true) }
 
 func (f *fake) client(config Config) *Client { return f.inside(Host{}, config) }
 
@@ -150,6 +148,9 @@ func (f *fake) inside(host Host, config Config) *Client {
 		for _, n := range f.nodes {
 			config.Endpoints = append(config.Endpoints, n.addr)
 		}
+	}
+	if config.Dial == nil {
+		config.Dial = dialInMemory
 	}
 	c, err := NewInside(host, config)
 	if err != nil {

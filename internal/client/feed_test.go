@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -12,25 +13,27 @@ import (
 )
 
 func TestAFeedPassesTheLargestValueUnlessThePoolIsTight(t *testing.T) {
-	const limit = 32 << 20
-	f := newFake(t, 1)
-	c, span := f.warm(Config{}), keys.Only([]byte("k"))
-	f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
-		return &seampb.Response{Changes: &seampb.Changes{Versions: []*seampb.Item{{Key: span.Start, Value: make([]byte, MaxValueSize), Modified: 2, Version: 1}}}}
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 32 << 20
+		f := newFake(t, 1)
+		c, span := f.warm(Config{}), keys.Only([]byte("k"))
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+			return &seampb.Response{Changes: &seampb.Changes{Versions: []*seampb.Item{{Key: span.Start, Value: make([]byte, MaxValueSize), Modified: 2, Version: 1}}}}
+		})
+		for held, want := range map[int64]error{limit * 3 / 4: nil, limit + 1: errNoRoomForFeed} {
+			account := memory.NewPool(limit, 1).Open("client", false, func() {}, time.Now())
+			account.Charge(held)
+			r := &feedRound{c: c, account: account, slots: make(chan struct{}, 1)}
+			r.Round = feed.After(1, span, false).Begin(2, r.fits)
+			r.slots <- struct{}{}
+			if _, err := r.read(testContext(t), span); !errors.Is(err, want) || err == nil && account.Held() < held+MaxValueSize-leastFeedBytes {
+				t.Errorf("with %d bytes held before and %d after: %v", held, account.Held(), err)
+			}
+			if r.release(); account.Held() != held {
+				t.Errorf("%d bytes were not given back", account.Held()-held)
+			}
+		}
 	})
-	for held, want := range map[int64]error{limit * 3 / 4: nil, limit + 1: errNoRoomForFeed} {
-		account := memory.NewPool(limit, 1).Open("client", false, func() {}, time.Now())
-		account.Charge(held)
-		r := &feedRound{c: c, account: account, slots: make(chan struct{}, 1)}
-		r.Round = feed.After(1, span, false).Begin(2, r.fits)
-		r.slots <- struct{}{}
-		if _, err := r.read(testContext(t), span); !errors.Is(err, want) || err == nil && account.Held() < held+MaxValueSize-leastFeedBytes {
-			t.Errorf("with %d bytes held before and %d after: %v", held, account.Held(), err)
-		}
-		if r.release(); account.Held() != held {
-			t.Errorf("%d bytes were not given back", account.Held()-held)
-		}
-	}
 }
 
 func TestStalledFeedsLeaveMemoryToSpare(t *testing.T) {

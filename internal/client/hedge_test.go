@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -20,69 +21,73 @@ func timedClient(f *fake) (*Client, []*node) {
 }
 
 func TestOverdueReadsAreHedgedWithinABudget(t *testing.T) {
-	f := newFake(t, 3)
-	c, nodes := timedClient(f)
-	mustPut(t, c)
-	hedged := 0
-	f.locked(func() {
-		f.script = func(n *fakeNode, _ *seampb.Request) *seampb.Response {
-			if n.store == 3 {
-				return noAnswer // and yet it answers pings, so nothing else would move a read
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3)
+		c, nodes := timedClient(f)
+		mustPut(t, c)
+		hedged := 0
+		f.locked(func() {
+			f.script = func(n *fakeNode, _ *seampb.Request) *seampb.Response {
+				if n.store == 3 {
+					return noAnswer // and yet it answers pings, so nothing else would move a read
+				}
+				hedged++
+				return nil
 			}
-			hedged++
-			return nil
-		}
-	})
-	nodes[1].latency.nanos.Store(int64(100 * time.Millisecond)) // so that all are sent before any is hedged
-	nodes[0].shunned.Store(true)
-	const reads = 400
-	answered := make(chan error, reads)
-	var callers sync.WaitGroup
-	for range reads {
-		callers.Go(func() {
-			_, err := c.Get(t.Context(), key, Recent())
-			answered <- err
 		})
-	}
-	for range mostHedges {
-		if err := <-answered; err != nil {
-			t.Fatal(err)
+		nodes[1].latency.nanos.Store(int64(100 * time.Millisecond)) // so that all are sent before any is hedged
+		nodes[0].shunned.Store(true)
+		const reads = 400
+		answered := make(chan error, reads)
+		var callers sync.WaitGroup
+		for range reads {
+			callers.Go(func() {
+				_, err := c.Get(t.Context(), key, Recent())
+				answered <- err
+			})
 		}
-	}
-	time.Sleep(2 * checkEvery)
-	c.Close()
-	callers.Wait()
-	f.locked(func() {
-		if hedged > mostHedges+reads/hedgeOneIn+1 && !nodes[2].shunned.Load() {
-			t.Errorf("%d of %d reads were hedged", hedged, reads)
+		for range mostHedges {
+			if err := <-answered; err != nil {
+				t.Fatal(err)
+			}
 		}
+		time.Sleep(2 * checkEvery)
+		c.Close()
+		callers.Wait()
+		f.locked(func() {
+			if hedged > mostHedges+reads/hedgeOneIn+1 {
+				t.Errorf("%d of %d reads were hedged", hedged, reads)
+			}
+		})
 	})
 }
 
 func TestFollowerReadsPassOverASlowNodeUntilItRecovers(t *testing.T) {
-	f := newFake(t, 3)
-	c, nodes := timedClient(f)
-	mustPut(t, c)
-	c.untimed = false
-	asked := func() uint64 {
-		// Others are taken to be a little slow, as they will be on a busy machine.
-		nodes[0].latency.nanos.Store(int64(200 * time.Millisecond))
-		nodes[1].latency.nanos.Store(int64(200 * time.Millisecond))
-		f.sightings()
-		if _, err := c.Get(testContext(t), key, Recent()); err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3)
+		c, nodes := timedClient(f)
+		mustPut(t, c)
+		c.untimed = false
+		asked := func() uint64 {
+			// Others are taken to be a little slow, as they will be on a busy machine.
+			nodes[0].latency.nanos.Store(int64(200 * time.Millisecond))
+			nodes[1].latency.nanos.Store(int64(200 * time.Millisecond))
+			f.sightings()
+			if _, err := c.Get(testContext(t), key, Recent()); err != nil {
+				t.Fatal(err)
+			}
+			return f.sightings()[0].store
 		}
-		return f.sightings()[0].store
-	}
-	nodes[2].latency.nanos.Store(int64(500 * time.Millisecond))
-	if store := asked(); store != 2 {
-		t.Errorf("store %d was asked", store)
-	}
-	for ctx := testContext(t); asked() != 3; time.Sleep(time.Millisecond) {
-		if ctx.Err() != nil {
-			t.Fatal("the node was not found to have recovered")
+		nodes[2].latency.nanos.Store(int64(500 * time.Millisecond))
+		if store := asked(); store != 2 {
+			t.Errorf("store %d was asked", store)
 		}
-	}
+		for ctx := testContext(t); asked() != 3; time.Sleep(time.Millisecond) {
+			if ctx.Err() != nil {
+				t.Fatal("the node was not found to have recovered")
+			}
+		}
+	})
 }
 
 func TestLatencyShowsANodeThatIsMostlyQuick(t *testing.T) {

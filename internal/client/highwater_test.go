@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -48,163 +49,177 @@ func floorOfNextRead(t *testing.T, f *fake, c *Client) int64 {
 }
 
 func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
-	const ahead = fakeEpoch + int64(time.Hour)
-	one, both := [][]uint64{{1, 2, 3}}, [][]uint64{{1, 2, 3}, {3, 4, 5}}
-	for name, test := range map[string]struct {
-		marks [5]int64
-		sets  [5][][]uint64
-		want  int64
-	}{
-		"a write that two know of": {[5]int64{3: ahead, 4: ahead}, [5][][]uint64{both, both, both, both, both}, ahead},
-		"one of them is down":      {[5]int64{3: ahead}, [5][][]uint64{both, both, both, both, nil}, ahead},
-		"one may have forgotten":   {[5]int64{3: -1, 4: ahead}, [5][][]uint64{both, both, both, both, both}, ahead},
-		"one missed a move":        {[5]int64{3: ahead, 4: ahead}, [5][][]uint64{one, both, both, both, both}, ahead},
-		"two are down, harmlessly": {[5]int64{7, 0, 7, 7}, [5][][]uint64{both, nil, both, both, nil}, 7},
-		"a majority is down":       {[5]int64{}, [5][][]uint64{both, both, both, nil, nil}, provisional},
-		"or cannot say":            {[5]int64{3: -1}, [5][][]uint64{both, both, both, both, nil}, provisional},
-	} {
-		f, c := withMarks(t, test.marks, test.sets)
-		if got := floorOfNextRead(t, f, c); got != test.want {
-			t.Errorf("%s: read from %d, and not from %d", name, got, test.want)
+	synctest.Test(t, func(t *testing.T) {
+		const ahead = fakeEpoch + int64(time.Hour)
+		one, both := [][]uint64{{1, 2, 3}}, [][]uint64{{1, 2, 3}, {3, 4, 5}}
+		for name, test := range map[string]struct {
+			marks [5]int64
+			sets  [5][][]uint64
+			want  int64
+		}{
+			"a write that two know of": {[5]int64{3: ahead, 4: ahead}, [5][][]uint64{both, both, both, both, both}, ahead},
+			"one of them is down":      {[5]int64{3: ahead}, [5][][]uint64{both, both, both, both, nil}, ahead},
+			"one may have forgotten":   {[5]int64{3: -1, 4: ahead}, [5][][]uint64{both, both, both, both, both}, ahead},
+			"one missed a move":        {[5]int64{3: ahead, 4: ahead}, [5][][]uint64{one, both, both, both, both}, ahead},
+			"two are down, harmlessly": {[5]int64{7, 0, 7, 7}, [5][][]uint64{both, nil, both, both, nil}, 7},
+			"a majority is down":       {[5]int64{}, [5][][]uint64{both, both, both, nil, nil}, provisional},
+			"or cannot say":            {[5]int64{3: -1}, [5][][]uint64{both, both, both, both, nil}, provisional},
+		} {
+			f, c := withMarks(t, test.marks, test.sets)
+			if got := floorOfNextRead(t, f, c); got != test.want {
+				t.Errorf("%s: read from %d, and not from %d", name, got, test.want)
+			}
 		}
-	}
+	})
 }
 
 // A copy of store 2 has taken its place, and has committed a write with store 3, which is out of reach.
 func TestCoveringReadDoesNotCountAProcessThatWasReplaced(t *testing.T) {
-	const original, copied = 0, 7
-	one := [][]uint64{{1, 2, 3}}
-	for recorded, wantProvisional := range map[uint64]bool{original: false, copied: true} {
-		f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one})
-		f.locked(func() { f.nodes[0].highWater().Fellows = []*seampb.Process{{Store: 2, Incarnation: recorded}} })
-		if got, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil || Provisional(got.Timestamp) != wantProvisional {
-			t.Errorf("with incarnation %d on record, the read is at %#x: %v", recorded, got.Timestamp, err)
+	synctest.Test(t, func(t *testing.T) {
+		const original, copied = 0, 7
+		one := [][]uint64{{1, 2, 3}}
+		for recorded, wantProvisional := range map[uint64]bool{original: false, copied: true} {
+			f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one})
+			f.locked(func() { f.nodes[0].highWater().Fellows = []*seampb.Process{{Store: 2, Incarnation: recorded}} })
+			if got, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil || Provisional(got.Timestamp) != wantProvisional {
+				t.Errorf("with incarnation %d on record, the read is at %#x: %v", recorded, got.Timestamp, err)
+			}
 		}
-	}
+	})
 }
 
 // Stores 4 and 5 are cut off, and their clocks are two seconds ahead. They are a range's majority, and have acknowledged a write.
 func TestCoveringReadCoversAMajorityThatIsCutOffWithOtherClocks(t *testing.T) {
-	const written = fakeEpoch + int64(2*time.Second)
-	both, ctx := [][]uint64{{1, 2, 3}, {3, 4, 5}}, testContext(t)
-	f, c := withMarks(t, [5]int64{3: written, 4: written}, [5][][]uint64{both, both, both, nil, nil})
-	first, err := c.Get(ctx, []byte("k"), Covering())
-	if err != nil {
-		t.Fatal(err)
-	}
-	f.locked(func() { // the partition heals, and the write comes to light
-		f.clock = written - 1
-		f.put("z", []byte("100"))
+	synctest.Test(t, func(t *testing.T) {
+		const written = fakeEpoch + int64(2*time.Second)
+		both, ctx := [][]uint64{{1, 2, 3}, {3, 4, 5}}, testContext(t)
+		f, c := withMarks(t, [5]int64{3: written, 4: written}, [5][][]uint64{both, both, both, nil, nil})
+		first, err := c.Get(ctx, []byte("k"), Covering())
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.locked(func() { // the partition heals, and the write comes to light
+			f.clock = written - 1
+			f.put("z", []byte("100"))
+		})
+		if got, err := c.Get(ctx, []byte("z"), At(first.Timestamp), Covering()); !got.Found && !errors.Is(err, ErrProvisional) {
+			t.Errorf("a read %v before an acknowledged write missed it: %v", time.Duration(written-first.Timestamp), err)
+		}
+		if got, err := c.Get(ctx, []byte("k"), At(first.Timestamp), Covering()); !got.Found {
+			t.Errorf("a key that has not changed: %v", err)
+		}
 	})
-	if got, err := c.Get(ctx, []byte("z"), At(first.Timestamp), Covering()); !got.Found && !errors.Is(err, ErrProvisional) {
-		t.Errorf("a read %v before an acknowledged write missed it: %v", time.Duration(written-first.Timestamp), err)
-	}
-	if got, err := c.Get(ctx, []byte("k"), At(first.Timestamp), Covering()); !got.Found {
-		t.Errorf("a key that has not changed: %v", err)
-	}
 }
 
 // Two nodes give out one revision, before a write and after it. The first had heard from the key's range, and the second
 // had not. A caller may have it from either, so nothing that the first remembers lets it pass over the write.
 func TestRevisionThatCoversAKeyAtOneNodeMayNotAtAnother(t *testing.T) {
-	both, ctx := [][]uint64{{1, 2, 3}, {3, 4, 5}}, testContext(t)
-	f, near := withMarks(t, [5]int64{}, [5][][]uint64{both, both, both, nil, nil})
-	f.locked(func() { f.split("m") })
-	revisionAt := func(c *Client) int64 {
-		got, err := c.Get(ctx, []byte("k"), Covering())
-		if err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		both, ctx := [][]uint64{{1, 2, 3}, {3, 4, 5}}, testContext(t)
+		f, near := withMarks(t, [5]int64{}, [5][][]uint64{both, both, both, nil, nil})
+		f.locked(func() { f.split("m") })
+		revisionAt := func(c *Client) int64 {
+			got, err := c.Get(ctx, []byte("k"), Covering())
+			if err != nil {
+				t.Fatal(err)
+			}
+			return got.Timestamp
 		}
-		return got.Timestamp
-	}
-	before := revisionAt(near)
-	f.locked(func() {
-		slow := f.clock
-		f.clock = before + int64(time.Second)
-		f.put("z", []byte("100"))
-		f.clock = slow
-		for _, n := range f.nodes[1:] {
-			n.highWater = func() *seampb.HighWater { return nil }
+		before := revisionAt(near)
+		f.locked(func() {
+			slow := f.clock
+			f.clock = before + int64(time.Second)
+			f.put("z", []byte("100"))
+			f.clock = slow
+			for _, n := range f.nodes[1:] {
+				n.highWater = func() *seampb.HighWater { return nil }
+			}
+		})
+		after := revisionAt(f.client(Config{Endpoints: []string{f.nodes[0].addr}}))
+		f.locked(func() { f.clock = before + int64(time.Minute) })
+		if got, err := near.Get(ctx, []byte("z"), At(after), Covering()); after != before || !got.Found && !errors.Is(err, ErrProvisional) {
+			t.Errorf("at %d, given out as %d before, a read missed an acknowledged write: %v", after, before, err)
 		}
 	})
-	after := revisionAt(f.client(Config{Endpoints: []string{f.nodes[0].addr}}))
-	f.locked(func() { f.clock = before + int64(time.Minute) })
-	if got, err := near.Get(ctx, []byte("z"), At(after), Covering()); after != before || !got.Found && !errors.Is(err, ErrProvisional) {
-		t.Errorf("at %d, given out as %d before, a read missed an acknowledged write: %v", after, before, err)
-	}
 }
 
 // A client notices that a node is back only when it next has a use for it.
 func TestCoveringReadAsksNodesThatWereDownBeforeItDoesWithout(t *testing.T) {
-	const ahead = fakeEpoch + int64(time.Hour)
-	f := newFake(t, 3)
-	c := f.warm(Config{})
-	voters := &seampb.VoterSets{Digest: 1, Sets: []*seampb.VoterSet{{Stores: []uint64{1, 2, 3}}}}
-	setDown := func(down bool) {
-		for _, n := range f.nodes[1:] {
-			c.nodes.at(n.addr).dialed.Store(int64(time.Hour)) // so that it comes up only when the test says
-			c.nodes.at(n.addr).down.Store(down)
+	synctest.Test(t, func(t *testing.T) {
+		const ahead = fakeEpoch + int64(time.Hour)
+		f := newFake(t, 3)
+		c := f.warm(Config{})
+		voters := &seampb.VoterSets{Digest: 1, Sets: []*seampb.VoterSet{{Stores: []uint64{1, 2, 3}}}}
+		setDown := func(down bool) {
+			for _, n := range f.nodes[1:] {
+				c.nodes.at(n.addr).dialed.Store(int64(time.Hour)) // so that it comes up only when the test says
+				c.nodes.at(n.addr).down.Store(down)
+			}
 		}
-	}
-	setDown(true)
-	f.locked(func() {
-		asked := 0
-		f.nodes[0].highWater = func() *seampb.HighWater {
-			asked++
-			setDown(asked == 1)
-			return &seampb.HighWater{Store: 1, Voters: voters}
+		setDown(true)
+		f.locked(func() {
+			asked := 0
+			f.nodes[0].highWater = func() *seampb.HighWater {
+				asked++
+				setDown(asked == 1)
+				return &seampb.HighWater{Store: 1, Voters: voters}
+			}
+			for _, n := range f.nodes[1:] {
+				n.highWater = func() *seampb.HighWater { return &seampb.HighWater{Store: n.store, Mark: ahead, Voters: voters} }
+			}
+		})
+		if _, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil {
+			t.Fatal(err)
 		}
-		for _, n := range f.nodes[1:] {
-			n.highWater = func() *seampb.HighWater { return &seampb.HighWater{Store: n.store, Mark: ahead, Voters: voters} }
+		if got := f.sightings()[0].req.Read.NotBefore; got != ahead {
+			t.Errorf("it read from %v before the marks", time.Duration(ahead-got))
 		}
 	})
-	if _, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil {
-		t.Fatal(err)
-	}
-	if got := f.sightings()[0].req.Read.NotBefore; got != ahead {
-		t.Errorf("it read from %v before the marks", time.Duration(ahead-got))
-	}
 }
 
 func TestCoveringReadJoinsNoRoundThatHasBegun(t *testing.T) {
-	f := newFake(t, 1)
-	c, ctx := f.warm(Config{}), testContext(t)
-	second, asked := make(chan error, 1), int64(0)
-	f.locked(func() {
-		f.nodes[0].highWater = func() *seampb.HighWater {
-			if asked++; asked == 1 {
-				c.Go(ctx, OpGet([]byte("second"), Covering()), func(_ Result, err error) { second <- err })
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		c, ctx := f.warm(Config{}), testContext(t)
+		second, asked := make(chan error, 1), int64(0)
+		f.locked(func() {
+			f.nodes[0].highWater = func() *seampb.HighWater {
+				if asked++; asked == 1 {
+					c.Go(ctx, OpGet([]byte("second"), Covering()), func(_ Result, err error) { second <- err })
+				}
+				return &seampb.HighWater{Store: 1, Mark: asked, Voters: &seampb.VoterSets{Sets: []*seampb.VoterSet{{Stores: []uint64{1}}}}}
 			}
-			return &seampb.HighWater{Store: 1, Mark: asked, Voters: &seampb.VoterSets{Sets: []*seampb.VoterSet{{Stores: []uint64{1}}}}}
+		})
+		if _, err := c.Get(ctx, []byte("first"), Covering()); err != nil || <-second != nil {
+			t.Fatal(err)
+		}
+		for _, s := range f.sightings() {
+			if string(s.req.Key()) == "second" && s.req.Read.NotBefore < 2 {
+				t.Error("a read relied on a mark from before it began")
+			}
 		}
 	})
-	if _, err := c.Get(ctx, []byte("first"), Covering()); err != nil || <-second != nil {
-		t.Fatal(err)
-	}
-	for _, s := range f.sightings() {
-		if string(s.req.Key()) == "second" && s.req.Read.NotBefore < 2 {
-			t.Error("a read relied on a mark from before it began")
-		}
-	}
 }
 
 func TestCoveringReadEndsAtItsDeadlineThoughTheRoundGoesOn(t *testing.T) {
-	f := newFake(t, 1)
-	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
-	defer close(node.started)
-	c, ctx, ended := f.inside(Host{Local: node}, Config{}), testContext(t), make(chan error, 2)
-	c.marks.within = time.Hour
-	for range 2 { // the second waits for the next round
-		c.Go(briefly(t, 20*time.Millisecond), OpGet([]byte("k"), Covering()), func(_ Result, err error) { ended <- err })
-		time.Sleep(time.Millisecond)
-	}
-	for range 2 {
-		select {
-		case <-ended:
-		case <-ctx.Done():
-			t.Fatal("a read waits for the round")
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
+		defer close(node.started)
+		c, ctx, ended := f.inside(Host{Local: node}, Config{}), testContext(t), make(chan error, 2)
+		c.marks.within = time.Hour
+		for range 2 { // the second waits for the next round
+			c.Go(briefly(t, 20*time.Millisecond), OpGet([]byte("k"), Covering()), func(_ Result, err error) { ended <- err })
+			time.Sleep(time.Millisecond)
 		}
-	}
+		for range 2 {
+			select {
+			case <-ended:
+			case <-ctx.Done():
+				t.Fatal("a read waits for the round")
+			}
+		}
+	})
 }
 
 // A chargingNode is a Local that checks whom each read is charged to. The context of a read names its key.
@@ -236,28 +251,30 @@ func (n chargingNode) Submit(reqs []*seampb.Request, to Responder) {
 }
 
 func TestReadsThatShareARoundAreChargedToTheirOwnCallers(t *testing.T) {
-	f := newFake(t, 1)
-	f.nodes[0].highWater = func() *seampb.HighWater {
-		return &seampb.HighWater{Store: 1, Voters: &seampb.VoterSets{Sets: []*seampb.VoterSet{{Stores: []uint64{1}}}}}
-	}
-	node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
-	c := f.inside(Host{Local: node}, Config{})
-	c.routes.Learn(f.ranges[0].route)
-	c.nodes.learn([]*seampb.Address{{Store: 1, Addr: node.addr}})
-	var reads sync.WaitGroup
-	for caller, start := range map[string]func(context.Context, Op, func(Result, error)){
-		"a": c.NewBatch().Go, "b": c.NewBatch().Go, "c": c.Go, "d": c.Go,
-	} {
-		for range 2 {
-			reads.Add(1)
-			start(context.WithValue(testContext(t), chargedKey{}, caller), OpGet([]byte(caller), Covering()), func(_ Result, err error) {
-				defer reads.Done()
-				if err != nil {
-					t.Error(err)
-				}
-			})
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		f.nodes[0].highWater = func() *seampb.HighWater {
+			return &seampb.HighWater{Store: 1, Voters: &seampb.VoterSets{Sets: []*seampb.VoterSet{{Stores: []uint64{1}}}}}
 		}
-	}
-	close(node.started)
-	reads.Wait()
+		node := chargingNode{fakeNode: f.nodes[0], started: make(chan struct{})}
+		c := f.inside(Host{Local: node}, Config{})
+		c.routes.Learn(f.ranges[0].route)
+		c.nodes.learn([]*seampb.Address{{Store: 1, Addr: node.addr}})
+		var reads sync.WaitGroup
+		for caller, start := range map[string]func(context.Context, Op, func(Result, error)){
+			"a": c.NewBatch().Go, "b": c.NewBatch().Go, "c": c.Go, "d": c.Go,
+		} {
+			for range 2 {
+				reads.Add(1)
+				start(context.WithValue(testContext(t), chargedKey{}, caller), OpGet([]byte(caller), Covering()), func(_ Result, err error) {
+					defer reads.Done()
+					if err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+		close(node.started)
+		reads.Wait()
+	})
 }

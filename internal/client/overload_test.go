@@ -23,8 +23,8 @@ func TestRefusedTransactionIsSentOnlyAFewTimes(t *testing.T) {
 }
 
 func TestLongPauseEndsSoonAfterItsCallerHasGone(t *testing.T) {
-	k := callPool.Get().(*call) // it goes back there, so its channel must not belong to the test's clock
 	synctest.Test(t, func(t *testing.T) {
+		k := new(call)
 		c, ended := &Client{epoch: time.Now(), lifetime: t.Context()}, make(chan error)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		k.c, k.ctx, k.last, k.done = c, ctx, errHeld, func(_ Result, err error) { ended <- err }
@@ -37,34 +37,36 @@ func TestLongPauseEndsSoonAfterItsCallerHasGone(t *testing.T) {
 }
 
 func TestTransactionsWaitTogetherForACoordinator(t *testing.T) {
-	const patient = 100
-	f := newFake(t, 1)
-	c := f.warm(Config{})
-	f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
-		return &seampb.Response{Result: new(seampb.TxnResult)}
-	})
-	if _, err := c.Transact(t.Context(), new(seampb.Txn)); err != nil {
-		t.Fatal(err)
-	}
-	only, ended := c.coordinator(c.mono(), 0), make(chan error, patient+1)
-	only.unfitUntil.Store(int64(time.Hour))
-	done := func(_ *seampb.TxnResult, err error) { ended <- err }
-	for range patient {
-		c.GoTransact(t.Context(), new(seampb.Txn), done)
-	}
-	c.GoTransact(briefly(t, 10*time.Millisecond), new(seampb.Txn), done)
-	if err := <-ended; !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrUnknownOutcome) {
-		t.Errorf("one that could not wait ended with %v", err)
-	}
-	c.candidates.mu.Lock()
-	if n := len(c.candidates.waiting); n != patient {
-		t.Errorf("%d of %d wait together", n, patient)
-	}
-	c.candidates.mu.Unlock()
-	only.unfitUntil.Store(0)
-	for range patient {
-		if err := <-ended; err != nil {
+	synctest.Test(t, func(t *testing.T) {
+		const patient = 100
+		f := newFake(t, 1)
+		c := f.warm(Config{})
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+			return &seampb.Response{Result: new(seampb.TxnResult)}
+		})
+		if _, err := c.Transact(t.Context(), new(seampb.Txn)); err != nil {
 			t.Fatal(err)
 		}
-	}
+		only, ended := c.coordinator(c.mono(), 0), make(chan error, patient+1)
+		only.unfitUntil.Store(int64(time.Hour))
+		done := func(_ *seampb.TxnResult, err error) { ended <- err }
+		for range patient {
+			c.GoTransact(t.Context(), new(seampb.Txn), done)
+		}
+		c.GoTransact(briefly(t, 10*time.Millisecond), new(seampb.Txn), done)
+		if err := <-ended; !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrUnknownOutcome) {
+			t.Errorf("one that could not wait ended with %v", err)
+		}
+		c.candidates.mu.Lock()
+		if n := len(c.candidates.waiting); n != patient {
+			t.Errorf("%d of %d wait together", n, patient)
+		}
+		c.candidates.mu.Unlock()
+		only.unfitUntil.Store(0)
+		for range patient {
+			if err := <-ended; err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 }

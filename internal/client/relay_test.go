@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -23,58 +24,64 @@ func TestWideCountMeetsFewNodes(t *testing.T) {
 }
 
 func countMeetsFewNodes(t *testing.T, options ...ReadOption) {
-	f := relaying(t)
-	c := f.client(Config{Endpoints: []string{f.nodes[0].addr}})
-	count, timestamp, err := c.Count(testContext(t), nil, nil, options...)
-	if count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
-		t.Fatalf("counted %d keys at %d: %v", count, timestamp, err)
-	}
-	met := 0
-	for _, n := range c.nodes.inOrder(0) {
-		if n.conn.Load() != nil {
-			met++
+	synctest.Test(t, func(t *testing.T) {
+		f := relaying(t)
+		c := f.client(Config{Endpoints: []string{f.nodes[0].addr}})
+		count, timestamp, err := c.Count(testContext(t), nil, nil, options...)
+		if count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
+			t.Fatalf("counted %d keys at %d: %v", count, timestamp, err)
 		}
-	}
-	if met > len(f.nodes)/2 {
-		t.Errorf("the client connected to %d of %d nodes", met, len(f.nodes))
-	}
+		met := 0
+		for _, n := range c.nodes.inOrder(0) {
+			if n.conn.Load() != nil {
+				met++
+			}
+		}
+		if met > len(f.nodes)/2 {
+			t.Errorf("the client connected to %d of %d nodes", met, len(f.nodes))
+		}
+	})
 }
 
 func TestRelayedScansAreCurrentWhileRangesChange(t *testing.T) {
-	f := relaying(t)
-	f.churn(rand.New(rand.NewPCG(2, 2)), true)
-	var wg sync.WaitGroup
-	for seed := range uint64(4) {
-		c, ctx, rnd := f.client(Config{}), testContext(t), rand.New(rand.NewPCG(seed, 1))
-		wg.Go(func() {
-			for range 10 {
-				var began int64
-				f.locked(func() { began = f.put(nthKey(rnd.IntN(fakeKeys)), value) })
-				count, timestamp, err := c.Count(ctx, nil, nil, Snapshot())
-				f.locked(func() {
-					if want := len(f.keysIn(keys.Span{}, timestamp)); err != nil || timestamp < began || int(count) != want {
-						t.Errorf("counted %d keys of %d at %d, after a write at %d: %v", count, want, timestamp, began, err)
-					}
-				})
-			}
-		})
-	}
-	wg.Wait()
+	synctest.Test(t, func(t *testing.T) {
+		f := relaying(t)
+		f.churn(rand.New(rand.NewPCG(2, 2)), true)
+		var wg sync.WaitGroup
+		for seed := range uint64(4) {
+			c, ctx, rnd := f.client(Config{}), testContext(t), rand.New(rand.NewPCG(seed, 1))
+			wg.Go(func() {
+				for range 10 {
+					var began int64
+					f.locked(func() { began = f.put(nthKey(rnd.IntN(fakeKeys)), value) })
+					count, timestamp, err := c.Count(ctx, nil, nil, Snapshot())
+					f.locked(func() {
+						if want := len(f.keysIn(keys.Span{}, timestamp)); err != nil || timestamp < began || int(count) != want {
+							t.Errorf("counted %d keys of %d at %d, after a write at %d: %v", count, want, timestamp, began, err)
+						}
+					})
+				}
+			})
+		}
+		wg.Wait()
+	})
 }
 
 func TestRelayAnswersForWhatItReached(t *testing.T) {
-	f := relaying(t)
-	refused := false
-	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
-		if req.Read.Shape != seampb.Read_COUNT || string(req.Key()) != nthKey(100) || refused {
-			return nil
+	synctest.Test(t, func(t *testing.T) {
+		f := relaying(t)
+		refused := false
+		f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+			if req.Read.Shape != seampb.Read_COUNT || string(req.Key()) != nthKey(100) || refused {
+				return nil
+			}
+			refused = true
+			return failure(seampb.Error_FUTURE)
+		})
+		if count, _, err := f.client(Config{}).Count(testContext(t), nil, nil); count != fakeKeys || err != nil {
+			t.Errorf("counted %d keys: %v", count, err)
 		}
-		refused = true
-		return failure(seampb.Error_FUTURE)
 	})
-	if count, _, err := f.client(Config{}).Count(testContext(t), nil, nil); count != fakeKeys || err != nil {
-		t.Errorf("counted %d keys: %v", count, err)
-	}
 }
 
 func TestRoundIsSharedOnlyBeforeItBegins(t *testing.T) {
@@ -89,36 +96,40 @@ func TestRoundIsSharedOnlyBeforeItBegins(t *testing.T) {
 }
 
 func TestRelayClaimsOnlyAnInstantThatWillDo(t *testing.T) {
-	f := relaying(t)
-	fixed := func(limited bool, looked int64) bool {
-		look := &seampb.Response{Timestamp: looked, Resume: []byte(nthKey(1))}
-		f.relay.Load().Relay(&seampb.Read{Shape: seampb.Read_BOUNDS, Fix: &seampb.Fix{Step: seampb.Fix_LOOK, Limited: limited}}, look)
-		return look.Fixed
-	}
-	if !fixed(false, fakeEpoch) {
-		t.Error("it did not seal a quiet span")
-	}
-	if fixed(true, fakeEpoch) {
-		t.Error("it lent its own fences to a limited caller")
-	}
-	if fixed(false, fakeEpoch+fakeKeys+1) {
-		t.Error("it gave a timestamp before the one that the caller needs")
-	}
-	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
-		if req.Read.GetFix().GetStep() == seampb.Fix_SEAL {
-			return failure(seampb.Error_REFUSED)
+	synctest.Test(t, func(t *testing.T) {
+		f := relaying(t)
+		fixed := func(limited bool, looked int64) bool {
+			look := &seampb.Response{Timestamp: looked, Resume: []byte(nthKey(1))}
+			f.relay.Load().Relay(&seampb.Read{Shape: seampb.Read_BOUNDS, Fix: &seampb.Fix{Step: seampb.Fix_LOOK, Limited: limited}}, look)
+			return look.Fixed
 		}
-		return nil
+		if !fixed(false, fakeEpoch) {
+			t.Error("it did not seal a quiet span")
+		}
+		if fixed(true, fakeEpoch) {
+			t.Error("it lent its own fences to a limited caller")
+		}
+		if fixed(false, fakeEpoch+fakeKeys+1) {
+			t.Error("it gave a timestamp before the one that the caller needs")
+		}
+		f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+			if req.Read.GetFix().GetStep() == seampb.Fix_SEAL {
+				return failure(seampb.Error_REFUSED)
+			}
+			return nil
+		})
+		if fixed(false, 0) {
+			t.Error("it claimed a span whose seals failed")
+		}
 	})
-	if fixed(false, 0) {
-		t.Error("it claimed a span whose seals failed")
-	}
 }
 
 func TestCallerSealsWhatTheRelayDidNot(t *testing.T) {
-	c := relaying(t).client(Config{})
-	c.config.Limited = func(context.Context) bool { return true }
-	if count, timestamp, err := c.Count(testContext(t), nil, nil); count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
-		t.Errorf("counted %d keys at %d: %v", count, timestamp, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := relaying(t).client(Config{})
+		c.config.Limited = func(context.Context) bool { return true }
+		if count, timestamp, err := c.Count(testContext(t), nil, nil); count != fakeKeys || timestamp != fakeEpoch+fakeKeys || err != nil {
+			t.Errorf("counted %d keys at %d: %v", count, timestamp, err)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -78,28 +79,30 @@ func TestManyCallsAreLookedOverWhenOneIsDue(t *testing.T) {
 type shareKey struct{}
 
 func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
-	f := newFake(t, 1)
-	c := f.warmUp(f.inside(Host{Share: func(ctx context.Context) uint16 {
-		share, _ := ctx.Value(shareKey{}).(uint16)
-		return share
-	}}, Config{}))
-	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
-		if string(req.Key()) == "held" {
-			return noAnswer
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		c := f.warmUp(f.inside(Host{Share: func(ctx context.Context) uint16 {
+			share, _ := ctx.Value(shareKey{}).(uint16)
+			return share
+		}}, Config{}))
+		f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+			if string(req.Key()) == "held" {
+				return noAnswer
+			}
+			return nil
+		})
+		guest := context.WithValue(testContext(t), shareKey{}, uint16(7))
+		for range 2 * minWindow {
+			c.Go(guest, OpGet([]byte("held")), func(Result, error) {})
 		}
-		return nil
+		if _, err := c.Get(testContext(t), []byte("k")); err != nil {
+			t.Fatal(err)
+		}
+		seen := f.sightings()
+		if before := slices.IndexFunc(seen, func(s sighting) bool { return string(s.req.Key()) == "k" }); before > minWindow+1 {
+			t.Errorf("the read waited while %d of another caller's were sent", before)
+		}
 	})
-	guest := context.WithValue(testContext(t), shareKey{}, uint16(7))
-	for range 2 * minWindow {
-		c.Go(guest, OpGet([]byte("held")), func(Result, error) {})
-	}
-	if _, err := c.Get(testContext(t), []byte("k")); err != nil {
-		t.Fatal(err)
-	}
-	seen := f.sightings()
-	if before := slices.IndexFunc(seen, func(s sighting) bool { return string(s.req.Key()) == "k" }); before > minWindow+1 {
-		t.Errorf("the read waited while %d of another caller's were sent", before)
-	}
 }
 
 // However slow a range's disks are, some attempt of a call that has the time is waited for long enough.

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -54,17 +55,16 @@ func (f *fake) readsOf(c *Client) (witnessed []bool) {
 }
 
 func TestCurrentReadAsksAWitness(t *testing.T) {
-	f := newFake(t, 3)
-	c := f.witnessed()
-	// A busy machine may make any one witness late.
-	for tries := 0; !slices.Equal(f.readsOf(c), []bool{true}); tries++ {
-		if tries == 1000 {
-			t.Fatal("no read was confirmed by a witness")
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3)
+		c := f.witnessed()
+		if got := f.readsOf(c); !slices.Equal(got, []bool{true}) {
+			t.Errorf("the reads were witnessed: %v", got)
 		}
-	}
-	if n := f.nodes[0].questions.Load(); n != 0 {
-		t.Errorf("the leader was asked %d questions", n)
-	}
+		if n := f.nodes[0].questions.Load(); n != 0 {
+			t.Errorf("the leader was asked %d questions", n)
+		}
+	})
 }
 
 func TestWordsThatBearOutNothing(t *testing.T) {
@@ -77,43 +77,49 @@ func TestWordsThatBearOutNothing(t *testing.T) {
 		"an earlier question": func(w *seampb.Word) { w.Tag-- },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFake(t, 3)
-			c := f.witnessed()
-			f.locked(func() { f.nodes[1].amend, f.nodes[2].amend = amend, amend })
-			if got := f.readsOf(c); !slices.Equal(got, []bool{true, false}) {
-				t.Errorf("the reads were witnessed: %v", got)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				f := newFake(t, 3)
+				c := f.witnessed()
+				f.locked(func() { f.nodes[1].amend, f.nodes[2].amend = amend, amend })
+				if got := f.readsOf(c); !slices.Equal(got, []bool{true, false}) {
+					t.Errorf("the reads were witnessed: %v", got)
+				}
+			})
 		})
 	}
 }
 
 func TestSilentWitnessesAreLeftBehind(t *testing.T) {
-	f := newFake(t, 3)
-	c := f.witnessed()
-	f.nodes[1].freeze()
-	for asked := f.nodes[2].questions.Load(); f.nodes[2].questions.Load() < asked+10; {
-		f.readsOf(c)
-	}
-	f.nodes[2].freeze()
-	for !slices.Equal(f.readsOf(c), []bool{false}) {
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3)
+		c := f.witnessed()
+		f.nodes[1].freeze()
+		for asked := f.nodes[2].questions.Load(); f.nodes[2].questions.Load() < asked+10; {
+			f.readsOf(c)
+		}
+		f.nodes[2].freeze()
+		for !slices.Equal(f.readsOf(c), []bool{false}) {
+		}
+	})
 }
 
 // A node asks to be avoided after each restart, and may then lead nothing that the client uses.
 func TestShunnedWitnessesAreAskedAgain(t *testing.T) {
-	f := newFake(t, 3)
-	f.nodes[1].draining.Store(true)
-	f.nodes[2].draining.Store(true)
-	c := f.witnessed()
-	if got := f.readsOf(c); !slices.Equal(got, []bool{false}) {
-		t.Fatalf("the reads were witnessed: %v", got)
-	}
-	f.nodes[1].draining.Store(false)
-	for ctx := briefly(t, 10*time.Second); !f.readsOf(c)[0]; {
-		if ctx.Err() != nil {
-			t.Fatal("no witness was asked again")
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3)
+		f.nodes[1].draining.Store(true)
+		f.nodes[2].draining.Store(true)
+		c := f.witnessed()
+		if got := f.readsOf(c); !slices.Equal(got, []bool{false}) {
+			t.Fatalf("the reads were witnessed: %v", got)
 		}
-	}
+		f.nodes[1].draining.Store(false)
+		for ctx := briefly(t, 10*time.Second); !f.readsOf(c)[0]; {
+			if ctx.Err() != nil {
+				t.Fatal("no witness was asked again")
+			}
+		}
+	})
 }
 
 func TestCrowding(t *testing.T) {
@@ -141,15 +147,17 @@ func TestCrowding(t *testing.T) {
 
 // A former leader may be paused before the client has heard of its successor.
 func TestOnlyAFirstReadLeavesALateLeader(t *testing.T) {
-	c := newFake(t, 3).warm(Config{})
-	read, write := c.newCall(t.Context()), c.newCall(t.Context())
-	read.setRead(key, seampb.Read_GET, readOptionsOf(nil))
-	write.setWrite(key, &seampb.Mutation{Kind: seampb.Mutation_PUT}, WriteOption{})
-	read.route, write.route = c.routes.Lookup(key), c.routes.Lookup(key)
-	if !read.target.leader || !read.isMovable() || write.isMovable() {
-		t.Errorf("a current read moves: %v; a write: %v", read.isMovable(), write.isMovable())
-	}
-	if read.failures++; read.isMovable() {
-		t.Error("a read that has failed once moves again")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newFake(t, 3).warm(Config{})
+		read, write := c.newCall(t.Context()), c.newCall(t.Context())
+		read.setRead(key, seampb.Read_GET, readOptionsOf(nil))
+		write.setWrite(key, &seampb.Mutation{Kind: seampb.Mutation_PUT}, WriteOption{})
+		read.route, write.route = c.routes.Lookup(key), c.routes.Lookup(key)
+		if !read.target.leader || !read.isMovable() || write.isMovable() {
+			t.Errorf("a current read moves: %v; a write: %v", read.isMovable(), write.isMovable())
+		}
+		if read.failures++; read.isMovable() {
+			t.Error("a read that has failed once moves again")
+		}
+	})
 }
