@@ -3,7 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build release client-module demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate
+.PHONY: build release client-module demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate reference
 .PHONY: test-simulated test-salvages test-rest test-race-simulated test-race-store test-race-rest
 
 build:
@@ -82,7 +82,7 @@ test-system:
 	$(GOTEST) -tags system -run $(SHORT_STORM) ./internal/testing/chaos
 	$(SYSTEMTEST) -skip $(SHORT_STORM) $(filter-out ./internal/testing/clienttest/,$(call tagged_packages,system))
 
-# The tests that show the README's known issues. They are expected to fail, and only say whether they did.
+# The tests that show the known issues of docs/limits.md. They are expected to fail, and only say whether they did.
 #
 # Their tag, "knownbugs", is off by default, as they cannot fail a run. Turn it on to see whether a bug still
 # shows. No gain was measured, and no journal entry discusses it.
@@ -141,6 +141,10 @@ lint: $(TOOLS)/buf
 generate: $(TOOLS)/buf
 	$(TOOLS)/buf generate
 	go generate ./client
+
+# The tables of commands, settings and metrics in docs/reference.md.
+reference:
+	$(GOTEST) -p 1 -run '^TestReference' ./internal/cli ./deploy -update-reference
 
 $(TOOLS)/buf: tools/go.mod
 	cd tools && GOBIN=$(CURDIR)/$(TOOLS) go install tool

@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} ranges cannot serve."
-          action: Run "seam status" for the reason, and see "Lose a majority" in the operations guide.
+          action: Run "seam status" for the reason, and see docs/runbooks.md.
 
       - alert: SeamRangesUnderReplicated
         expr: quantile by (job) (0.5, seam_cluster_ranges_under_replicated) > 0
@@ -71,7 +71,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has replicas that may hold wrong data, and are not being replaced."
-          action: See "Replicas that disagree" in the operations guide.
+          action: See "Replicas disagree" in docs/runbooks.md.
 
       - alert: SeamKeptDataFillsDisk
         expr: seam_kept_blocking == 1
@@ -171,7 +171,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left. After that no peer or client can connect."
-          action: Renew it with "seam certs", as in "Certificates" in the operations guide.
+          action: Renew it with "seam certs", as in "Certificates" in docs/security.md.
 
       - alert: SeamCertificateUnreadable
         expr: seam_certificate_unreadable == 1

@@ -17,7 +17,7 @@ tests:
           - exp_labels: {job: seam, severity: critical}
             exp_annotations:
               summary: 5 ranges cannot serve.
-              action: Run "seam status" for the reason, and see "Lose a majority" in the operations guide.
+              action: Run "seam status" for the reason, and see docs/runbooks.md.
 
   - name: staged data is stuck only if nothing is being installed
     interval: 1m

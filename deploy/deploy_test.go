@@ -4,16 +4,15 @@ package deploy
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
 )
-
-const guide = "../docs/operations.md"
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
@@ -36,7 +35,10 @@ func TestMetricsExist(t *testing.T) {
 		name, _, _ := strings.Cut(sample, "{")
 		exported[name] = true
 	}
-	for _, path := range []string{"alerts.yml", "grafana-dashboard.json", guide} {
+	guides, _ := filepath.Glob("../docs/*.md")
+	// The reference has a test of its own, and names a histogram without its suffixes.
+	guides = slices.DeleteFunc(guides, func(path string) bool { return path == referencePage })
+	for _, path := range append(guides, "alerts.yml", "grafana-dashboard.json") {
 		for _, name := range regexp.MustCompile(`\b(seam|process)_\w+`).FindAllString(read(t, path), -1) {
 			if !exported[name] {
 				t.Errorf("%s names %s, which a node does not export", path, name)
@@ -56,14 +58,5 @@ func TestUnitUsesRealFlags(t *testing.T) {
 	out, _ := exec.Command(localtest.Binary(t), append(args, "--log-level", "last")...).CombinedOutput()
 	if !strings.Contains(string(out), `--log-level "last"`) {
 		t.Errorf("seam %s: %s", args, out)
-	}
-}
-
-func TestGuideListsTheSettings(t *testing.T) {
-	text := read(t, guide)
-	for _, d := range new(settings.Default()).Definitions() {
-		if row := "| `" + d.Name + "` | " + d.Value() + " |"; !strings.Contains(text, row) {
-			t.Errorf("%s has no row that starts %s", guide, row)
-		}
 	}
 }

@@ -1,7 +1,7 @@
 # The journal
 
 Each file is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file tells
-of the code as it was then, and names the commit where that matters. What is true now is in [docs/](../docs/architecture.md). Bug reports are in `bugs/`, and have [an index](bug-index.md).
+of the code as it was then, and names the commit where that matters. What is true now is in [the manual](../docs/README.md). Bug reports are in `bugs/`, and have [an index](bug-index.md).
 
 Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
 the present one for each.
@@ -13,18 +13,19 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 
 | | the question |
 | --- | --- |
+| [design-details](design-details.md) | What are the finer points of the rules in the architecture? |
 | [merge-by-majority](merge-by-majority.md) | How can two ranges merge while one of their three stores is down? |
 | [workers-and-exclusive-steps](workers-and-exclusive-steps.md) | What keeps two replicas on one store from racing? |
 | [returning-disks](returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
 | [identity](identity.md) | Who is a store, when addresses are reused and folders are copied? |
 | [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
+| [irreversible-steps](irreversible-steps.md) | What proof does each step need that cannot be undone? |
 | [no-remnants](no-remnants.md) | When may a replica clear keys that may have no other copy? |
 | [one-rule-for-disputes](one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [parts-of-a-replica](parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
 | [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [witnessed-reads](witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
-| [transactions](transactions.md) | How does money move between ranges, when a few accounts are in most transfers? |
 | [batched-transactions](batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
 | [overlapping-rounds](overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
 | [locks-in-the-ranges](locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
@@ -49,13 +50,21 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [halting](halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 
+## Backups, feeds and lost majorities
+
+| | the question |
+| --- | --- |
+| [backups](backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
+| [feed](feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
+| [lost-majority](lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
+| [salvage](salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
+| [restore](restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
+
 ## Speed
 
 | | the question |
 | --- | --- |
 | [baseline](baseline.md) | What did the first whole version do? Later ones are measured against it. |
-| [measurements](measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? |
-| [earlier-figures](earlier-figures.md) | What was measured before the steady path was redesigned? |
 | [tail-latency](tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
 | [own-raft](own-raft.md) | Why does Seam implement Raft itself? |
 | [frames](frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |
@@ -63,12 +72,9 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [raft-log](raft-log.md) | Shared segment files for the logs, or Pebble? |
 | [version-layout](version-layout.md) | How are versions stored, and found? |
 | [engine-tuning](engine-tuning.md) | Where did Pebble stall? |
-| [write-behind](write-behind.md) | How is Pebble kept off the workers' path? |
 | [request-path](request-path.md) | Who owns a request's memory, so that it makes no garbage? |
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [steady-tail](steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
-| [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? |
-| [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? (Removed.) |
 | [sharing-the-disk](sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
 | [dead-keys](dead-keys.md) | How does a scan get past what was deleted? |
@@ -92,6 +98,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [transaction-api](transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
 | [etcd-watch](etcd-watch.md) | How do thousands of etcd watches share feeds, and what does `Compact` do? |
 | [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
+| [etcd-write-tail](etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |
 | [overload](overload.md) | Where is the queue when a node is offered too much? |
 
 ## A cluster with no master
@@ -104,8 +111,6 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [seeing-a-moving-cluster](seeing-a-moving-cluster.md) | How do `seam check` and the console picture ranges that keep changing? |
 | [operator-commands](operator-commands.md) | What must be known before a node is drained, removed or declared gone? |
 | [truthful-status](truthful-status.md) | How does one node know why any range cannot serve? |
-| [rebuilding-a-range](rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? |
-| [salvage](salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
 | [lasting-faults](lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
 | [slow-machines](slow-machines.md) | How is a machine that is slow but alive noticed, and avoided, within seconds? |
 | [new-load](new-load.md) | How does a new load get from three servers to all of them? |
@@ -114,19 +119,16 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [idle-nodes](idle-nodes.md) | What does a node spend while its cluster is idle? |
 | [resting-peers](resting-peers.md) | Why did 300 nodes that had just moved ranges fill a machine? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
-| [earlier-scale](earlier-scale.md) | What did the fleet measure before Raft was replaced? |
 | [fleet](fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
+| [containers](containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |
 
 ## Knowing that it works
 
 | | the question |
 | --- | --- |
 | [structure](structure.md) | How was the core cut into parts and renamed, and what showed that its behavior stayed the same? |
+| [the-manual](the-manual.md) | What belongs in the manual, and how is it kept true? |
 | [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
-| [backups](backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
-| [feed](feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
-| [restore](restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
-| [lost-majority](lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
 | [recovery-model](recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
 | [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
 | [checking-transactions](checking-transactions.md) | How are transactions judged from outside, when callers die and replies are lost? |
@@ -136,7 +138,9 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [bug-index](bug-index.md) | Which bugs were known at 59bf68e or found since, and what became of each? |
 | [bugs](bugs.md) | What was found before that, and by what? |
 | [reviews](reviews.md) | What was attacked afterwards, and what held? |
+| [promise-list](promise-list.md) | What exactly is promised, and which test checks each promise? |
 | [promise-checks](promise-checks.md) | What did each check of the promises from outside find? |
+| [resilience](resilience.md) | What did real processes do under each fault, and how long did it take? |
 | [admitted](admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
 | [core-read-afresh](core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
 | [review-of-raft](review-of-raft.md) | What did a second one find, with faults that the simulator lacks? |
@@ -144,8 +148,22 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [review-of-salvage-tails](review-of-salvage-tails.md) | Does a salvage hold when splits, merges and moves are half done? |
 | [review-of-request-ids](review-of-request-ids.md) | Does a request ID apply once through every interface, also when its key spills? |
 | [review-of-the-clients](review-of-the-clients.md) | What did a second reading of the etcd API, the client's errors and reads of the past find? |
-| [etcd-write-tail](etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |
+| [review-upgrades-and-pins](review-upgrades-and-pins.md) | Do upgrades, settings and pins hold up on real processes? |
 | [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
 | [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
-| [containers](containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |
+
+## Replaced
+
+An entry above that was replaced only in part says so at its top.
+
+| | the question | replaced by |
+| --- | --- | --- |
+| [transactions](transactions.md) | How does money move between ranges, when a few accounts are in most transfers? | [batched-transactions](batched-transactions.md) |
+| [rebuilding-a-range](rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? | [lost-majority](lost-majority.md) |
+| [write-behind](write-behind.md) | How is Pebble kept off the workers' path? | [straight-to-tables](straight-to-tables.md) |
+| [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? | nothing: it gained nothing |
+| [measurements](measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? | [whole-job](whole-job.md) |
+| [earlier-figures](earlier-figures.md) | What was measured before the steady path was redesigned? | [whole-job](whole-job.md) |
+| [earlier-scale](earlier-scale.md) | What did the fleet measure before Raft was replaced? | [fleet](fleet.md) |
+| [first-promise-list](first-promise-list.md) | What did the first release promise? | [promise-list](promise-list.md) |

@@ -59,7 +59,7 @@ It did report 447 of 600 `serializable` reads, each of which has its own range's
 | L5 | Storms have an operator declare wiped stores gone. | Not undone. The product needs that word [by design](identity.md), so a storm without it would stop. |
 | L6 | No real process played a dispute. | The scenario `disputed` does. |
 | L7 | The test of a survey of many stores had no successor. | It has one. |
-| L8 | etcd's client is kept from an address that another cluster holds. | Not undone. That client cannot tell clusters apart, which is [a limit](../docs/irreversible-steps.md). |
+| L8 | etcd's client is kept from an address that another cluster holds. | Not undone. That client cannot tell clusters apart, which is [a limit](irreversible-steps.md). |
 | L9 | No simulated original refutes its copy. | Open. Only the tests of `membership` and `node` play that. |
 | L10 | The proxy ignored errors of `Accept`. | Strict again. |
 | L11 | `overload-etcd` has 12 busy loops. | `overload-etcd-quick` has none, and **failed** both its runs, on four cores, where its driver lagged by more than its timeout. With a lighter driver [the same nodes served 88% of their peak or more](overload.md#the-etcd-api-with-no-busy-loops). |

@@ -107,7 +107,7 @@ At ec0c6ba, on 16 cores of a machine that ran only one other drill, `wide`, `sle
 | `failover` | All 2,000 ranges took writes within 0.84 s of a kill, and 1.46 s of a freeze. |
 | drills `clocks`, `clocks-all` | No request failed, and 100.00% of the follower reads were answered. |
 
-The overload drills have [results of their own](../docs/resilience.md).
+The overload drills have [results of their own](resilience.md).
 The journal has [the bugs that were found](bugs.md), and [a verdict](changed-fault-tests.md) on each fault test that was changed.
 
 ## On separate machines
@@ -230,7 +230,7 @@ Five servers of 2 cores were recorded from a sixth. No node exited by itself, an
 In each heavy run a node said for 8 s that every range could serve, while a count of all the recording's ranges was not answered within its 2 s. Most other requests were answered, in up to 2 s.
 The nodes were overloaded by the transfers that had piled up during a power cut of 2 or 3 s. Status does not report overload.
 
-With 128 MiB, a quarter of the least memory that [the plan](../docs/resilience.md#memory) is made for, it fed on itself. Before the first cut of all five, 2,000 transfers a second had a p99 of about 100 ms. Afterwards a few hundred
+With 128 MiB, a quarter of the least memory that [the plan](resilience.md#memory) is made for, it fed on itself. Before the first cut of all five, 2,000 transfers a second had a p99 of about 100 ms. Afterwards a few hundred
 to 1,700 got through in most seconds, until the run was nearly over. With 512 MiB the nodes caught up at once after three of the four outages, and took about 12 s after the other.
 
 A restart of all five was enough to repeat it, with no recording and the page cache left alone. Three nodes then had 6,000 to 13,000 holds each, and Go's collector ran 40 times a second on them. A new cluster with the

@@ -856,7 +856,7 @@ A client that was given no cluster's ID took that of the first endpoint to answe
 acknowledged there, which its own cluster never saw. Storms could not find this until their callers of transactions began to die and be made anew.
 
 A new client now asks a second endpoint, and refuses a node that no other agrees with and some other contradicts. That costs one more connection when it starts, and up to a second if all its other endpoints are silent.
-Giving the storm's clients `Config.Cluster` would have passed the test too, but few users will set it. [Two cases remain](../docs/irreversible-steps.md#what-cannot-be-decided).
+Giving the storm's clients `Config.Cluster` would have passed the test too, but few users will set it. [Two cases remain](irreversible-steps.md#what-cannot-be-decided).
 
 ## A recovery shut out the nodes that it was run for (`TestDamagedStoresOutlastTheRecoveryThatGaveUpTheirWrites`)
 

@@ -355,7 +355,7 @@ These were read.
 | The seeds with a bad disk have no lasting fault, and a failure to close the damaged store is excused | Right, but no seed has damage during a lasting fault. The seeds with mistakes have no rehearsals. |
 | In those seeds, whoever hears of a node's new store hears that its last is gone | Fair: a node durably marks the old store gone as it sets it aside. It does not if the folder last ran at another address, which these seeds never do. |
 | The simulated network drops a batch that a node sends to its own earlier store | Right: a real connection refuses it. The endless relay that it ended was also fixed in the store. |
-| etcd's client sends nothing while another cluster has its address | Right, and [a stated limit](../docs/irreversible-steps.md#what-cannot-be-decided). The Go clients still call there. |
+| etcd's client sends nothing while another cluster has its address | Right, and [a stated limit](irreversible-steps.md#what-cannot-be-decided). The Go clients still call there. |
 | `TestProgressWhileFaultsLast` gained `kill` and `pause` | As strict: the seed and the demands are the same. |
 | `wide` and the client's two tests of relays ask for snapshot scans | Right: only those are relayed. `wide` keeps its current scans too. |
 

@@ -1,5 +1,7 @@
 # Checking transactions from outside
 
+> The checks stand. The waits that they found belong to a protocol that [batches](batched-transactions.md) have replaced.
+
 The outside checker first finds each transaction's fate, and then treats each leg as an ordinary operation on its own keys at the transaction's
 timestamp. Every storm sends transactions, some from clients that die after a counted number of writes to their sockets. It found no wrong
 answer, but several ways in which transactions could keep others waiting.

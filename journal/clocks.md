@@ -66,7 +66,7 @@ wall clock. Callers raise ranges to the limit throughout. In twenty minutes no s
 
 ## What finds it
 
-One seed in four has [a wrong clock](../docs/testing.md#a-wrong-clock). These are counts of such seeds, with guards taken out:
+One seed in four has [a wrong clock](../docs/testing.md#random-storms). These are counts of such seeds, with guards taken out:
 
 | Taken out | Failed | The first to fail | How |
 | --- | --- | --- | --- |

@@ -1,10 +1,12 @@
 # When may a copy replace its original?
 
+> The commands here that let old disks go on [were removed](lost-majority.md), in favor of [a salvage](salvage.md).
+
 A process in an incarnation that its peer does not know is vetted before it is admitted or believed, and the evidence is each store's count of syncs.
 A single old copy gets in as a restored disk if its original is silent, and copies that may have committed by themselves never do.
 A store that was set aside is deleted by itself only if it carries a release, which is written on proof.
 
-The rules as they stand are in [docs/irreversible-steps.md](../docs/irreversible-steps.md#admitting-a-new-process).
+The rules as they stand are in [irreversible-steps.md](irreversible-steps.md#admitting-a-new-process).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # How a store knows that it is whole
 
+> The part on who may outvote whom was replaced by [one rule for disputes](one-rule-for-disputes.md).
+
 Every batch that the engine gives Pebble writes a receipt and takes away the one before, so a hole leaves two receipts where
 there should be one. The Raft log and the engine each note how far the other had been synced, so a lost tail cannot pass for
 a torn one. A store that fails these checks, or has a place that stays unreadable, is set aside, and is deleted only once the

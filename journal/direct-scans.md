@@ -1,5 +1,7 @@
 # Reading the tables directly for scans
 
+> The engine's own buffers have since taken the place of the memtables for plain writes: see [straight-to-tables](straight-to-tables.md).
+
 A request's scan reads Pebble's tables through the direct table reader's indexes, and takes only the memtables from Pebble's iterator.
 Wherever the two sides could disagree, it goes on with the iterator alone.
 That made short scans faster, but **the target of twice as many a second was missed**.

@@ -70,7 +70,7 @@ The *limits* are a write p99 of 10 ms, a write p99.9 of 50 ms and a read p99 of 
 | twice as many scans of 10 to 100 keys a second | [1.2 to 1.4 times](direct-scans.md#what-it-gained), or 11,000 to 15,000 a second from three cores | **missed** |
 | with data 50 times `node.memory`, an uncached account costs about one read, and a new key or request ID seldom any | 1.0 to 1.2 reads for an account; [0.25 to 0.29 for a new key](table-summaries.md#the-arithmetic) if they fall evenly, and 0.001 if in a twentieth of the keyspace; on the engine alone | met for accounts; **missed** for evenly spread keys |
 | 8,000 idle ranges in 3% of a core | 3.5 to 5.8% on a busy machine, in turn with 3.5 to 5.1% for the version before | **missed** |
-| the p99s are within 1.5 times the healthy ones, 5 s after a machine or a zone turns slow | the median second's were, for [each of five faults](../docs/resilience.md#slow-machines), in one run each | met |
+| the p99s are within 1.5 times the healthy ones, 5 s after a machine or a zone turns slow | the median second's were, for [each of five faults](resilience.md#slow-machines), in one run each | met |
 | a new load spreads over nine servers within 15 s, with no rise in p99 | in [9 to 11 s](new-load.md), with a write p99 of 7 to 12 meanwhile, against 6 to 7 at rest | the time is met, and the p99 **missed** |
 | a server does 85% as much among 48 as among 12 | [54 to 70%](earlier-scale.md#with-the-latest-changes), in one short run | **missed** |
 
@@ -348,7 +348,7 @@ Latency was level. The rest rose until request IDs began to expire, and in the l
 *Measured before [the latest changes](#targets), and not since.*
 
 No warning, and a restart 4 s later, in five runs of 30 s at 150,000 ops/s, which is 60% of the highest rate that holds the limits. Only the process dies, so its peers
-see its connections close; a silent machine takes longer to miss ([resilience.md](../docs/resilience.md)).
+see its connections close; a silent machine takes longer to miss ([resilience.md](resilience.md)).
 
 | | run 1 | 2 | 3 | 4 | 5 |
 | --- | --- | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Tuning Pebble
 
+> Plain writes no longer pass through Pebble's log and memtables: see [straight-to-tables](straight-to-tables.md).
+
 The benchmark, and why only figures measured side by side can be compared, are in [version-layout.md](version-layout.md).
 The machine was shared and mostly overloaded, so no p99 from these runs means anything. Two stalls were large enough to show.
 

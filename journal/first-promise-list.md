@@ -1,6 +1,6 @@
 # The first list of promises
 
-This is the list as it stood until 9dd52c34. [The present one](../docs/promise-list.md) keeps its P numbers.
+This is the list as it stood until 9dd52c34. [The present one](promise-list.md) keeps its P numbers.
 
 This is everything that Seam's requirements and documents promised at commit 59bf68e, but for targets of speed. Every release is checked against it
 from outside, by someone who did not write the code, and [the journal](promise-checks.md) has each check's runs and verdicts.
@@ -118,7 +118,7 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/pro
 ## Exceptions to be removed
 
 At 59bf68e the documents made these exceptions to the main promises. Each is a thing to fix, and not to reword. The gravest come first. This table is
-kept as it was then, so it says nothing of the present: the README's [limits](../README.md#limits) and [known issues](../README.md#known-issues) say what is left.
+kept as it was then, so it says nothing of the present: the README's [limits](../docs/limits.md) and [known issues](../docs/limits.md#known-issues) say what is left.
 
 | | the exception | where | against |
 | --- | --- | --- | --- |

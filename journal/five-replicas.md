@@ -1,7 +1,7 @@
 # Five replicas
 
 A range keeps the number of replicas that it wants, and its leader's zone, in its descriptor. Its leader copies them there from the policies in the system
-records, by a command in its log. Placement, merges and health then read only the descriptor. [replicas.md](../docs/replicas.md) is the guide.
+records, by a command in its log. Placement, merges and health then read only the descriptor. [replicas.md](../docs/operations.md#five-replicas) is the guide.
 
 ## Where the number lives
 

@@ -4,7 +4,7 @@ A store's cluster is written inside the store and inside each descriptor, and is
 A store counts as gone only when an operator or its own node says so, and an address proves nothing. Of two processes on copies of one
 folder, the later names the earlier as its predecessor, and peers admit only the later.
 
-The rules as they stand are in [docs/irreversible-steps.md](../docs/irreversible-steps.md).
+The rules as they stand are in [irreversible-steps.md](irreversible-steps.md).
 
 ## The problem
 

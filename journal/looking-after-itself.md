@@ -1,5 +1,7 @@
 # Wrong replicas, full disks and stalled learners
 
+> The rule here for replicas that differ was replaced by [one rule for disputes](one-rule-for-disputes.md).
+
 All timings are from one machine that many others were using.
 
 ## A replica that is outvoted

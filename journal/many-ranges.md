@@ -1,5 +1,7 @@
 # A write among thousands of ranges
 
+> Later work replaced the messages for each range with [frames](frames.md), and measured [the whole job](whole-job.md) again.
+
 Workers and readers prefetch the replicas of a batch together, and a drain writes all its progress records as one entry. A connection's reader
 takes all the batches that wait as one, sockets avoid BBR, and Pebble runs one compaction at a time until it falls behind. With 8,000 ranges
 an op now costs about 30% less than at `89fcf31`, but the targets for the write p99 are still missed ([performance.md](earlier-figures.md#targets)).

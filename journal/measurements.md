@@ -1,5 +1,7 @@
 # The commits behind the figures
 
+> These are the figures of the first release and before. Later ones are in [whole-job](whole-job.md) and [fleet](fleet.md).
+
 The guides give measurements without naming commits. This page names them, so that any figure can be measured again.
 It also keeps the runs that later ones replaced.
 
@@ -73,7 +75,7 @@ These runs failed, and [scale.md](scale.md) tells why.
 
 ## Resilience
 
-In [resilience.md](../docs/resilience.md), `rebuild`, `grow` and both `scattered` are from `606324c`, the further run of the six overload scenarios is from `ec0c6ba`,
+In [resilience.md](resilience.md), `rebuild`, `grow` and both `scattered` are from `606324c`, the further run of the six overload scenarios is from `ec0c6ba`,
 and the scenarios with old and empty disks are from `fffe7f4`.
 
 ## The simulator

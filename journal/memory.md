@@ -3,7 +3,7 @@
 One plan divides a node's memory, and one pool charges each client's connection for the bytes that it really makes the node hold.
 When the pool is overdrawn, the largest connection of the largest client is dropped. Seam keeps its own gRPC server, because grpc-go's cannot refuse calls cheaply enough to survive overload.
 
-The rules as they stand are in [docs/resilience.md](../docs/resilience.md#memory).
+The rules as they stand are in [resilience.md](resilience.md#memory).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What must be known before a node may go
 
+> A forced removal has since come to [need a safe quorum](lost-majority.md).
+
 `seam node drain` and `seam node remove` act only on descriptors that the ranges have confirmed, and that cover every key. `--force`
 cannot wait for that, so it asks every other store, and needs most voters of every key's newest descriptor to answer. The deciding is
 a pure package, `inquiry`, which the simulator runs too.

@@ -1,6 +1,6 @@
 # Checks of the promises
 
-Each check of [the list of promises](../docs/promise-list.md) is recorded here, failed runs included. They were made by a reader who did not write
+Each check of [the list of promises](promise-list.md) is recorded here, failed runs included. They were made by a reader who did not write
 the code, with every node its own process on one machine. A seed repeats the faults, but not the timing. F numbers are those of [the known bugs](README.md).
 
 ## The round for correctness
@@ -705,7 +705,7 @@ No bug was new. Nothing later than 9350dfc0 was checked, nor were the scenarios 
 
 ## The twelfth check
 
-Recovery in place had just gone, and salvage, restore, pins, the public API and coordinating nodes had come. A twelfth reader rewrote [the list](../docs/promise-list.md), with P66 to P79, and gave the replay three things:
+Recovery in place had just gone, and salvage, restore, pins, the public API and coordinating nodes had come. A twelfth reader rewrote [the list](promise-list.md), with P66 to P79, and gave the replay three things:
 
 - Calls over HTTP and gRPC, and the status of request IDs. The calls of one ID take any way, the Go client included.
 - `--pins`, for reads at a pin long after `history.keep`.

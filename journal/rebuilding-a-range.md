@@ -1,5 +1,7 @@
 # Rebuilding a range that has lost its majority
 
+> **This command was removed.** A range without a majority now [waits](lost-majority.md), or is [salvaged](salvage.md).
+
 `seam range recover` never revives the old range. It gives each lost span to a new range, with one voter and a far higher generation, which takes over
 the data of the best replica that is left. The rules that clear obsolete replicas then dispose of everything else.
 

@@ -1,5 +1,7 @@
 # A disk that has forgotten
 
+> The rule stands. An operator can [no longer override it](lost-majority.md), and it has been [extended to five replicas](five-replicas.md).
+
 A store that cannot prove its disk current draws a new incarnation, and each of its ranges records that in its log. Until
 then its votes and acknowledgements count only when all three voters take part. Voters change only through joint configurations,
 because the rule is unsafe without them.
@@ -91,7 +93,7 @@ asked too, so the second hole takes about 115 seeds. The first is rarer. With th
 ## What the sync counter does not cover
 
 A virtual machine that is restored together with its memory has a counter that matches its disk. So does an older copy that is started on a
-machine, without a reboot, after the folder has run on another. [irreversible-steps.md](../docs/irreversible-steps.md) says what peers can tell of these.
+machine, without a reboot, after the folder has run on another. [irreversible-steps.md](irreversible-steps.md) says what peers can tell of these.
 
 A run without the counter deletes the one that the last run kept, if it can see that folder. One that cannot, such as a
 container without the mount, counts as another machine.

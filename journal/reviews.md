@@ -28,7 +28,7 @@ ready while it has an obsolete replica that only a snapshot can replace. A node 
 
 ## Identity, joining and operators' commands
 
-A reviewer who had not written the code read [Steps that cannot be undone](../docs/irreversible-steps.md) against it, and tried each suspicion on real processes.
+A reviewer who had not written the code read [Steps that cannot be undone](irreversible-steps.md) against it, and tried each suspicion on real processes.
 
 Six things were found and fixed. Each is in [bugs.md](bugs.md).
 
@@ -106,7 +106,7 @@ Span tombstones, sweeps, vacating a range and the scans' gaps were read against 
 
 ## Identity, recovery and what is kept, a second time
 
-A reviewer who had not written the code read [Steps that cannot be undone](../docs/irreversible-steps.md) against the code again, with the earlier reviews' fixes.
+A reviewer who had not written the code read [Steps that cannot be undone](irreversible-steps.md) against the code again, with the earlier reviews' fixes.
 This review also found ways to lose data, so it is not the clean one that is still needed. Each is fixed, and is in [bugs.md](bugs.md).
 
 | what happened | harm | shown by |
@@ -202,7 +202,7 @@ These come from reading alone, and neither bears on safety.
 
 ## Recovery, removals, damage and relays, under load
 
-A reviewer who had not written the code attacked what the earlier reviews of [these steps](../docs/irreversible-steps.md) had not reached. How copies are told apart, and
+A reviewer who had not written the code attacked what the earlier reviews of [these steps](irreversible-steps.md) had not reached. How copies are told apart, and
 when kept data is deleted, were left out. **This review is not clean:** it saw no acknowledged write lost, but it did see wrong answers. Its three findings are fixed, and in [bugs.md](bugs.md).
 Nobody else has attacked the fixes.
 

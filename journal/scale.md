@@ -1,5 +1,7 @@
 # What broke at 300 servers, and at 1,000
 
+> Later runs on many machines are in [fleet](fleet.md).
+
 The figures are from rented virtual machines, described in [the earlier guide](earlier-scale.md). They are noisy, and each
 row is one run.
 

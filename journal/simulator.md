@@ -117,3 +117,16 @@ which a4415f1 fixes. At 45576ac, 60,000 more (501 hours) all passed. The latest 
 | `4bfd114` | 104,000 | 2 | a wiped machine's two votes on the time; and seed 2000400071 |
 
 All are fixed, and in [bugs.md](bugs.md).
+
+## Fifty thousand seeds
+
+One run was of 50,000 new seeds from 9,000,000 on. It took 25 minutes on 4 to 16 cores of a shared machine, and the commit changed midway.
+Merges, aborts and subsumptions are summed over the stores.
+
+| Part | Seeds | Simulated | Faults | Merges | Aborts | Replicas subsumed | Failed |
+|---|---|---|---|---|---|---|---|
+| first | 18,000 | 151 h | 574,242 | 548,734 | 13,239 | 112,509 | 1 |
+| second | 32,000 | 265 h | 1,012,695 | 959,751 | 23,032 | 198,142 | 0 |
+
+The oracle judged 14 million acknowledged writes and 31 million reads, and found no wrong answer and no lost write.
+Seed 9400004 failed because [the simulator's own client](changed-fault-tests.md) kept asking nodes that had left, which is mended.

@@ -1,5 +1,7 @@
 # Sixty million accounts
 
+> Later runs at this size are in [whole-job](whole-job.md) and [sharing-the-disk](sharing-the-disk.md).
+
 ## The problem
 
 The first run with 60 million accounts filled an 82 GB disk while loading 42 GB, took each node a third past its memory, and had

@@ -1,5 +1,7 @@
 # The tail of the main job
 
+> The story goes on in [steady-tail](steady-tail.md), after the steady path was redesigned.
+
 The limit is a write p99 of 10 ms. This is the record of getting from 1 to 2.6 s at 100,000 ops/s to 5.5 to 6.9 ms at 175,000,
 in the order in which it happened. Unless it says otherwise, a figure is from 3 nodes of 4 cores on one virtual machine with
 one disk, whose host was shared. The host's load moved the p99 by a factor of three between identical runs, which is more than

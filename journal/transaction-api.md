@@ -1,5 +1,7 @@
 # What a transaction looks like to its user
 
+> The API stands, but the Go client no longer runs the protocol behind it: [a node does](a-node-coordinates.md).
+
 In Go a transaction is built by chaining legs, and sent with one `Commit`; a leg that fails is an error that names it. etcd's `Txn` becomes
 one such transaction of the same shape, and its response is played back afterwards from the history. One driver measures both Seam and PostgreSQL.
 

@@ -1,9 +1,11 @@
 # Transactions across ranges
 
+> **This protocol was replaced.** A node now [coordinates](a-node-coordinates.md), and runs transactions [in batches](batched-transactions.md) over [locks in the ranges](locks-in-the-ranges.md). R25 to R33 now describe that.
+
 A transaction holds its legs in every range but one, and a single entry in that last range's log decides it. That range, the home, is the one
 with the hottest key, which is therefore never held. Adds that return no total hold a key together, so that the next hottest keys keep up too.
 
-[docs/transactions.md](../docs/transactions.md#how-it-works) says how it works, and R25 to R33 are its rules. This is why.
+
 
 ## The problem
 

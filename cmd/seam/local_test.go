@@ -16,8 +16,8 @@ import (
 // A playground is a running "seam local", as it has described itself.
 type playground struct {
 	shell
-	cmd         *exec.Cmd
-	addrs, logs []string
+	cmd                   *exec.Cmd
+	addrs, consoles, logs []string
 }
 
 func startLocal(t *testing.T, args ...string) playground {
@@ -34,7 +34,7 @@ func startLocal(t *testing.T, args ...string) playground {
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		switch words := strings.Fields(lines.Text()); {
 		case len(words) == 5 && strings.HasPrefix(words[0], "node"):
-			p.addrs, p.logs = append(p.addrs, words[1]), append(p.logs, words[4])
+			p.addrs, p.consoles, p.logs = append(p.addrs, words[1]), append(p.consoles, words[2]), append(p.logs, words[4])
 		case len(words) > 0 && words[0] == "export":
 			p.shell = newShell(t, words[1:]...)
 			return p

@@ -122,8 +122,8 @@ on if this command is interrupted: run it again to finish the removal.
 With --force, declare that a node which is down will never return. Its ranges drop
 it at once, so that no later reboot makes them wait for it. It refuses unless every
 range has a safe quorum without the node. One whose other voter has already rebooted
-has none, and needs the node's disk or "seam salvage": see "Lose a majority" in
-docs/operations.md.`,
+has none, and needs the node's disk or "seam salvage": see "A rebooted node waits" in
+docs/runbooks.md.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {
 		find := admin.Find
 		if force {

@@ -167,7 +167,7 @@ func (c statusJSON) write(w io.Writer) error {
 	c.writeSystem(t)
 	if i := slices.IndexFunc(c.Nodes, func(n nodeJSON) bool { return n.OtherCluster != "" }); i >= 0 {
 		fmt.Fprintf(t, "TWO CLUSTERS: %s. If \"seam init\" was run on wiped nodes, each may have writes that the other lacks.\n"+
-			"Empty no data folder before you have read \"Two clusters meet\" in docs/operations.md.\n", c.Nodes[i].OtherCluster)
+			"Empty no data folder before you have read \"Two clusters meet\" in docs/runbooks.md.\n", c.Nodes[i].OtherCluster)
 	}
 	waiting := false
 	for _, store := range c.Missing {

@@ -162,7 +162,7 @@ func TestFoundersImageWaitsAfterARebootOnlyIfItsJoinListNamesALaterNode(t *testi
 	founder.awaitDoubt("no member of its cluster has answered")
 	s.expectOnly("new", soleVotersWait, founder)
 
-	// This is one of the README's limits.
+	// This is outside the fault model of docs/guarantees.md.
 	s.powerOff(founder)
 	founder.join = nil
 	s.start(founder)
@@ -183,7 +183,7 @@ func TestInitOnWipedSeedsIsRefusedOnlyIfTheyWereToldTheirCluster(t *testing.T) {
 		t.Fatalf("init ended with %v", err)
 	}
 
-	// This is one of the README's limits.
+	// This is outside the fault model of docs/guarantees.md.
 	founder.kill()
 	founder.cluster = ""
 	s.start(founder)

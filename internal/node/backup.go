@@ -47,7 +47,7 @@ func (s scrape) backups(n *Node, jobs []*seampb.BackupJob) {
 	}
 	s.flag("backup_exists", "Whether the cluster knows of a backup of itself.", latest != 0)
 	s.gauge("backup_age_seconds", "How old the latest time is that some backup can restore, or 0 if there is none.", age.Seconds())
-	s.gauge("backup_follow_lag_seconds", "The same for the following backup that is furthest behind.", lag.Seconds())
+	s.gauge("backup_follow_lag_seconds", "How far behind the slowest following backup is.", lag.Seconds())
 	s.gauge("backups_failing", "Backup jobs whose last attempt failed.", float64(failing))
 	s.counter("backup_read_bytes_total", "Bytes that this node has read for backups.", n.backups.Copied())
 }

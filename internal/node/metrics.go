@@ -69,7 +69,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("etcd_watches", "Watches that are open through the etcd API.", float64(c.n.watches.Count()))
 	coordinated := c.n.transactions.Stats()
 	s.counter("txn_coordinated_total", "Transactions that this node's coordinator has committed.", coordinated.Transactions)
-	s.counter("txn_batches_total", "The batches that they were in.", coordinated.Batches)
+	s.counter("txn_batches_total", "Batches of transactions that this node's coordinator has committed.", coordinated.Batches)
 	s.counter("txn_stood_back_total", "Times that a transaction gave up locks to wait for another.", coordinated.StoodBack)
 	s.counter("txn_sessions_lost_total", "Sessions that this node's coordinator had to give up.", coordinated.LostSessions)
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
@@ -146,7 +146,7 @@ func (s scrape) engine(m mvcc.Metrics) {
 	s.counter("engine_cache_hits_total", "Table blocks found in the cache.", uint64(m.BlockHits))
 	s.counter("engine_cache_misses_total", "Table blocks read from files.", uint64(m.BlockMisses))
 	s.counter("engine_shortcuts_total", "Reads of one key that missed the cache and went straight to the tables.", uint64(m.DirectReads))
-	s.counter("engine_shortcut_blocks_total", "Table blocks that those reads took from the kernel's cache or the disk.", uint64(m.BlockReads))
+	s.counter("engine_shortcut_blocks_total", "Table blocks that direct reads of one key took from the kernel's cache or the disk.", uint64(m.BlockReads))
 	s.gauge("engine_filter_and_index_bytes", "The memory that the tables' filters and indexes take.", float64(m.SummaryBytes))
 	s.counter("engine_lookups_total", "Reads of one key that took the slow way through Pebble.", uint64(m.Lookups))
 }

@@ -182,7 +182,7 @@ func (m *machine) replaceDisk(backup string) {
 	}
 }
 
-// replace follows "Its disk is lost or replaced" in docs/operations.md.
+// replace follows "A node or its disk is lost" in docs/runbooks.md.
 func (s *site) replace(m *machine, all []*machine) {
 	old := m.node.StoreID()
 	m.replaceDisk("")

@@ -2,7 +2,7 @@
 
 **How it showed.** A tester of the operator's tools gave the lead, from a run on real processes. The only survivor rebooted once its ranges were rebuilt. Each `seam range recover` then took over a minute to say that it was "not finished, and can be run again".
 
-**The cause.** A sole voter that reboots while its `--join` nodes are away [waits for them or for a word](../../docs/operations.md#the-only-voter-waits). Only status and the log said so.
+**The cause.** A sole voter that reboots while its `--join` nodes are away [waits for them or for a word](../../docs/runbooks.md#the-only-node-waits). Only status and the log said so.
 
 **The fix.** If nothing is left to rebuild, and the ranges do not confirm while such a node waits, the command says why and names `seam init --force`. It does not give that word itself, as it cannot know that the disk is no copy.
 

@@ -56,7 +56,7 @@ By reading, span deletes would stay open too, since a range keeps 64 traces of s
 
 So the attempt narrows the bug and does not end it, and it has costs of its own in clusters that never lose a disk:
 
-- Dated IDs fill a busy key with traces, though they are [the runbook's way](../../docs/operations.md#request-ids) to avoid that. Every step that writes carries its transaction's keys, and looks up a record for each of its own. The speed was not measured.
+- Dated IDs fill a busy key with traces, though they are [the runbook's way](../../docs/applications.md#request-ids) to avoid that. Every step that writes carries its transaction's keys, and looks up a record for each of its own. The speed was not measured.
 - An add must always wait for another attempt's add of the same request. With that, the checker of the script `recover_with_transactions` found a transaction committed a second time, and without it the script passed.
   By reading, the recovery had left nothing of the first, but that was not confirmed.
 - Votes, scopes and the records of traces change their formats.

@@ -10,7 +10,7 @@ Reading found two more of the kind. If the backup had the hold and not the Commi
 
 **The fix.** A store need not know whether it was restored, since every restore begins an incarnation, whose ID is random. A coordinator that had heard of that ID before it asked for a vote has a vote from after the restore.
 So each step that passes on votes or a decision names the incarnation that was known beforehand, and a store in any other does not act on it. No clock is involved.
-[transactions.md](../../docs/transactions.md#when-something-fails) says what each step does then.
+[transactions.md](../design-details.md#when-something-fails) says what each step does then.
 
 A Commit cannot simply be refused, since an earlier copy may have applied, and only nodes may send an Inquire. So the leader logs an Inquire in its place, which answers a replay as the Commit would if the home may have forgotten.
 

@@ -19,7 +19,7 @@ The exception for restored disks does not apply, since no range has taken the co
 
 A fix must show that the copies have ended, and their silence does not show that.
 
-**What ends it.** A stopped node refutes nothing. So the operator stops one of the two, waits until the other has admitted the third, and starts it again, as [the runbook](../../docs/operations.md#an-old-disk-waits) says.
+**What ends it.** A stopped node refutes nothing. So the operator stops one of the two, waits until the other has admitted the third, and starts it again, as [the runbook](../../docs/runbooks.md#a-node-was-started-on-an-old-disk) says.
 That worked four times of four on real processes, and eight of eight within one process, whichever of the two was stopped. The third was admitted in about a second, and every key had its last value.
 The step sets a check against forks aside, so it is only for copies that are stopped and never served.
 

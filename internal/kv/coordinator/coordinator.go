@@ -1,4 +1,4 @@
-// Package coordinator runs a node's transactions in batches. docs/transactions.md has the protocol.
+// Package coordinator runs a node's transactions in batches. docs/architecture.md has the protocol.
 //
 //	        ranges                     coordinator                     home
 //	apply the last batch's parts,  <-- Exchange

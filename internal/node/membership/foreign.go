@@ -46,7 +46,7 @@ func (m *Membership) noteOtherCluster(p Peer, g *Greeting, format string) {
 	} else if now.After(m.other.logAt) {
 		m.other.how, m.other.logAt = fmt.Sprintf(format, m.self.addr, p.Addr, p.Cluster), now.Add(otherClusterShows)
 		m.cfg.Logger.Error(`two clusters have met; if "seam init" was run on wiped nodes, each may have writes that the other lacks: `+
-			`empty no data folder before you have read "Two clusters meet" in docs/operations.md`, "how", m.other.how)
+			`empty no data folder before you have read "Two clusters meet" in docs/runbooks.md`, "how", m.other.how)
 	}
 	m.other.metAt = now
 }

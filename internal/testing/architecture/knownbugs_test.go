@@ -25,17 +25,17 @@ func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 		}
 		return err
 	})
-	readme, readErr := fs.ReadFile(tree, "README.md")
+	guide, readErr := fs.ReadFile(tree, "docs/limits.md")
 	if err != nil || readErr != nil {
 		t.Fatal(err, readErr)
 	}
-	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	_, issues, _ := strings.Cut(string(guide), "\n## Known issues\n")
 	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\|").FindAllStringSubmatch(issues, -1) {
 		for bug := range strings.SplitSeq(row[1], "`, `") {
 			listed[bug] = true
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests show %v, and the README lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests show %v, and docs/limits.md lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }

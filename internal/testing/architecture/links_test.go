@@ -34,6 +34,16 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+func TestTheIndexListsEveryGuide(t *testing.T) {
+	index := read(t, "../../../docs/README.md")
+	guides, _ := filepath.Glob("../../../docs/[a-z]*.md")
+	for _, guide := range guides {
+		if name := filepath.Base(guide); !strings.Contains(index, "]("+name+")") {
+			t.Errorf("docs/README.md does not list %s", name)
+		}
+	}
+}
+
 func read(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
 	if err != nil {

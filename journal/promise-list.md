@@ -1,13 +1,13 @@
 # The list of promises
 
 This is everything that Seam's requirements and guides promise, but for targets of speed. Every release is checked against it
-from outside, by someone who did not write the code. `scripts/promises.sh` makes the runs, and [the journal](../journal/promise-checks.md) has their verdicts.
+from outside, by someone who did not write the code. `scripts/promises.sh` makes the runs, and [the journal](promise-checks.md) has their verdicts.
 
-A broken promise is a bug. The README has those that are [still open](../README.md#known-issues), and the [limits](../README.md#limits) that cannot be helped.
-A promise keeps its number. Those that gave up availability for right answers are [in the journal](../journal/lost-majority.md#promises-that-changed), as is [the first list](../journal/first-promise-list.md).
+A broken promise is a bug. The README has those that are [still open](../docs/limits.md#known-issues), and the [limits](../docs/limits.md) that cannot be helped.
+A promise keeps its number. Those that gave up availability for right answers are [in the journal](lost-majority.md#promises-that-changed), as is [the first list](first-promise-list.md).
 
-Under "checked by", a name in code type is [a check, a fault or a scenario](promises.md) of `seam-chaos`, which judges real processes from outside.
-A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](promises.md#the-replay). A name in *italics* is a test or a script of the simulator, with no such record.
+Under "checked by", a name in code type is [a check, a fault or a scenario](../docs/promises.md) of `seam-chaos`, which judges real processes from outside.
+A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/promises.md#the-replay). A name in *italics* is a test or a script of the simulator, with no such record.
 
 ## The main promises
 
@@ -169,6 +169,6 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](promises.md
 | P62 | A node always starts with the same command line, on a current, old or empty folder. Addresses may change or pass to other nodes, so long as `--join` leads to some node. | faults `wipe`, `restore`, `swap-folders`, `reuse-address` |
 | P64 | Certificates are renewed, and their authority replaced, with no restart. A node can go back to the old program until `seam upgrade`, and the cluster's version never falls. | `upgrade`; *`TestRenewalNeedsNoRestart`* |
 | P65 | Each split and merge is counted once. The metrics are there even when they are 0, and while the disk hangs. | nothing yet |
-| P77 | Every release opens the folders of 9dd52c34, with every key, version and request ID, even if the nodes were killed or the power fails meanwhile. But the repeat of a transaction from [before a recovery in place](upgrading.md#after-an-earlier-recovery) gets "outcome unknown". | *`TestOldFoldersOpenWhole`*, *`TestPowerCutDuringAnUpgradeIsHarmless`* |
+| P77 | Every release opens the folders of 9dd52c34, with every key, version and request ID, even if the nodes were killed or the power fails meanwhile. But the repeat of a transaction from [before a recovery in place](../docs/upgrading.md#after-an-earlier-recovery) gets "outcome unknown". | *`TestOldFoldersOpenWhole`*, *`TestPowerCutDuringAnUpgradeIsHarmless`* |
 | P79 | A rolling restart behind a proxy fails no call. A node serves on if nobody reads its log. | *`TestRollingRestartsBehindAProxyFailNoCall`*, *`TestNodeOutlivesTheReaderOfItsLog`* |
 | P174 | Programs build from the Go client's own module, without the node's dependencies, and from a checkout. | *`TestProgramsBuildFromTheClientsModuleAndFromACheckout`* |

@@ -1,5 +1,7 @@
 # Steps that cannot be undone
 
+> This was a page of the manual until 317f6aee. [Membership](../docs/membership.md) is its summary there.
+
 Most of what Seam does can be done again if it was wrong: a leader is elected anew, a replica is moved back. A few steps
 cannot. This page lists them, with the proof that each one needs.
 
@@ -25,12 +27,12 @@ which a store's disk is known to have forgotten nothing. A **descriptor** says w
 | [Saying that a node may be stopped](#saying-that-a-node-may-go) | Confirmed descriptors that cover every key, each with a working majority elsewhere | `inquiry.MayStop` |
 | [Retiring a node](#saying-that-a-node-may-go) | Confirmed descriptors that cover every key and leave it out, after it has stopped taking replicas | `inquiry.MayRetire`, `store/receive.go` |
 | [Forcing a removal](#forcing-a-removal) | For every key, answers from a safe quorum of the newest descriptor, without that store | `inquiry.MayDeclareGone` |
-| [Ending a cluster](salvage.md#the-old-cluster) | An operator's `seam salvage`, or the word of an ended store that is no copy | `store/end.go` |
+| [Ending a cluster](../docs/salvage.md#the-old-cluster) | An operator's `seam salvage`, or the word of an ended store that is no copy | `store/end.go` |
 
 ## Clearing a replica
 
 A replica's data is cleared when a committed descriptor covers its first key, has a higher generation, and does not list
-it; or when a snapshot with such a descriptor takes its place (R7 and R15 in [architecture.md](architecture.md)).
+it; or when a snapshot with such a descriptor takes its place (R7 and R15 in [architecture.md](../docs/architecture.md)).
 
 That proof says nothing of the keys beyond the descriptor, which the replica still holds if it has missed a split. They go only if a newer descriptor covers them, and
 either does not count this store among its voters or has another voter that says it holds them. That voter is asked once the clearing is due, and its word counts for ten seconds. It answers only if its replicas of those keys have a higher generation and are not halted or diverged, and its store is not stalled. If its store is damaged, the keys are also compared, which shows that they can be read.
@@ -175,7 +177,7 @@ If none of them can say within a second, it uses the process.
 
 Proof that a disk is old may come after its ranges have gone on. So when a quorum rests on a disk that is not known to be old, and would not stand without it, the store's record notes that **trust**, with the count at which the disk ended.
 The range commits only once another store has saved that note, so it outlasts the leader.
-A node is **outdated** if the counts that it has heard refute the trust in two stores, or in one that was counted beside a voter that was gone or known to be old. It then answers no client, and can only be [salvaged](salvage.md).
+A node is **outdated** if the counts that it has heard refute the trust in two stores, or in one that was counted beside a voter that was gone or known to be old. It then answers no client, and can only be [salvaged](../docs/salvage.md).
 Trusts and counts only grow, and spread by gossip, so it does not matter in what order they come. A node keeps the counts that a peer brings even if it keeps that peer out. Disks that were restored one at a time were never needed.
 
 Otherwise two clusters that keep each other out both go on, and log a warning, until an operator stops one. A new store takes nothing from its folder's last one but addresses.
@@ -207,7 +209,7 @@ The nodes promise one by one, and each has ten seconds, so `seam init` on many s
 `seam init` is refused if any of them is in a cluster. It is also refused, short of `--force`, if a seed does not answer, since a closed port may be a stopped member's. And it is refused
 if a cluster has come looking for one of the nodes since that started, and knows all of that node's `--join` addresses as its own.
 A node promises nothing until it has been up for a second and has answered twenty calls to its own port, so a pause or a busy host lengthens the wait. That gives such a cluster the time to find it, but proves nothing:
-a member that is stopped or cut off does not call. If a `--join` list ever leads from one cluster to another, [both say so](operations.md#two-clusters-meet), and neither takes anything from the other.
+a member that is stopped or cut off does not call. If a `--join` list ever leads from one cluster to another, [both say so](../docs/runbooks.md#two-clusters-meet), and neither takes anything from the other.
 
 ## Going on as the only voter
 
@@ -263,7 +265,7 @@ A cluster with a lineage never deletes what it has kept, since that may have wri
 
 ## What cannot be decided
 
-[The journal](../journal/undecidable-disks.md) has the two histories that look alike for several of these.
+[The journal](undecidable-disks.md) has the two histories that look alike for several of these.
 
 - **A clone made with its memory**, such as a snapshot of a running virtual machine, has the original's incarnation. If both
   go on running the same process, peers cannot tell them apart. If either restarts, the tenure ousts one of them, but only
@@ -279,7 +281,7 @@ A cluster with a lineage never deletes what it has kept, since that may have wri
   It follows another cluster that has two of its addresses, or that has the only one to answer within a second.
 - **Which copy is the better one.** If the original is stopped or cut off when its copy arrives, the copy takes its place, as
   a restored disk would, and the original's folder is kept for the operator. A node that has heard nothing of the copy may still admit the original; but a replica that has logged the copy's incarnation no longer counts the original (R19).
-  Copies that arrive one after another while their originals are silent are so many restored disks. Once they are a majority of a range, [writes can be lost](promises.md), unless they are known to be old before the range has recorded the first.
+  Copies that arrive one after another while their originals are silent are so many restored disks. Once they are a majority of a range, [writes can be lost](../docs/promises.md), unless they are known to be old before the range has recorded the first.
 - **Whether a copy is old, to a node that has heard nothing of its store since the copy was made.** To that node the copy is an heir, and an operator's word to it counts.
   Two new nodes that meet each other first are such nodes. If these reach both sides, they can carry one side's word to the other: a forced removal or a tenure.
   A node that restarts forgets the last ten seconds of what it heard. So never connect a restored cluster to the network of the one that it was copied from.
@@ -287,4 +289,4 @@ A cluster with a lineage never deletes what it has kept, since that may have wri
 - **Which side of a fork a new client belongs to**, if only one side answers, or the other is half a second slower. It stays with that side. The `seam` commands that operate a cluster believe the endpoint that answers first. So never start backups at addresses that a running cluster's clients were given.
 - **Whether a damaged folder is a backup**, if it starts at the address that it remembers, the only peers that answer are backups too, and its original does not run there. Its store is then declared gone.
 - **Whether two replicas are wrong alike**, if the third is damaged before a consistency check has compared them. Its folder is then released like any other.
-- **Whether a store that a salvage cannot reach has really stopped.** Two such stores are still a majority of their old ranges, and [serve the old cluster's clients](salvage.md#the-old-cluster) until they hear of its end.
+- **Whether a store that a salvage cannot reach has really stopped.** Two such stores are still a majority of their old ranges, and [serve the old cluster's clients](../docs/salvage.md#the-old-cluster) until they hear of its end.

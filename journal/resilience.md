@@ -1,5 +1,7 @@
 # A cluster that looks after itself
 
+> This was a page of the manual until 317f6aee. [Guarantees](../docs/guarantees.md) and [the runbooks](../docs/runbooks.md) say what holds now.
+
 Each scenario on this page starts real node processes, runs the traffic of `seam bench ledger` against them, and does one thing to them.
 It fails on a wrong answer, on a crash, if `seam check` is not clean at the end, and, unless the fault must refuse
 requests (†), if one write or current read fails despite the client's retries.
@@ -11,13 +13,13 @@ The disk scenarios need Linux and root, for loop mounts, `fsfreeze` and `strace`
 **Read the times as upper bounds.** They are from one 32-core machine with one disk, shared with other work (load
 average 15 to 120), with up to a dozen scenarios at once. The ledger ran at 2,000 requests a second on ranges of well under a megabyte,
 so a move cost little more than its protocol. A span of figures covers the two or three runs that were made. "p99" is
-that of writes, in the median second and in the worst. Most figures were measured before [the latest changes](../journal/earlier-figures.md#targets);
-[the journal](../journal/measurements.md#resilience) names the commits.
+that of writes, in the median second and in the worst. Most figures were measured before [the latest changes](earlier-figures.md#targets);
+[the journal](measurements.md#resilience) names the commits.
 
 ## Placement
 
 `rebuild`, `grow` and both `scattered` are from one run, on 6 cores of a shared machine. The others predate the last tuning of
-[placement](../journal/placement.md#teams-and-runs).
+[placement](placement.md#teams-and-runs).
 
 | scenario | what happens | result |
 | --- | --- | --- |
@@ -36,17 +38,17 @@ that of writes, in the median second and in the worst. Most figures were measure
 | scenario | what happens | result |
 | --- | --- | --- |
 | `rolling` | SIGTERM and restart of each of 3 nodes, twice, during archival | No request fails. A node transfers 100-140 leaderships and exits in about 1.5 s. |
-| `sleepers` | 4,000 ranges, nearly all quiescent; a node is killed, and another frozen | Its 1,400 ranges have leaders within 0.9-2.6 s, in 1.01-1.13 elections each. The ledger's longest write takes 1.2-1.4 s. When the node returns, no follower gives up on a leader. On starved cores it [failed one run of six](../journal/placement.md#leaders-that-are-due-elsewhere), with 1.26 elections each. |
+| `sleepers` | 4,000 ranges, nearly all quiescent; a node is killed, and another frozen | Its 1,400 ranges have leaders within 0.9-2.6 s, in 1.01-1.13 elections each. The ledger's longest write takes 1.2-1.4 s. When the node returns, no follower gives up on a leader. On starved cores it [failed one run of six](placement.md#leaders-that-are-due-elsewhere), with 1.26 elections each. |
 | `one-way` | a node cannot send; another cannot receive | New leaders within 1.2 s; the longest write takes 1.2 s. |
 | `zone` | one of 3 zones of 4 nodes is cut off for 3, 8 and 14 s | No request fails; the longest write takes 1.4 s. The other nodes call no range unavailable, meanwhile or as it heals. |
 | `disk-hung` | a node's file system is frozen | New leaders in 1.7-2.7 s; the longest write takes 2.6 s, and no more with `--rate 30000`. |
-| `clocks` | one or two of 3 clocks jump by an hour, either way, and back | No wrong answer, and no request fails; 100.00% of the follower reads are answered. The cluster's clock [stays where it was](../journal/clocks.md). |
+| `clocks` | one or two of 3 clocks jump by an hour, either way, and back | No wrong answer, and no request fails; 100.00% of the follower reads are answered. The cluster's clock [stays where it was](clocks.md). |
 | `clocks-all` | all 3 jump at once, so that the cluster's clock follows | The same. |
 | `clocks-storm` | nodes are killed and paused for two minutes, while one clock is wrong by three years, also at start-up, and request IDs expire | No wrong answer in 62,684 operations, and no write committed ahead of the true time. |
-| `overload` † | 3 nodes on one core are offered three times their peak, with a timeout of 1 s | Three runs of three passed: 139-154% of the peak was served, and 94-107% of its writes; the limit is 70%. A node takes 325 of its 512 MiB. No run of any of these six had a failover; [the journal](../journal/overload.md#where-it-stands) has each one. |
+| `overload` † | 3 nodes on one core are offered three times their peak, with a timeout of 1 s | Three runs of three passed: 139-154% of the peak was served, and 94-107% of its writes; the limit is 70%. A node takes 325 of its 512 MiB. No run of any of these six had a failover; [the journal](overload.md#where-it-stands) has each one. |
 | `overload-starved` † | the same, with 12 busy loops on that core | Three of three: 102-123% of the peak, and 87-122% of its writes. |
 | `overload-etcd` † | the same through the etcd API, with 12 busy loops | Five of five: 80-100% of the peak, and 75-95% of its writes; 298 MiB at most. |
-| `overload-etcd-crowd` † | 8,192 patient callers of the etcd API, on one core | Six of six: 79-111% of the peak, as a mean of three crowds. It now judges each crowd too, and passed its one run since, at 91-100%. An earlier form with one crowd failed one run of three, and then one of 21, as [the machine's own speed varies](../journal/overload.md#the-crowd-the-drill-was-wrong) by 40%. |
+| `overload-etcd-crowd` † | 8,192 patient callers of the etcd API, on one core | Six of six: 79-111% of the peak, as a mean of three crowds. It now judges each crowd too, and passed its one run since, at 91-100%. An earlier form with one crowd failed one run of three, and then one of 21, as [the machine's own speed varies](overload.md#the-crowd-the-drill-was-wrong) by 40%. |
 | `overload-large` † | 2,048 callers put and get values of 1 MiB, and 128 scan them | Three of three: a node takes 321-363 of its 512 MiB. |
 | `overload-large-etcd` † | much the same, through the etcd API | Three of three: a node takes 311-322 MiB. Most of the puts are refused. |
 
@@ -57,7 +59,7 @@ and no node took more than 366 MiB. `overload-etcd-crowd` requires 70% of the pe
 
 | scenario | what happens | result |
 | --- | --- | --- |
-| `disk-one-full` | more is written than one node's disk holds; then a fourth node joins | No request fails, and the full node gives up its leaders and stays up. It failed one run of two until [a fix](../journal/bugs.md), and has passed every run since. |
+| `disk-one-full` | more is written than one node's disk holds; then a fourth node joins | No request fails, and the full node gives up its leaders and stays up. It failed one run of two until [a fix](bugs.md), and has passed every run since. |
 | `disk-all-full` † | all three disks are nearly full; later, full to the last byte | No put is acknowledged. Nearly full, deletes and reads work. Writes resume 0.4-1.7 s after space returns. |
 | `disk-full-start` | a node starts on a disk with no free block | It answers its probes, takes under 5% of a core, and exits at once on SIGTERM. Its store opens 0.3 s after space returns. |
 | `fsync` † | every fsync fails on a node that the majority needs | No write is acknowledged. The store reopens from its disk 4.5 s after fsync works again. |
@@ -67,7 +69,7 @@ and no node took more than 366 MiB. `overload-etcd-crowd` requires 70% of the pe
 
 ## Slow machines
 
-A node that is much slower than its peers [is avoided](operations.md#a-slow-node). These figures are from nine servers on separate machines, at 30,000 requests a second, with one run
+A node that is much slower than its peers [is avoided](../docs/runbooks.md#requests-are-slow). These figures are from nine servers on separate machines, at 30,000 requests a second, with one run
 of each fault. They are the median second's p99, from 5 s after the fault began.
 
 | fault | write | current read | follower read |
@@ -81,15 +83,15 @@ of each fault. They are the median second's p99, from 5 s after the fault began.
 
 Each fault showed in full for 3 or 4 s, and the node had its share again 13 to 25 s after it was mended. Single later seconds were worse, up to 45 ms; with no fault the worst had 22.
 [`scripts/limp.sh`](../scripts/limp.sh) deals some of these faults and sums up the seconds. The scenarios `limp`, `limp-starved` and `limp-disk` play them on one machine, and
-[the journal](../journal/slow-machines.md) has the rest.
+[the journal](slow-machines.md) has the rest.
 
 A new load of 30,000 requests a second on 300,000 accounts, with default settings, begins on three of those servers. They have under half of it after 9 to 11 s.
-Write p99 is a few ms higher meanwhile ([three runs](../journal/new-load.md)).
+Write p99 is a few ms higher meanwhile ([three runs](new-load.md)).
 
 ## Faults that last
 
-A range whose majority can be reached keeps serving, however long the fault lasts. The [simulator](testing.md) and the
-[outside checker](promises.md) demand that while the fault is still there.
+A range whose majority can be reached keeps serving, however long the fault lasts. The [simulator](../docs/testing.md) and the
+[outside checker](../docs/promises.md) demand that while the fault is still there.
 
 | fault | what happens |
 | --- | --- |
@@ -98,11 +100,11 @@ A range whose majority can be reached keeps serving, however long the fault last
 | One disk is full | Its replicas fall behind, and move if there is a place. |
 | A range cannot do without a full disk | It refuses writes that add data. Reads, deletes and repair go on, since that disk takes from its reserve what was already in the log. In one run of the scenario `disk-needed`, 50 ranges took a delete and a read in 13 ms, and puts 1.9 s after a fourth node began to join. |
 
-The rule for [returning disks](architecture.md#a-node-that-returns) forces these exceptions. A node has *rebooted* if it cannot prove its
+The rule for [returning disks](../docs/architecture.md#a-node-that-returns) forces these exceptions. A node has *rebooted* if it cannot prove its
 disk current, as after a power cut or a restore. `seam status` names the node that a range waits for.
 
 - **One voter reboots while another is away** (down, cut off from all, or unusable). The two that remain cannot tell this from a restored disk that
-  has forgotten a write, so the range waits until the third returns. If its disk is lost, the cluster needs a [salvage](salvage.md). The same holds if a voter goes away in the moment between another's reboot and the record of it.
+  has forgotten a write, so the range waits until the third returns. If its disk is lost, the cluster needs a [salvage](../docs/salvage.md). The same holds if a voter goes away in the moment between another's reboot and the record of it.
 - **One voter reboots while another is behind.** The record needs that one too, so the range waits until it has caught up. If its disk has no room for that, the range waits for room.
 - **After a voter is declared gone,** the range asks every other node whether it knows of a newer descriptor, and so waits for any that is neither reachable nor gone.
 
@@ -116,7 +118,7 @@ And there are limits to the rest.
 ## Old and empty disks
 
 A disk that is restored or wiped here forgets at least 2,000 of the ledger's writes, and at the end the ledger finds every one.
-These are single runs, two scenarios at once on three cores. Without `-ledger` in their names, [the scenarios](promises.md) tell the same
+These are single runs, two scenarios at once on three cores. Without `-ledger` in their names, [the scenarios](../docs/promises.md) tell the same
 stories under the checker's load.
 
 | scenario | what happens | result |
@@ -128,13 +130,13 @@ stories under the checker's load.
 | `restart-ledger` † | with one node dead, another is killed and restarted; then all three reboot | Writes resume 0.9 s and 1.3 s after the starts. No request failed. |
 | `undecided` † | with A dead, B reboots; `seam node remove --force` A; then A returns | Refused for 10 s, and `seam status` says that B waits for A. The command is refused, and writes resume once A is back. |
 
-The [simulator](testing.md) has the same kinds of fault: changes of members, restored disks, clock jumps and disk errors.
+The [simulator](../docs/testing.md) has the same kinds of fault: changes of members, restored disks, clock jumps and disk errors.
 
 ## Background work
 
 Snapshots yield to requests once `seam_pressure_seconds` passes 5 ms, and garbage collection from 1.5 ms. While a node was refilled with 815 MB under
 35,000 ops/s on two cores, that brought the write p99 from 68-111 ms down to 43-70, and the refill took a fifth longer.
-[The journal](../journal/overload.md#background-work) has every run, and those of garbage collection.
+[The journal](overload.md#background-work) has every run, and those of garbage collection.
 
 ## Memory
 
@@ -196,14 +198,14 @@ Fences are not counted by caller either. Together they take no more than half of
 - **Deletes do not reach a disk that has fallen behind for lack of room:**
   it needs room, or another node for its replicas.
 - **Background work still shows.** Paced, that refill tripled the p99. Compactions only give up their core, and on a busy node deleted data leaves the disk later.
-- **Timestamps never fall.** If all the machines' clocks go an hour ahead and come back, the cluster's [stays ahead](operations.md#clocks) for eight hours.
+- **Timestamps never fall.** If all the machines' clocks go an hour ahead and come back, the cluster's [stays ahead](../docs/runbooks.md#a-clock-is-wrong) for eight hours.
 - **The etcd API keeps less of its peak** under overload than the Go client does: as little as 75% of the writes. If the nodes pause for most of a second
   during such a flood, etcd's client takes some seconds to recover. Its callers should give deadlines and bound their calls in flight; the Go client does so by itself.
-- **Some memory is outside the plan:** up to 1,024 connections to each port that have shown no certificate, the write buffers that a long scan, a snapshot or [a wedged engine](../README.md#known-issues) keeps, span deletes,
-  the blocks that running scans hold, which are [bounded by number](../journal/scan-buffers.md), and the replicas themselves. Below 512 MiB the shares add up to more than `node.memory`.
+- **Some memory is outside the plan:** up to 1,024 connections to each port that have shown no certificate, the write buffers that a long scan, a snapshot or [a wedged engine](../docs/limits.md#known-issues) keeps, span deletes,
+  the blocks that running scans hold, which are [bounded by number](scan-buffers.md), and the replicas themselves. Below 512 MiB the shares add up to more than `node.memory`.
 - **Some queues are not divided by certificate:** the calls that wait in one range, and the reads that wait for a majority.
   What a node's etcd API sends to another for an unlimited caller counts there as the node's. Each leader judges locks by its own node's total, so a node that follows many others can have more.
-- **Turns are counted in calls and bytes, and the disk is not divided.** A client that asks for little waits for a turn or two of each limited caller, which [at their dearest](../journal/bugs/bug-processor-shares.md) take half a second.
-  It waits behind all that unlimited callers have had admitted, and for the engine to take what anyone writes. A [flood of large writes](../journal/bugs/bug-flood-of-large-writes.md) can keep one follower behind. Beside slow scans, where nodes have under a core each, it can make ranges unavailable.
+- **Turns are counted in calls and bytes, and the disk is not divided.** A client that asks for little waits for a turn or two of each limited caller, which [at their dearest](bugs/bug-processor-shares.md) take half a second.
+  It waits behind all that unlimited callers have had admitted, and for the engine to take what anyone writes. A [flood of large writes](bugs/bug-flood-of-large-writes.md) can keep one follower behind. Beside slow scans, where nodes have under a core each, it can make ranges unavailable.
 - The small set of peers that each node has in a large cluster is shown only in
-  [a model](../journal/placement.md).
+  [a model](placement.md).
