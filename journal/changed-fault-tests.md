@@ -1441,3 +1441,7 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 | --- | --- | --- |
 | `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | |
 | `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. | |
+## A merge of two doubtful spans
+
+`TestRestoreOfASalvage` ended by merging the first range by hand, to show that the report outlasts a merge. Those two ranges were doubtful from different times, and such a merge [is now refused](bugs/bug-doubt-spread.md).
+The test now demands a refusal at another bound, clears the doubt of those two, and then makes the same merge with the same demands. No fault, limit or other step changed. **It awaits a second reader.**

@@ -171,8 +171,10 @@ type Changes struct {
 	CallThreshold    int64 `protobuf:"fixed64,7,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	DatedThreshold   int64 `protobuf:"fixed64,8,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	Doubt            int64 `protobuf:"fixed64,9,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// While there is doubt, no write up to this time is missing.
+	Intact        int64 `protobuf:"fixed64,590,opt,name=intact,proto3" json:"intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -282,6 +284,13 @@ func (x *Changes) GetDoubt() int64 {
 	return 0
 }
 
+func (x *Changes) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
+	}
+	return 0
+}
+
 // Feed is what a reader of changes says of itself. Only status, metrics and alerts go by it.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +374,7 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\bR\bprevious\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\x9a\x03\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xb3\x03\n" +
 	"\aChanges\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x12)\n" +
 	"\bprevious\x18\v \x03(\v2\r.seam.v1.ItemR\bprevious\x120\n" +
@@ -379,7 +388,8 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\x11request_threshold\x18\x06 \x01(\x10R\x10requestThreshold\x12%\n" +
 	"\x0ecall_threshold\x18\a \x01(\x10R\rcallThreshold\x12'\n" +
 	"\x0fdated_threshold\x18\b \x01(\x10R\x0edatedThreshold\x12\x14\n" +
-	"\x05doubt\x18\t \x01(\x10R\x05doubt\"X\n" +
+	"\x05doubt\x18\t \x01(\x10R\x05doubt\x12\x17\n" +
+	"\x06intact\x18\xce\x04 \x01(\x10R\x06intact\"X\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x10\n" +

@@ -75,6 +75,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.CallThreshold = m.CallThreshold
 	r.DatedThreshold = m.DatedThreshold
 	r.Doubt = m.Doubt
+	r.Intact = m.Intact
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -271,6 +272,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 			}
 		}
 	}
+	if this.Intact != that.Intact {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -453,6 +457,14 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Intact != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Intact))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.Previous) > 0 {
 		for iNdEx := len(m.Previous) - 1; iNdEx >= 0; iNdEx-- {
@@ -702,6 +714,9 @@ func (m *Changes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Intact != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1245,6 +1260,16 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 590:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1944,6 +1969,16 @@ func (m *Changes) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 590:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			m.Intact = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intact = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

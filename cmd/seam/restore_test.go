@@ -138,6 +138,8 @@ func TestRestoreOfASalvage(t *testing.T) {
 			t.Errorf("%s is %+v, %v; want %s", key, got, err, want)
 		}
 	}
+	s.fails(1, "not doubtful alike", "range", "merge", "p")
+	s.ok("doubt", "clear", "", "p")
 	s.ok("range", "merge", "a")
 	s.mentions("3 doubtful spans", "doubt", "report")
 	s.check()

@@ -84,8 +84,11 @@ func (r Request) Find(record []byte, m *seampb.RequestMemory) Finding {
 // MayHaveLost reports whether the lock's keys may lack what a transaction wrote at a timestamp. A repeat
 // of one that wrote to them must then be told that its outcome is unknown, whatever its record says.
 func (g *Grant) MayHaveLost(ts int64, m *seampb.RequestMemory) bool {
-	return g.Modified != ts && (m.Intact < ts && ts <= m.Doubt || g.Dropped.has(ts))
+	return g.Modified != ts && (Doubts(m, ts) || g.Dropped.has(ts))
 }
+
+// Doubts reports whether a salvage could not vouch for a range's writes at a timestamp.
+func Doubts(m *seampb.RequestMemory, ts int64) bool { return m.Intact < ts && ts <= m.Doubt }
 
 // Periods are those in which a key may lack writes, because a salvage has dropped its lock (R37).
 type Periods []byte

@@ -64,6 +64,8 @@ type Range interface {
 
 	// SplitsAsked returns the keys at which callers are waiting for splits.
 	SplitsAsked() [][]byte
+	// RefuseMerges answers the callers who are waiting for a merge.
+	RefuseMerges(why string)
 	// FindSplit looks in the background for the key that halves the range: its live data if
 	// halveLive is true when the search starts, and otherwise all that it stores. It reports a
 	// nil split if there is no such key, and generation 0 if it could not look.

@@ -121,15 +121,18 @@ func sizeIn(t *wire.MergeTerms) placement.Size {
 	return placement.Size{Live: t.LiveBytes, Deleted: t.DeletedBytes, Stored: t.StoredBytes, Records: t.RecordBytes}
 }
 
+// spreadsDoubt reports whether the merged range would refuse request IDs or repeats that one of the two can answer (R32).
+func spreadsDoubt(left, right *wire.MergeTerms) bool {
+	return left.InDoubt != right.InDoubt || left.InDoubt && left.Intact != right.Intact
+}
+
 // unfitToMerge says what about two ranges' sizes keeps them apart, or "". An operator
 // may merge any whose snapshot would fit in the budget.
 func (ctl *Controller) unfitToMerge(left, right *wire.MergeTerms, mover placement.Mover) string {
 	s, a, b := ctl.env.Settings(), sizeIn(left), sizeIn(right)
 	switch why := placement.TooLarge(s, a, b); {
-	case left.InDoubt != right.InDoubt: // the sound one would refuse new request IDs too
-		return "cannot be merged while only one of the two is doubtful"
-	case left.InDoubt && left.Intact != right.Intact && !left.ByHand: // the one that is whole for longer would refuse more repeats
-		return "cannot be merged while the two are doubtful from different times"
+	case spreadsDoubt(left, right):
+		return `and this range are not doubtful alike, and stay apart until the doubt ends (see "seam doubt")`
 	case left.ByHand && a.Stored+b.Stored > s.SnapshotBudget:
 		return "is too large: together they hold more than snapshot.max-staged-bytes"
 	case left.ByHand:
@@ -230,6 +233,10 @@ func (ctl *Controller) takeMergeAnswer(answer *wire.MergeTerms) {
 	case answer.Refusal != "":
 		t.until, t.refusal = 0, answer.Refusal
 		ctl.askIn(askLater)
+		if answer.ByHand && spreadsDoubt(ctl.terms(true), answer) { // no caller can wait that out
+			t.byHandUntil = 0
+			ctl.replica.RefuseMerges("the right neighbor " + answer.Refusal)
+		}
 	case !rangestate.Mergeable(ctl.desc(), right):
 		var align []uint64
 		if chooseMover(ctl.env.Cluster(), ctl.terms(false), answer) == placement.LeftMoves {

@@ -14,11 +14,11 @@ import (
 // two timestamps, so splits, merges, snapshots and elections mean no more to it than to a scan.
 
 // Recall is how far back a range remembers request IDs. See State.
-type Recall struct{ RequestThreshold, CallThreshold, DatedThreshold, Doubt int64 }
+type Recall struct{ RequestThreshold, CallThreshold, DatedThreshold, Doubt, Intact int64 }
 
 // Recall returns the range's.
 func (s *State) Recall() Recall {
-	return Recall{s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt}
+	return Recall{s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt, s.Intact}
 }
 
 // PeriodOf returns the times that a read of CHANGES asks for.
@@ -29,7 +29,8 @@ func PeriodOf(read *seampb.Read) mvcc.Period {
 // Changes answers a read of CHANGES with one page. The view is from mvcc.Engine.PinChanges.
 func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, out *seampb.Response) error {
 	p := changesPage{period: PeriodOf(read), room: roomFor(read), Changes: &seampb.Changes{
-		RequestThreshold: recall.RequestThreshold, CallThreshold: recall.CallThreshold, DatedThreshold: recall.DatedThreshold, Doubt: recall.Doubt,
+		RequestThreshold: recall.RequestThreshold, CallThreshold: recall.CallThreshold, DatedThreshold: recall.DatedThreshold,
+		Doubt: recall.Doubt, Intact: recall.Intact,
 	}}
 	if read.Changes.Previous {
 		p.earlier = v

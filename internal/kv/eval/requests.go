@@ -67,6 +67,9 @@ func (a *attempt) find(id mvcc.RecordID) (f steps.Finding, record []byte, spille
 	if f = r.Find(record, a.memory(new(seampb.RequestMemory))); record == nil && ofWrite && w.Date == 0 && look(droppedMark) != nil {
 		f = steps.Forgotten
 	}
+	if f == steps.Recorded && a.deletesSpan() && a.doubtsPiece(record) {
+		f = steps.Forgotten
+	}
 	spilled = f == steps.Unseen && ofWrite && look(spillMark) != nil
 	return f, record, spilled, err
 }
@@ -129,6 +132,14 @@ func Spills(b *mvcc.Batch, s *State, latest int64, w *seampb.Write) (bool, error
 // sends every piece again, one after another, so one that has a record must not wait for locks.
 func NamesPiece(w *seampb.Write) bool {
 	return len(w.RequestId) > 0 && w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN
+}
+
+// doubtsPiece reports whether a piece's record may be from a deposed leader's log (R37). The next piece's
+// request ID is derived from its timestamp, so a repeat that went by a wrong one would delete the rest again.
+// A doubt that has no beginning is an upgrade's, which took nothing from a log's tail.
+func (a *attempt) doubtsPiece(record []byte) bool {
+	status, err := statusIn(record, false)
+	return err == nil && a.s.Intact != 0 && steps.Doubts(a.memory(new(seampb.RequestMemory)), status.Timestamp) // answerWith reports the error
 }
 
 // repeatsPiece reports whether the write is such a piece, and byRequestID will answer it from a record.

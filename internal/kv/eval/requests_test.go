@@ -248,3 +248,15 @@ func BenchmarkRequestID(b *testing.B) {
 		})
 	}
 }
+
+func TestPieceOfASpanDeleteIsUnknownOnlyWhileItsTimeIsInDoubt(t *testing.T) {
+	r := newReplica(t)
+	early, late := r.request("early", 0, deleteUpTo("l")), r.request("late", 0, deleteUpTo("l"))
+	added := r.request("pay", 0, add(1))
+	r.RaiseDoubt(r.Closed+1, early.Timestamp)
+	same(t, r.request("early", 0, deleteUpTo("l")), early)
+	same(t, r.request("pay", 0, add(1)), added)
+	expect(t, r.request("late", 0, deleteUpTo("l")), `error {code: FORGOTTEN}`)
+	r.ClearDoubt()
+	same(t, r.request("late", 0, deleteUpTo("l")), late)
+}

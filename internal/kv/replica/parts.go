@@ -19,6 +19,7 @@ func (c forController) Route() *seampb.Route    { return c.r.View().Route() }
 func (c forController) Data() *eval.State       { return &c.r.machine.Data }
 func (c forController) SizeStale() bool         { return c.r.machine.SizeStale() }
 func (c forController) SplitsAsked() [][]byte   { return c.r.requests.SplitsAsked() }
+func (c forController) RefuseMerges(why string) { c.r.requests.RefuseMerges(why) }
 func (c forController) RetryCalls()             { c.r.requests.Unpark() }
 func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }
 

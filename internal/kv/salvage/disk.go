@@ -122,8 +122,9 @@ func exportSpan(b *mvcc.Batch, span keys.Span, data *eval.State, w *backup.Write
 	return eval.RequestRecords(view, data.RequestThreshold, func(r mvcc.Record) error { return w.PutRecord(unproven.mask(r)) })
 }
 
-// unprovenPieces finds the pieces of span deletes in a doubtful tail. The next piece's request ID is derived from a
+// unprovenPieces finds the pieces of span deletes in a minority's tail. The next piece's request ID is derived from a
 // piece's timestamp, which a deposed leader's log has wrong. A repeat that went by it would delete the rest again.
+// An unrecorded majority has them right unless a disk was restored, so the span's doubt is enough there.
 type unprovenPieces struct {
 	source *Source
 	closed int64
@@ -133,7 +134,7 @@ type unprovenPieces struct {
 
 func (u *unprovenPieces) visit(index uint64, entry *wire.Writes, data *eval.State) {
 	for _, w := range entry.GetWrites() {
-		if _, seen := u.after[string(w.Key)]; !seen && eval.NamesPiece(w) && u.source.Doubtful() && index > u.source.Committed {
+		if _, seen := u.after[string(w.Key)]; !seen && eval.NamesPiece(w) && u.source.Support == Support_MINORITY && index > u.source.Committed {
 			u.after[string(w.Key)] = u.closed
 		}
 	}

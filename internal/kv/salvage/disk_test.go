@@ -22,7 +22,7 @@ func TestPieceOfASpanDeleteInADoubtfulTailHasAnUnknownOutcome(t *testing.T) {
 		return entry{Write: &seampb.Write{Key: []byte(key), RequestId: []byte("id"), Nonce: 1, Born: 1, Mutation: &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("z")}}}
 	}
 	w := &wreck{payment: &payment{t: t, homes: [2]int{2, 2}}, left: [3]remains{{log: []entry{piece("a/applied"), piece("a/logged")}, applied: 1}}}
-	for support, want := range map[Support]string{Support_SOUND: "", Support_MINORITY: "a/logged"} {
+	for support, want := range map[Support]string{Support_SOUND: "", Support_UNRECORDED: "", Support_MINORITY: "a/logged"} {
 		bucket, source := backup.InMemory(), &Source{End: []byte("b"), Support: support, Through: 2, Committed: 1}
 		response, err := Disk{Engine: engine, Replay: w.replay}.Export(t.Context(), &Request{Parts: []*Part{{Source: source}}}, bucket)
 		must(t, err)
@@ -43,5 +43,14 @@ func TestPieceOfASpanDeleteInADoubtfulTailHasAnUnknownOutcome(t *testing.T) {
 	}
 	if stored, err := engine.HasData(bounds[0]); stored || err != nil {
 		t.Errorf("the export has written to the store (error %v)", err)
+	}
+}
+
+func TestEarlierDoubtCountsOnlyUntilItExpires(t *testing.T) {
+	p := &Part{Source: &Source{Support: Support_MINORITY, Complete: 80}, Until: 90}
+	for threshold, want := range map[int64]int64{19: 10, 20: 80} {
+		if got := p.pieces(&eval.State{Intact: 10, Doubt: 20, RequestThreshold: threshold}).At(nil); got.intact != want {
+			t.Errorf("with request IDs forgotten up to %d, the span is intact up to %d, want %d", threshold, got.intact, want)
+		}
 	}
 }

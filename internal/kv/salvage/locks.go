@@ -119,9 +119,13 @@ func (d doubt) raised(before, intact int64) doubt {
 // pieces returns the doubt about each of the part's keys. The lock of a span
 // has no one place for a mark, so a piece is cut out for it if it was dropped.
 func (p *Part) pieces(data *eval.State) *keys.Map[doubt] {
-	all := doubt{data.Doubt, data.Intact}
+	var all doubt
+	if data.InDoubt() {
+		all = doubt{data.Doubt, data.Intact}
+	}
 	if p.Source.Doubtful() {
-		all.intact = all.raised(p.Until, p.Source.Complete).intact // the restore says when that doubt ends
+		// The restore says when that doubt ends. Only an upgrade's begins at 0.
+		all.intact = max(all.raised(p.Until, p.Source.Complete).intact, 1)
 	}
 	doubts := keys.NewMap[doubt]().Assign(p.Source.Span(), all)
 	for dropped := range steps.Parts(p.Dropped) {

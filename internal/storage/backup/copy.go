@@ -64,7 +64,7 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 		if err != nil {
 			return nil, err
 		}
-		s := &Span{Start: read.Key, End: span.End, Since: c.Name.Since, Timestamp: c.Name.Timestamp, DatedThreshold: page.DatedThreshold, Doubt: page.Doubt}
+		s := &Span{Start: read.Key, End: span.End, Since: c.Name.Since, Timestamp: c.Name.Timestamp, DatedThreshold: page.DatedThreshold, Doubt: page.Doubt, Intact: page.Intact}
 		// A restore makes a range of each span of a full backup. It must not spread a doubt.
 		if open == nil || newRange && c.Name.Full() || atKey && !s.doubtsAs(open) {
 			if open != nil {
@@ -74,7 +74,7 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 			spans = append(spans, open)
 		}
 		open.RequestThreshold, open.CallThreshold = max(open.RequestThreshold, page.RequestThreshold), max(open.CallThreshold, page.CallThreshold)
-		open.DatedThreshold, open.Doubt = max(open.DatedThreshold, page.DatedThreshold), max(open.Doubt, page.Doubt)
+		open.takeDoubts(s)
 		if err := w.putPage(page); err != nil {
 			return nil, err
 		}
@@ -84,7 +84,15 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 }
 
 func (s *Span) doubtsAs(o *Span) bool {
-	return s.Doubt == o.Doubt && s.DatedThreshold == o.DatedThreshold
+	return s.Doubt == o.Doubt && s.DatedThreshold == o.DatedThreshold && (s.Doubt == 0 || s.Intact == o.Intact)
+}
+
+// takeDoubts has a span doubt all that another does.
+func (s *Span) takeDoubts(o *Span) {
+	if o.Doubt != 0 && (s.Doubt == 0 || o.Intact < s.Intact) {
+		s.Intact = o.Intact
+	}
+	s.DatedThreshold, s.Doubt = max(s.DatedThreshold, o.DatedThreshold), max(s.Doubt, o.Doubt)
 }
 
 // Copied returns spans that earlier attempts at a manifest have finished, in order. None overlap.

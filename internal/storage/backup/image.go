@@ -73,7 +73,7 @@ func (im *Image) Outline() *Manifest {
 	for _, s := range spans {
 		s.Timestamp, s.RequestThreshold, s.CallThreshold = im.at, recall.RequestThreshold, recall.CallThreshold
 		for _, other := range last.overlapping(s.Bounds()) {
-			s.DatedThreshold, s.Doubt = max(s.DatedThreshold, other.DatedThreshold), max(s.Doubt, other.Doubt)
+			s.takeDoubts(other)
 		}
 	}
 	return &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: spans, System: im.system()}

@@ -61,9 +61,16 @@ func (c *madeUpCluster) read(_ context.Context, read *seampb.Read) (*seampb.Chan
 	}
 	page := c.changes(span, Name{read.Changes.Since, read.Timestamp})
 	if page.More, page.Next = !bytes.Equal(span.End, read.End), span.End; string(read.Key) >= "k30" {
-		page.Doubt = 7
+		page.Doubt, page.Intact = 7, intactAt(read.Key)
 	}
 	return page, nil
+}
+
+func intactAt(doubtful []byte) int64 {
+	if string(doubtful) < "k35" {
+		return 5
+	}
+	return 3
 }
 
 // backUp copies some keys twice, as when one owner has been taken for dead, and goes on from what it finds.
@@ -111,6 +118,11 @@ func (c *madeUpCluster) requireImage(t *testing.T, b Bucket, at int64) {
 	for _, s := range image.Outline().Spans {
 		if spans = append(spans, s.Bounds()); (s.Doubt != 0) != (string(s.Start) >= "k30") {
 			t.Fatalf("the span %v has the doubt %d", s.Bounds(), s.Doubt)
+		}
+		for _, key := range [][]byte{[]byte("k30"), []byte("k34"), []byte("k35"), []byte("k39")} {
+			if s.Bounds().Contains(key) && s.Intact != intactAt(key) {
+				t.Fatalf("%s is intact up to %d", key, s.Intact)
+			}
 		}
 	}
 	for _, span := range spans {

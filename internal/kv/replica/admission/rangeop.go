@@ -2,6 +2,7 @@ package admission
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -85,6 +86,22 @@ func (q *Queue) requestMerge(c Call, op *seampb.RangeOp) {
 	default:
 		q.leading.RequestMerge(parkTimeout)
 		q.park(c, "the merge is not done yet: "+q.leading.MergeStatus())
+	}
+}
+
+// RefuseMerges answers the callers who are waiting for the range to absorb its right neighbor.
+func (q *Queue) RefuseMerges(why string) {
+	var refused []Call
+	q.parked = slices.DeleteFunc(q.parked, func(c Call) bool {
+		op := c.Request.RangeOp
+		waits := op.GetKind() == seampb.RangeOp_MERGE && bytes.Equal(op.Boundary, q.machine.Desc().End)
+		if waits {
+			refused = append(refused, c)
+		}
+		return waits
+	})
+	for _, c := range refused {
+		q.refuse(c, seampb.Error_REFUSED, why)
 	}
 }
 

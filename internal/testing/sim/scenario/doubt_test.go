@@ -36,3 +36,33 @@ func TestDoubtfulSpanStaysApartUntilRequestKeepHasPassed(t *testing.T) {
 	do(t, s, "run 8m")
 	expect(1, false)
 }
+
+// The merged range would have the wider doubt, and refuse repeats that one of the two could answer.
+func TestMergeByHandSpreadsNoDoubt(t *testing.T) {
+	t.Parallel()
+	s := open(Config())
+	defer finish(t, s)
+	rangeOp := func(kind seampb.RangeOp_Kind, key, boundary string, step *seampb.RestoreStep) *seampb.Error {
+		return unjudgedRequest(s, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: kind, Key: []byte(key), Boundary: []byte(boundary), Restore: step}}).Error
+	}
+	do(t, s, "split z~a", "split z~b", "split z~c")
+	starts, intact := []string{"", "z~a", "z~b", "z~c"}, []int64{0, 5, 9, 9}
+	for phase := seampb.Restoration_CLOSED; phase <= seampb.Restoration_OPEN; phase++ {
+		for i, key := range starts {
+			rangeOp(seampb.RangeOp_RESTORE, key, "", &seampb.RestoreStep{Phase: phase, Backup: 1, Doubtful: intact[i] != 0, Intact: intact[i]})
+		}
+	}
+	merge := func(left int, refused bool) {
+		t.Helper()
+		if e := rangeOp(seampb.RangeOp_MERGE, starts[left], starts[left+1], nil); (e != nil) != refused || refused && e.Code != seampb.Error_REFUSED {
+			t.Fatalf("merging at %s got %v", starts[left+1], e)
+		}
+	}
+	merge(2, false)
+	merge(1, true)
+	merge(0, true)
+	rangeOp(seampb.RangeOp_CLEAR_DOUBT, "z~a", "", nil)
+	rangeOp(seampb.RangeOp_CLEAR_DOUBT, "z~b", "", nil)
+	merge(1, false)
+	merge(0, false)
+}
