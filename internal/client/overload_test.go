@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/directory"
 )
 
 // At a steady pace there would be about 36, and refusing them costs more than the transaction itself.
@@ -67,6 +69,53 @@ func TestTransactionsWaitTogetherForACoordinator(t *testing.T) {
 			if err := <-ended; err != nil {
 				t.Fatal(err)
 			}
+		}
+	})
+}
+
+func TestHeldCallKeepsItsPlaceWhileItsRouteStands(t *testing.T) {
+	c := &Client{lifetime: t.Context(), routes: directory.New(), config: setup{Config: Config{Timeout: time.Hour}}}
+	c.routes.Learn(&seampb.Route{Range: &seampb.Descriptor{Id: 1, Generation: 1}, Leader: 1, Term: 1})
+	held := func(ctx context.Context) *call {
+		return &call{callState: callState{c: c, ctx: ctx, target: target{leader: true}, route: c.routes.Lookup(nil)}}
+	}
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	var ws windows
+	ws[writeKind].held = []*call{held(t.Context()), held(gone), held(t.Context())}
+	if refused := ws.age(time.Minute, 0); len(refused) != 1 || refused[0].ctx != gone {
+		t.Fatalf("%d calls left, of which one had been canceled", len(refused))
+	}
+	c.routes.Learn(&seampb.Route{Range: c.routes.Lookup(nil).Range, Leader: 2, Term: 2})
+	if refused := ws.age(2*time.Minute, 0); len(refused) != 2 {
+		t.Errorf("%d calls of 2 left for the new leader", len(refused))
+	}
+}
+
+func TestRefusedBacklogIsRetriedAtAPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 20_000
+		f := newFake(t, 1)
+		c := f.warm(Config{})
+		var refusals, served atomic.Int64
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+			refusals.Add(1)
+			return failure(seampb.Error_OVERLOADED)
+		})
+		for range backlog {
+			c.Go(t.Context(), OpGet([]byte("k")), func(_ Result, err error) {
+				if err == nil {
+					served.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if n := refusals.Load(); n > 4*backlog { // by its own pauses alone, each would be sent six times or more
+			t.Errorf("%d refusals in a second", n)
+		}
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return nil })
+		if time.Sleep(2 * maxHold); served.Load() != backlog {
+			t.Errorf("%d were served once there was room", served.Load())
 		}
 	})
 }

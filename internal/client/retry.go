@@ -18,6 +18,8 @@ const (
 	overloadFactor = 10
 	// The pause of a transaction that is refused again and again doubles up to this.
 	maxRefusedPause = 4 * time.Second
+	// Each refused call's turn puts off later ones by turnCost, so that its answer is heard before all have gone. Another refusal adds refusalCost.
+	turnCost, refusalCost = 4 * time.Microsecond, 50 * time.Microsecond
 	// By this long after its deadline, a context has ended.
 	pastDeadline = 5 * time.Millisecond
 	// A read that any replica can answer tries this many without a pause.
@@ -122,6 +124,9 @@ func (k *call) pauseForOverload() error {
 	if reason := k.expired(now); reason != nil {
 		return k.giveUp(reason)
 	}
+	if k.refusals > 0 && k.req.Txn == nil && k.c.config.OverloadTimeout == 0 { // the others' attempts are few
+		k.c.overloaded.refusedAgain(now)
+	}
 	k.rest(k.overloadPause(k.deadline() - now))
 	return nil
 }
@@ -170,10 +175,21 @@ func (k *call) verdict(e *seampb.Error) error {
 
 // turns has calls attempted one at a time. A local node serves an attempt on its goroutine,
 // so thousands at once would each hold a value that nothing has made room for.
+//
+// While the calls are only refused again, it also keeps them to a pace, however many there are.
 type turns struct {
 	mu      sync.Mutex
 	waiting []*call
+	reviews reviews
 	running bool
+	// paidAt is when the refusals so far will have been made up for.
+	paidAt time.Duration
+}
+
+func (t *turns) refusedAgain(now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.paidAt = min(max(t.paidAt, now)+refusalCost, now+maxHold)
 }
 
 func (t *turns) attempt(k *call) {
@@ -182,16 +198,27 @@ func (t *turns) attempt(k *call) {
 	if t.waiting = append(t.waiting, k); t.running {
 		return
 	}
+	c := k.c
 	for t.running = true; len(t.waiting) > 0; {
-		due := t.waiting
-		t.waiting = nil
+		due := t.takeDue(c.mono())
 		t.mu.Unlock()
-		for _, k := range due {
-			k.attempt()
+		if attemptAll(due); len(due) == 0 {
+			time.Sleep(checkEvery)
 		}
 		t.mu.Lock()
 	}
-	t.running = false
+	t.waiting, t.running = nil, false
+}
+
+func (t *turns) takeDue(now time.Duration) []*call {
+	due := t.reviews.take(&t.waiting, now, func(k *call, now time.Duration) bool { return k.expired(now) != nil })
+	if n := min(len(t.waiting), minWindow); t.paidAt < now+2*checkEvery {
+		due = append(due, t.waiting[:n]...)
+		clear(t.waiting[:n])
+		t.waiting = t.waiting[n:]
+		t.paidAt = max(t.paidAt, now) + time.Duration(n)*turnCost
+	}
+	return due
 }
 
 // stalls holds the calls that wait for a range to have a reachable leader, by

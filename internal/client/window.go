@@ -22,7 +22,7 @@ const (
 	rateMemory = time.Second
 	// maxHold is how long a call is held back before it is refused for overload, if it has anything to gain by that.
 	maxHold = time.Second
-	// Held calls are looked over after reviewEach for each of them, up to maxHold.
+	// Waiting calls are looked over after reviewEach for each of them, up to maxHold.
 	reviewEach = 20 * time.Microsecond
 )
 
@@ -69,10 +69,9 @@ var errHeld = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the node ha
 type window struct {
 	owed int
 	// earned is the window beyond minWindow. Answers add to it, and it decays.
-	earned float64
-	held   []*call
-	// reviewed is when those were last looked over.
-	reviewed time.Duration
+	earned  float64
+	held    []*call
+	reviews reviews
 }
 
 // letGo has the calls that are held try again. They were never sent, so none is in doubt.
@@ -134,18 +133,27 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 		for len(w.held) > 0 && w.held[0].heldTooLong(now) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}
-		if now-w.reviewed < min(time.Duration(len(w.held))*reviewEach, maxHold) {
-			continue
-		}
-		w.reviewed, w.held = now, slices.DeleteFunc(w.held, func(k *call) bool {
-			over := k.heldTooLong(now)
-			if over {
-				refused = append(refused, k)
-			}
-			return over
-		})
+		refused = append(refused, w.reviews.take(&w.held, now, (*call).heldTooLong)...)
 	}
 	return refused
+}
+
+// reviews looks over a list of waiting calls, less often the longer it is.
+type reviews struct{ last time.Duration }
+
+// take removes and returns the calls whose wait is over, if a review is due.
+func (r *reviews) take(calls *[]*call, now time.Duration, isOver func(*call, time.Duration) bool) (over []*call) {
+	if now-r.last < min(time.Duration(len(*calls))*reviewEach, maxHold) {
+		return nil
+	}
+	r.last, *calls = now, slices.DeleteFunc(*calls, func(k *call) bool {
+		if !isOver(k, now) {
+			return false
+		}
+		over = append(over, k)
+		return true
+	})
+	return over
 }
 
 // heldTooLong leaves in its place a call that would only come back to the same window. A deep backlog
