@@ -47,10 +47,10 @@ type lane struct {
 // drive runs the traffic and the archival, and reports on them.
 func (r *run) drive(ctx context.Context, report *Report) {
 	r.mergeCounter.take(ctx)
-	start, cost := r.now(), Cost{}.since()
-	lanes := r.newLanes(start + r.Duration)
-	r.archive.start = start
+	lanes := r.newLanes()
 	r.monitor.begin(Running, int64(r.Duration), lanes)
+	cost, start := Cost{}.since(), r.now() // no request falls due before there is a lane to send it
+	r.archive.start = start
 	stops := []func(){
 		every(sampleEvery, func() { r.timeline.sample(r.now()) }),
 		every(min(time.Second, r.Duration/4+time.Millisecond), func() { r.settle(lanes) }),
@@ -67,6 +67,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	}()
 	var work sync.WaitGroup
 	for _, l := range lanes {
+		l.end = start + r.Duration
 		work.Go(func() {
 			if l.rate == 0 {
 				l.closedLoop(sending)
@@ -102,13 +103,13 @@ func (c Config) lanes() int {
 	return max(1, min(runtime.GOMAXPROCS(0)/2, int(c.Rate/float64(c.Shards)/laneRate)+1))
 }
 
-func (r *run) newLanes(end time.Duration) []*lane {
+func (r *run) newLanes() []*lane {
 	n := r.lanes()
 	var lanes []*lane
 	add := func(rate float64) *lane {
 		i := len(lanes)
 		lanes = append(lanes, &lane{
-			run: r, index: i, rate: rate, end: end, sender: r.store.Sender(i),
+			run: r, index: i, rate: rate, sender: r.store.Sender(i),
 			books:    books{tally: newTally(), noted: make(chan struct{}, 1)},
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(int(r.layout.driver())<<16+i)))),
 			accounts: zipf.New(r.Accounts, r.Skew, r.layout.seed),
