@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/spin"
+	"github.com/seamkv/seam/internal/net/cork"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -22,7 +23,13 @@ const (
 	maxQueued = 16 << 20
 	// maxSpare is the largest buffer that a link keeps for reuse.
 	maxSpare = 2 << 20
+
+	// A link that carries busyBytes in each writeGap writes no more often than that, unless it has worthWriting.
+	writeGap                = 250 * time.Microsecond
+	busyBytes, worthWriting = 1 << 10, 32 << 10
 )
+
+var epoch = time.Now()
 
 // Links sends and receives the frames of one lane. A frame arrives at most once,
 // and in order unless a connection was replaced.
@@ -100,7 +107,9 @@ func (ls *Links) Send(to uint64, m frame.Message) { ls.linkTo(to).enqueue(m) }
 func (ls *Links) linkTo(store uint64) *link {
 	found, ok := ls.links.Load(store)
 	if !ok {
-		found, _ = ls.links.LoadOrStore(store, &link{Links: ls, to: store})
+		l := &link{Links: ls, to: store}
+		l.cork = cork.Cork{Gap: writeGap, Busy: busyBytes, Release: l.uncork}
+		found, _ = ls.links.LoadOrStore(store, l)
 	}
 	return found.(*link)
 }
@@ -120,6 +129,7 @@ type link struct {
 	// own is the connection that this store has dialed, and borrowed the peer's.
 	own, borrowed *session
 	queue, spare  []byte // whole frames
+	cork          cork.Cork
 	// writing is set while somebody is in flush.
 	running, writing bool
 }
@@ -152,6 +162,14 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
+	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting {
+		l.flush()
+	}
+}
+
+func (l *link) uncork() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.flush()
 }
 
@@ -165,6 +183,7 @@ func (l *link) flush() {
 	for l.own != nil && len(l.queue) > 0 {
 		own, way, frames := l.own, l.way(), l.queue
 		l.queue, l.spare = l.spare[:0], nil
+		l.cork.Wrote(time.Since(epoch))
 		l.mu.Unlock()
 		if way != own {
 			own.doubt()

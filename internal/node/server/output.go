@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -19,6 +20,11 @@ const (
 	chunkBytes, trailerBytes = 32 << 10, 256
 	// A response of more than sharedBytes has a chunk of its own, whose memory is kept if it is within keptBytes.
 	sharedBytes, keptBytes = chunkBytes / 2, 2 << 20
+
+	// A stream that gets busyResponses in each sendGap is written to no more often than that, or than its
+	// client writes. The last fewOwed responses that a client is waiting for are never held.
+	sendGap                = 400 * time.Microsecond
+	busyResponses, fewOwed = 8, 12
 
 	// The numbers of ResponseBatch.responses and ResponseBatch.words.
 	responsesField, wordsField = 1, 30
@@ -64,17 +70,16 @@ func (c *chunk) add(field protowire.Number, m frame.Message, size int, cost int6
 }
 
 // encode runs under mu, and adds a message to those that wait to be sent. It lets go of mu while it encodes a large one.
+// wakeSender must follow.
 func (st *stream) encode(field protowire.Number, m frame.Message, size int, cost int64) {
 	if st.backlog += cost; size > sharedBytes {
 		st.mu.Unlock()
 		c := newChunk(size)
 		c.add(field, m, size, cost)
 		st.mu.Lock()
-		st.wakeSender()
 		st.full = append(st.full, c)
 		return
 	}
-	st.wakeSender()
 	if st.open != nil && !st.open.fits(size) {
 		st.full, st.open = append(st.full, st.open), nil
 	}
@@ -84,9 +89,10 @@ func (st *stream) encode(field protowire.Number, m frame.Message, size int, cost
 	st.open.add(field, m, size, cost)
 }
 
-// wakeSender runs under mu, before anything is queued.
+// wakeSender runs under mu.
 func (st *stream) wakeSender() {
-	if !st.queued() && !st.holding {
+	if !st.woken && !st.holding {
+		st.woken = true
 		signal(st.wake)
 	}
 }
@@ -98,6 +104,8 @@ type outlet struct {
 	st     *stream
 	share  int64
 	writes bool
+	// counted is set if they are among those that the stream is owed.
+	counted bool
 }
 
 func (o *outlet) Respond(resp *seampb.Response) {
@@ -105,6 +113,7 @@ func (o *outlet) Respond(resp *seampb.Response) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.account.Charge(o.put(resp, size))
+	o.sendSoon(1)
 }
 
 func (o *outlet) RespondAll(responses []*seampb.Response) {
@@ -115,6 +124,15 @@ func (o *outlet) RespondAll(responses []*seampb.Response) {
 		owed += o.put(resp, resp.SizeVT())
 	}
 	st.account.Charge(owed)
+	o.sendSoon(len(responses))
+}
+
+// sendSoon runs under mu, after some responses have been put.
+func (o *outlet) sendSoon(responses int) {
+	st := o.st
+	if !st.cork.Holds(time.Since(st.s.epoch), responses) || st.owed < fewOwed || len(st.full) > 0 {
+		st.wakeSender()
+	}
 }
 
 // put runs under mu, and returns what the account is yet to be charged.
@@ -134,6 +152,9 @@ func (o *outlet) put(resp *seampb.Response, size int) (owed int64) {
 		}
 		st.encode(responsesField, shed, shed.SizeVT(), responseOverhead)
 		owed = responseOverhead
+	}
+	if o.counted {
+		st.owed--
 	}
 	st.inFlight -= o.share // only now, or the stream might end without the response
 	return owed

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -52,8 +53,9 @@ func (st *stream) flush(conn batches) (ending, err error) {
 	if st.open != nil {
 		st.taken, st.open = append(st.taken, st.open), nil
 	}
+	st.cork.Wrote(time.Since(st.s.epoch))
 	pinged := st.pinged
-	if st.pinged = false; st.inFlight == 0 {
+	if st.pinged, st.woken = false, false; st.inFlight == 0 {
 		ending = st.ending
 	}
 	st.mu.Unlock()

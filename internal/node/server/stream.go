@@ -19,6 +19,7 @@ import (
 	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/net/cork"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
 
@@ -44,6 +45,9 @@ type stream struct {
 	open     *chunk // or nil
 	backlog  int64  // the size of those chunks and of what is being sent
 	inFlight int64  // the stream's part of the budget
+	owed     int64  // its requests that the store has yet to answer
+	cork     cork.Cork
+	woken    bool // the sender will take the chunks
 	pinged   bool
 	ending   error // why no more requests are taken
 	ended    bool  // responses have nowhere to go
@@ -72,6 +76,7 @@ func (s *Server) serveStream(conn batches) error {
 	defer s.metrics.Streams.Add(-1)
 	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), caller: s.callerIn(conn.Context()), account: memory.AccountOf(conn.Context())}
 	st.wake, st.drained = make(chan struct{}, 1), make(chan struct{}, 1)
+	st.cork = cork.Cork{Gap: sendGap, Busy: busyResponses, Release: func() { signal(st.wake) }}
 	f, isFramed := conn.(*framed)
 	if isFramed {
 		st.turn = &f.turn
@@ -138,10 +143,11 @@ func (st *stream) admit(reqs []room.Request, writes bool) *ticket {
 		defer st.s.callers.leave(who, time.Now())
 	}
 	n, cost := int64(len(reqs)), st.s.budget.price(reqs)
-	out := outlet{st: st, share: cost.all / n, writes: writes}
+	out := outlet{st: st, share: cost.all / n, writes: writes, counted: true}
 	st.mu.Lock()
 	ending, greedy := st.ending != nil, st.inFlight >= st.s.budget.limit/2 && st.grant.Role != certs.Node
 	st.inFlight += n * out.share
+	st.owed += n
 	modest := st.inFlight <= st.s.budget.limit/modestShare
 	st.mu.Unlock()
 	if ending {

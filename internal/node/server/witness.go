@@ -47,6 +47,7 @@ func (in *intake) witness() {
 	if !st.ended {
 		for i := range in.words {
 			st.encode(wordsField, &in.words[i], in.words[i].SizeVT(), wordSize)
+			st.wakeSender()
 		}
 		st.account.Charge(int64(len(in.words)) * wordSize)
 	}

@@ -1,0 +1,65 @@
+// Package cork spaces out the writes of a busy connection. A write, and the wake-up at its other end,
+// cost as much as several requests do (journal/fewer-writes.md).
+//
+// A message that comes soon after a write waits for a later message to take it along. Go's timers may be a
+// millisecond late, so the timer is only a backstop, and nothing is held unless later messages can be counted on.
+package cork
+
+import (
+	"math/bits"
+	"time"
+)
+
+// A connection is busy if steady of the last window gaps each had a message, and those had enough weight in all.
+const window, steady = 64, 44
+
+// A Cork is guarded by its owner's lock. Times are from any one monotonic clock. The zero Cork holds nothing.
+type Cork struct {
+	// Gap is the least time between a busy connection's writes.
+	Gap time.Duration
+	// Busy is the least weight that such a connection carries in a Gap. With less, its callers may be few, and each waiting for its answer.
+	Busy int
+	// Release is called, without the lock, if what is held has not been written after half a Gap more.
+	Release func()
+
+	// These are about the window that began at since, and busy is about the one before.
+	since  time.Duration
+	gaps   uint64
+	weight int
+	busy   bool
+
+	wroteAt time.Duration
+	timer   *time.Timer
+	holding bool
+}
+
+// Holds counts a message that has been queued, and reports whether its write can wait.
+func (c *Cork) Holds(now time.Duration, weight int) bool {
+	if c.Gap == 0 {
+		return false
+	}
+	if age := now - c.since; age >= window*c.Gap {
+		c.busy = age < (window+4)*c.Gap && bits.OnesCount64(c.gaps) >= steady && c.weight >= window*c.Busy
+		c.since, c.gaps, c.weight = now, 0, 0
+	}
+	c.gaps, c.weight = c.gaps|1<<((now-c.since)/c.Gap), c.weight+min(weight, 2*c.Busy)
+	left := c.wroteAt + c.Gap - now
+	if !c.busy || left <= 0 {
+		return false
+	}
+	if c.timer == nil {
+		c.timer = time.AfterFunc(left+c.Gap/2, c.Release)
+	} else if !c.holding {
+		c.timer.Reset(left + c.Gap/2)
+	}
+	c.holding = true
+	return true
+}
+
+// Wrote says that all that was queued has been taken.
+func (c *Cork) Wrote(now time.Duration) {
+	if c.holding {
+		c.timer.Stop()
+	}
+	c.wroteAt, c.holding = now, false
+}
