@@ -37,6 +37,12 @@ func (b *Batch) Flush() {
 	(*impl.Batch)(b).Flush()
 }
 
+// BatchGet reads some keys at one timestamp, and returns a result for each, in their order. By default
+// they are together one linearizable read, whatever ranges they are in. An absent key is no error: see [Result.Found].
+func (c *Client) BatchGet(ctx context.Context, keys [][]byte, options ...ReadOption) ([]Result, error) {
+	return (*impl.Client)(c).BatchGet(ctx, keys, options...)
+}
+
 // The longest key and the longest value, in bytes.
 const (
 	MaxKeySize   = impl.MaxKeySize

@@ -190,3 +190,25 @@ func ExampleClient_Go() {
 	fmt.Println(string(got.Value), err)
 	// Output: 1000 <nil>
 }
+
+// The balances are all of one instant, so no transfer among them is seen half made.
+func ExampleClient_BatchGet() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	accounts := [][]byte{[]byte("wallet/zoe"), []byte("wallet/nobody"), []byte("wallet/ann")}
+	if _, err := c.Commit(ctx, client.NewTxn().Transfer(accounts[0], accounts[2], 30)); err != nil {
+		log.Fatal(err)
+	}
+
+	balances, err := c.BatchGet(ctx, accounts)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for i, balance := range balances {
+		fmt.Printf("%s %v %q\n", accounts[i], balance.Found, balance.Value)
+	}
+	// Output:
+	// wallet/zoe true "-30"
+	// wallet/nobody false ""
+	// wallet/ann true "30"
+}

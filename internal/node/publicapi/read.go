@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"sync"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/apipb"
@@ -18,8 +17,6 @@ const (
 	usualPage, maxPage = 1000, 10_000
 	// With one more item, a page is still within the 4 MiB that gRPC's clients take by default.
 	pageBytes = 2 << 20
-	// getsAtOnce bounds the reads that are wasted if a batch's answer turns out too large.
-	getsAtOnce = 128
 )
 
 func (s *service) Get(ctx context.Context, r *apipb.GetRequest) (*apipb.Item, error) {
@@ -37,65 +34,47 @@ func (s *service) Get(ctx context.Context, r *apipb.GetRequest) (*apipb.Item, er
 	return itemOf(got.Item), nil
 }
 
-func (s *service) BatchGet(ctx context.Context, r *apipb.BatchGetRequest) (_ *apipb.BatchGetResponse, err error) {
+func (s *service) BatchGet(ctx context.Context, r *apipb.BatchGetRequest) (*apipb.BatchGetResponse, error) {
 	if n := len(r.Keys) + len(r.KeysBytes); n > maxBatch {
 		return nil, invalid("the batch has %d keys, and the limit is %d", n, maxBatch)
 	} else if len(r.Keys) > 0 && len(r.KeysBytes) > 0 {
 		return nil, invalid("both keys and keys_bytes are set")
 	}
 	p := forReading(ctx)
-	var spans []client.Span
+	var list [][]byte
 	for _, key := range r.Keys {
-		spans = append(spans, client.Span(keys.Only(p.key("key", key, nil))))
+		list = append(list, p.key("key", key, nil))
 	}
 	for _, key := range r.KeysBytes {
-		spans = append(spans, client.Span(keys.Only(p.key("key", "", key))))
+		list = append(list, p.key("key", "", key))
 	}
-	resp, when := &apipb.BatchGetResponse{Timestamp: r.GetAt()}, p.when(r.At, false)
+	when := p.when(r.At, false)
 	if p.err != nil {
 		return nil, p.err
 	}
-	if r.At == nil {
-		if resp.Timestamp, err = s.c.Instant(ctx, spans...); err != nil {
-			return nil, failureOf(err)
-		}
-		when = client.AtConfirmed(resp.Timestamp)
-	}
-	resp.Results, err = rpc.Compose(ctx, func(ctx context.Context) ([]*apipb.Result, error) { return s.getEach(ctx, spans, when) })
+	resp, err := rpc.Compose(ctx, func(ctx context.Context) (*apipb.BatchGetResponse, error) { return s.getEach(ctx, list, when) })
 	if err != nil {
 		return nil, failureOf(err)
 	}
 	return resp, nil
 }
 
-// getEach reads the first key of each span. It counts each value as it arrives, or drops it.
-func (s *service) getEach(ctx context.Context, spans []client.Span, when client.ReadOption) ([]*apipb.Result, error) {
-	batch := s.c.NewBatch()
+// getEach counts each value as it arrives, or drops it.
+func (s *service) getEach(ctx context.Context, list [][]byte, when client.ReadOption) (*apipb.BatchGetResponse, error) {
 	var size atomic.Int64
-	results, errs := make([]*apipb.Result, len(spans)), make([]error, len(spans))
-	for first := 0; first < len(spans) && cmp.Or(errs...) == nil; first += getsAtOnce {
-		var wg sync.WaitGroup
-		for i := first; i < min(first+getsAtOnce, len(spans)); i++ {
-			wg.Add(1)
-			batch.Go(ctx, client.OpGet(spans[i].Start, when), func(got client.Result, err error) {
-				defer wg.Done()
-				if size.Add(sizeOf(got.Item)) > maxAnswer {
-					err = invalid("the values come to more than %d MiB; ask for fewer keys", maxAnswer>>20)
-				} else if err == nil {
-					err = hold(ctx, got.Item)
-				}
-				if results[i], errs[i] = new(apipb.Result), err; err == nil && got.Found {
-					results[i].Item = itemOf(got.Item)
-				}
-			})
+	results, at, err := s.c.BatchGetWithin(ctx, list, func(item client.Item) error {
+		if size.Add(sizeOf(item)) > maxAnswer {
+			return invalid("the values come to more than %d MiB; ask for fewer keys", maxAnswer>>20)
 		}
-		batch.Flush()
-		wg.Wait()
+		return hold(ctx, item)
+	}, when)
+	resp := &apipb.BatchGetResponse{Timestamp: at, Results: make([]*apipb.Result, len(results))}
+	for i, got := range results {
+		if resp.Results[i] = new(apipb.Result); got.Found {
+			resp.Results[i].Item = itemOf(got.Item)
+		}
 	}
-	if err := cmp.Or(errs...); err != nil {
-		return nil, err
-	}
-	return results, nil
+	return resp, err
 }
 
 func (s *service) Scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanResponse, error) {
