@@ -27,6 +27,8 @@ type Source struct {
 	watchers map[*watcher]bool
 	// expiry is the certificate's, or its authority's if that comes first.
 	expiry time.Time
+	// rechecked is when the files were last read for a client's connection.
+	rechecked time.Time
 }
 
 // Load reads the files of a role.

@@ -114,7 +114,14 @@ func (t *trust) isRevoked(cert *x509.Certificate) bool {
 }
 
 func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
-	if _, t := s.current(); slices.ContainsFunc(state.PeerCertificates, t.isRevoked) {
+	const together = 100 * time.Millisecond // a client's open connections share one reading of the files
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !state.HandshakeComplete || time.Since(s.rechecked) > together {
+		_ = s.reload() // on failure the last good files stay
+		s.rechecked = time.Now()
+	}
+	if slices.ContainsFunc(state.PeerCertificates, s.trust.isRevoked) {
 		return errRevoked
 	}
 	return nil
