@@ -302,3 +302,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A small write was refused for room that its connection had been spared](bugs/bug-small-write-refused-for-spare-room.md) | |
 | [Ending a store forgot what its node had heard](bugs/bug-ending-a-store-forgot-its-hearsay.md) | |
 | [Repeats got "outcome unknown" for writes that no salvage had doubted](bugs/bug-doubt-spread.md) | |
+| [A thousand nodes collapsed under their own handshakes](handshakes.md) | |

@@ -98,7 +98,7 @@ Among 306 servers a range splits at 1,000 requests a second. Each driver's tail 
 That left 362 ranges in 150 s, of 1 to 2 MiB, which is too large to merge. A split by load must now leave the left half a twelfth of the newest requests
 (`TestHotRangeSplitsOnlyIfThatDividesItsLoad`). The full job has not been run since.
 
-## A storm of handshakes, not mended
+## A storm of handshakes
 
 With TLS, 1,020 nodes failed within 10 s of the check's start. Handshakes took a third of the nodes' CPU, and soon each dialed other stores about 100 times a second.
 One node had 650 dials under way and over 300 handshakes waiting for a turn. Without TLS a node dialed 34 to 75 times in two minutes.
@@ -109,7 +109,7 @@ The first cause is not known. The likeliest is that every node connects to the c
 - A dial is repeated every 150 ms until TCP connects, and each repeat that connects shakes hands. One node had seven connections to one peer.
 
 "peers, transport: one slow handshake no longer causes dozens", on the branch `fleet-dial-trials`, bounds both. **The cluster collapsed as before**, so it was not kept.
-Not tried: a limit on a node's dials under way, a pause that grows after each failed one, and resuming TLS sessions.
+[The whole cause](handshakes.md) was found later, and mended.
 
 An earlier attempt gave each node 512 MiB. A founder had 1,600 connections to stores, with a buffer of 64 KiB each, and spent 80% of its CPU on collecting garbage.
 

@@ -38,6 +38,7 @@ awk '
 			put("memory, MiB", last("process_resident_memory_bytes") / 2^20)
 			put("open files and sockets", last("process_open_fds"))
 			put("connections to stores", last("seam_peer_connections{lane=\"store\"}"))
+			put("dials/s to stores", rate("seam_peer_dials_total{lane=\"store\"}"))
 			put("KB/s to stores", rate("seam_peer_sent_bytes_total{lane=\"store\"}") / 1000)
 			put("reads/s", rate("seam_reads_total"))
 			put("writes/s", rate("seam_writes_total"))

@@ -173,7 +173,7 @@ func (cn *conn) run() {
 func (cn *conn) handshake() error {
 	c := cn.n.c
 	var accepted atomic.Bool
-	timeout := time.AfterFunc(dialTimeout, func() {
+	timeout := time.AfterFunc(dialTimeout+c.patience(), func() {
 		if accepted.Load() && cn.n.greeter.Load() == 0 {
 			cn.cancel(errNeverAnswered)
 		} else {

@@ -21,13 +21,21 @@ func (cn *conn) dialer() Dialer {
 	c, addr := cn.n.c, cn.n.addr
 	if c.config.Detour != nil {
 		if cn.n.down.Load() {
-			if detour := c.config.Detour(addr); detour != nil {
+			if detour := cn.n.detour(); detour != nil {
 				return detour
 			}
 		}
 		go cn.awaitDetour()
 	}
 	return func(ctx context.Context) (net.Conn, error) { return c.connect(ctx, addr) }
+}
+
+// detour does not ask about a node that may only be busy with the handshakes of all the others.
+func (n *node) detour() Dialer {
+	if waited := n.c.mono() - time.Duration(n.firstDialed.Load()); waited+detourEvery < n.c.patience() {
+		return nil
+	}
+	return n.c.config.Detour(n.addr)
 }
 
 // awaitDetour gives up a direct connection that does not open, as soon as there is another way.
@@ -41,7 +49,7 @@ func (cn *conn) awaitDetour() {
 		case <-cn.ctx.Done():
 			return
 		case <-ticker.C:
-			if cn.n.c.config.Detour(cn.n.addr) != nil {
+			if cn.n.detour() != nil {
 				cn.cancel(errDetour)
 			}
 		}

@@ -48,6 +48,8 @@ type link struct {
 	asked chan chan *seampb.RoutesResponse
 }
 
+func (c *Client) patience() time.Duration { return socket.Patience(len(c.nodes.stores())) }
+
 // dial returns a link that ends with ctx.
 func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, error) {
 	raw, err := connect(ctx)
@@ -67,7 +69,7 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 			return nil, err
 		}
 		if nc = secure; config.VerifyConnection != nil {
-			go hangUpIfDistrusted(ctx, secure, config.VerifyConnection)
+			go c.hangUpIfDistrusted(ctx, secure, config.VerifyConnection)
 		}
 	}
 	under.MakeEager()
@@ -78,9 +80,10 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 }
 
 // hangUpIfDistrusted verifies an open connection again and again, as a certificate may be revoked at any time.
-func hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify func(tls.ConnectionState) error) {
+// All connections do so together, since a node has hundreds.
+func (c *Client) hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify func(tls.ConnectionState) error) {
 	state := conn.ConnectionState()
-	for sleep.For(ctx, verifyEvery) {
+	for sleep.For(ctx, verifyEvery-c.mono()%verifyEvery) {
 		if verify(state) != nil {
 			conn.NetConn().Close()
 			return

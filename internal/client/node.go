@@ -29,6 +29,8 @@ type node struct {
 	// down is set when a connection fails, and cleared when one is answered.
 	down   atomic.Bool
 	dialed atomic.Int64 // mono
+	// firstDialed is the first dial since a connection was last answered, or 0.
+	firstDialed atomic.Int64 // mono
 	// greeter is the store that answered the last connection, or 0.
 	greeter atomic.Uint64
 	// shunned is set while the node is draining, or a ping is overdue. It is too
@@ -86,6 +88,7 @@ func (n *node) connection() *conn {
 	if cn == nil {
 		cn = newConn(n)
 		n.dialed.Store(int64(n.c.mono()))
+		n.firstDialed.CompareAndSwap(0, max(n.dialed.Load(), 1))
 		n.conn.Store(cn)
 		go cn.run()
 	}
@@ -137,6 +140,7 @@ func (n *node) markUp(roundTrip time.Duration) (earned time.Duration) {
 		n.earned, n.earnedAt = min(2*n.earned+minSilence, maxSilence-minSilence), now
 	}
 	n.silencedAt = 0
+	n.firstDialed.Store(0)
 	n.down.Store(false)
 	return n.earned
 }

@@ -79,7 +79,7 @@ func (c *Client) Relay(read *seampb.Read, resp *seampb.Response) {
 		return
 	}
 	question := question{string(rest.Start), string(rest.End), read.Shape, read.Mode, read.Timestamp, read.Confirmed, false}
-	if r := c.relays.join(c, question); r != nil {
+	if r := c.relays.join(c, question, 0); r != nil {
 		<-r.done
 		resp.Timestamp, resp.Count, resp.Resume = max(resp.Timestamp, r.timestamp), resp.Count+r.count, r.resume
 	}
@@ -91,9 +91,9 @@ func (c *Client) relayFix(read *seampb.Read, look *seampb.Response) {
 	if read.Fix.Limited {
 		return
 	}
-	if r := c.relays.join(c, question{start: string(read.Key), end: string(read.End), fix: true}); r != nil {
-		// The look's timestamp is as fresh as the caller needs. A round that met a deposed leader may be earlier.
-		if <-r.done; r.fixed && r.timestamp >= look.Timestamp {
+	// The look's timestamp is as fresh as the caller needs. The round's own looks may be earlier.
+	if r := c.relays.join(c, question{start: string(read.Key), end: string(read.End), fix: true}, look.Timestamp); r != nil {
+		if <-r.done; r.fixed {
 			look.Timestamp, look.Fixed = r.timestamp, true
 		}
 	}
@@ -108,8 +108,11 @@ type question struct {
 	fix        bool
 }
 
-// A round is one walk, on behalf of all who asked the same before it began.
+// A round is one walk, on behalf of all who asked the same before it began. One that seals
+// begins only with its seals, after it has looked, let the writers rest and fenced them.
 type round struct {
+	// earliest is the latest timestamp that its callers have seen.
+	earliest  int64
 	done      chan struct{}
 	timestamp int64
 	count     uint64
@@ -125,20 +128,23 @@ type relays struct {
 }
 
 // join returns a round that has not begun yet, or nil if there are too many.
-func (rs *relays) join(c *Client, q question) *round {
+func (rs *relays) join(c *Client, q question, earliest int64) *round {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r, walking := rs.next[q]
-	if r != nil || !walking && len(rs.next) >= maxRelays {
+	if r != nil {
+		r.earliest = max(r.earliest, earliest)
 		return r
+	} else if !walking && len(rs.next) >= maxRelays {
+		return nil
 	}
 	if rs.next == nil {
 		rs.next = make(map[question]*round)
 	}
-	r = &round{done: make(chan struct{})}
+	r = &round{earliest: earliest, done: make(chan struct{})}
 	if rs.next[q] = r; !walking {
 		go func() {
-			for r := rs.begin(q); r != nil; r = rs.begin(q) {
+			for r := rs.waiting(q); r != nil; r = rs.waiting(q) {
 				r.walk(c, q)
 			}
 		}()
@@ -146,24 +152,32 @@ func (rs *relays) join(c *Client, q question) *round {
 	return r
 }
 
-// begin takes the round that is waiting, or forgets the question if none is.
-func (rs *relays) begin(q question) *round {
+// waiting returns the round that is to follow, or forgets the question if there is none.
+func (rs *relays) waiting(q question) *round {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r := rs.next[q]
-	if rs.next[q] = nil; r == nil {
+	if r == nil {
 		delete(rs.next, q)
 	}
 	return r
+}
+
+// begin shuts that round to later callers.
+func (rs *relays) begin(q question) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.next[q] = nil
 }
 
 // walk goes as far as it can. The caller meets any error itself, at resume.
 func (r *round) walk(c *Client, q question) {
 	defer close(r.done)
 	if q.fix {
-		r.fix(c, keys.Span{Start: []byte(q.start), End: []byte(q.end)})
+		r.fix(c, q)
 		return
 	}
+	c.relays.begin(q)
 	ctx, cancel := context.WithTimeout(c.lifetime, relayWait)
 	defer cancel()
 	w := walk{c: c, width: maxWidth}
@@ -185,15 +199,17 @@ func (r *round) walk(c *Client, q question) {
 	}
 }
 
-func (r *round) fix(c *Client, span keys.Span) {
+func (r *round) fix(c *Client, q question) {
+	shut := sync.OnceValue(func() int64 { c.relays.begin(q); return r.earliest })
+	defer shut() // it may fail before its seals
 	ctx, cancel := context.WithTimeout(c.lifetime, fixWait)
 	defer cancel()
 	// Each range is given apart, so that all are looked at at once. A walk would wait for the slowest of every 128.
 	var pieces []keys.Span
-	for ct := (cutter{c: c, rest: span}); !ct.done; {
+	for ct := (cutter{c: c, rest: keys.Span{Start: []byte(q.start), End: []byte(q.end)}}); !ct.done; {
 		pieces = append(pieces, ct.next(ctx))
 	}
-	timestamp, err := scan.Fix(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, false, pieces...)
+	timestamp, err := scan.FixShared(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, shut, pieces...)
 	r.timestamp, r.fixed = timestamp, err == nil
 }
 

@@ -86,11 +86,11 @@ func TestRelayAnswersForWhatItReached(t *testing.T) {
 
 func TestRoundIsSharedOnlyBeforeItBegins(t *testing.T) {
 	rs, q := relays{next: map[question]*round{{}: nil}}, question{}
-	first := rs.join(nil, q)
-	if rs.join(nil, q) != first || rs.begin(q) != first {
+	first := rs.join(nil, q, 1)
+	if rs.join(nil, q, 2) != first || rs.waiting(q) != first || first.earliest != 2 {
 		t.Error("those who waited for a round did not share it")
 	}
-	if rs.join(nil, q) == first {
+	if rs.begin(q); rs.join(nil, q, 0) == first {
 		t.Error("a caller joined a round that had begun")
 	}
 }
@@ -101,6 +101,9 @@ func TestRelayClaimsOnlyAnInstantThatWillDo(t *testing.T) {
 		fixed := func(limited bool, looked int64) bool {
 			look := &seampb.Response{Timestamp: looked, Resume: []byte(nthKey(1))}
 			f.relay.Load().Relay(&seampb.Read{Shape: seampb.Read_BOUNDS, Fix: &seampb.Fix{Step: seampb.Fix_LOOK, Limited: limited}}, look)
+			if look.Timestamp < looked {
+				t.Error("it gave a timestamp before the one that the caller needs")
+			}
 			return look.Fixed
 		}
 		if !fixed(false, fakeEpoch) {
@@ -109,9 +112,7 @@ func TestRelayClaimsOnlyAnInstantThatWillDo(t *testing.T) {
 		if fixed(true, fakeEpoch) {
 			t.Error("it lent its own fences to a limited caller")
 		}
-		if fixed(false, fakeEpoch+fakeKeys+1) {
-			t.Error("it gave a timestamp before the one that the caller needs")
-		}
+		fixed(false, fakeEpoch+fakeKeys+1)
 		f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
 			if req.Read.GetFix().GetStep() == seampb.Fix_SEAL {
 				return failure(seampb.Error_REFUSED)
@@ -122,6 +123,29 @@ func TestRelayClaimsOnlyAnInstantThatWillDo(t *testing.T) {
 			t.Error("it claimed a span whose seals failed")
 		}
 	})
+}
+
+func TestCallerJoinsARoundUntilItsSealsGoOut(t *testing.T) {
+	for step, wantRounds := range map[seampb.Fix_Step]int{seampb.Fix_LOOK: 1, seampb.Fix_SEAL: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f, q := relaying(t), question{fix: true}
+			c, rounds := f.relay.Load(), 0
+			var late *round
+			f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+				if req.Read.Fix.Step == step && late == nil {
+					late = c.relays.join(c, q, 0)
+				}
+				if req.Read.Fix.Step == seampb.Fix_SEAL && string(req.Key()) == nthKey(100) {
+					rounds++
+				}
+				return nil
+			})
+			<-c.relays.join(c, q, 0).done
+			if <-late.done; rounds != wantRounds || !late.fixed {
+				t.Errorf("with a caller that came at the first %v, the span was sealed %d times, not %d", step, rounds, wantRounds)
+			}
+		})
+	}
 }
 
 func TestCallerSealsWhatTheRelayDidNot(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 
 const (
 	maxAttempts = 16
+	// A relay's round fails for all its callers at once. If they then sealed for themselves, they would spoil its next.
+	relayAttempts = 2
 	// A range is busy if it was written to this lately.
 	busyFor = 5 * time.Second
 	// If one range in busyShare is busy, the rest are unlikely to stay quiet.
@@ -50,11 +52,19 @@ func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
 	return timestamp, err
 }
 
+// FixShared is [Fix] for many callers. The instant is the one at which the seals go out, so more may join until then.
+// shut is called just before, and returns the earliest timestamp that will do for them all.
+func FixShared(c Cluster, shut func() (earliest int64), spans ...keys.Span) (int64, error) {
+	return fix(c, spans, aim{shut: shut})
+}
+
 // An aim is what a timestamp must be, besides current.
 type aim struct {
 	fresh bool
 	// provisionalFloor, unless it is 0, asks for a provisional one that is no earlier.
 	provisionalFloor int64
+	// shut may be nil.
+	shut func() int64
 }
 
 // attempts is what a scan keeps from one attempt to the next.
@@ -70,8 +80,10 @@ func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
 	mayRelay := len(spans) == 1 && want.provisionalFloor == 0
 	for ; sofar.failed < maxAttempts; sofar.failed++ {
 		if mayRelay && c.Wide(spans[0]) {
-			if timestamp, ok, err := relay(c, spans[0], want.fresh); ok || err != nil {
-				return timestamp, err
+			for range relayAttempts {
+				if timestamp, ok, err := relay(c, spans[0], want.fresh); ok || err != nil {
+					return timestamp, err
+				}
 			}
 			mayRelay = false // the caller may reach a node that the relay cannot
 		}
@@ -114,6 +126,9 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		return 0, false, err
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first
+	if want.shut != nil {
+		timestamp = want.shut()
+	}
 	for _, p := range pieces {
 		timestamp = max(timestamp, p.closed)
 	}

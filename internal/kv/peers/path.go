@@ -15,6 +15,9 @@ const (
 	seekAfter = 3
 	// After seekEagerly ticks the peer is probably dead, and one tick in seekEvery will do.
 	seekEagerly, seekEvery = 30, 5
+	// Each relay that is tried must dial the peer. So with more than fewRelays to choose from, only so many are
+	// tried at once, and then a new one every nextRelay ticks. Otherwise one slow handshake would cause dozens.
+	fewRelays, nextRelay = 5, 30
 	// relayAhead is how much newer the news through a relay must be, for it to be
 	// used. Under overload every way is late, and relaying would only add to the work.
 	relayAhead = 5 * Interval / 2
@@ -87,6 +90,12 @@ func (t *Table) probes(p *peer, all []*peer, now time.Duration) (batches []*wire
 		return batches
 	}
 	if relays := relaysTo(p, all, now); len(relays) > 0 {
+		if len(relays) > fewRelays {
+			// A peer that was not in touch is more likely still being dialed than cut off.
+			if turn = p.unechoed / nextRelay; p.echo != 0 && now-p.echo < time.Duration(p.unechoed+nextRelay)*Interval {
+				turn += min(p.unechoed-seekAfter, fewRelays-1)
+			}
+		}
 		probe(relays[(t.self+uint64(turn))%uint64(len(relays))])
 	}
 	return batches

@@ -52,6 +52,28 @@ func TestEachDirectionFindsItsRelay(t *testing.T) {
 	expectVia(t, w.stores[1], 1, 3)
 }
 
+func TestFewOfManyRelaysAreMadeToDialASilentPeer(t *testing.T) {
+	for most, met := range map[int]bool{fewRelays: true, 2: false} {
+		w := newWorld(make([]time.Duration, 30)...)
+		tried := map[uint64]bool{}
+		w.lost = func(b *wire.Batch) bool {
+			if b.From == 1 && b.To == 2 && b.Via != 0 {
+				tried[b.Via] = true
+			}
+			return b.From == 2 || b.To == 2
+		}
+		if !met {
+			w.boot(1, 7, 0)
+		}
+		if w.run(2500 * time.Millisecond); len(tried) > most {
+			t.Errorf("%d relays were tried in 2.5 s, and %d may be", len(tried), most)
+		}
+		if w.run(2 * time.Minute); len(tried) != 28 {
+			t.Errorf("only %d relays were ever tried", len(tried))
+		}
+	}
+}
+
 func TestRelayIsReplaced(t *testing.T) {
 	w := newWorld(0, 0, 0, 0)
 	a := w.stores[0]

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -231,6 +232,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	if err == nil && !c.awaitTurn() {
 		return 0, os.ErrDeadlineExceeded
+	}
+	if first := c.received == n; first && socket.HungUp(c.Conn) { // or a long line would serve only those who have left it
+		return 0, io.EOF
 	}
 	return n, err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/net/socket"
 )
 
 const waitTimeout = 20 * time.Second
@@ -176,6 +178,27 @@ func TestHandshakeThatGetsNoTurnEndsByItsDeadline(t *testing.T) {
 	if _, err := conn.Handshake(new(tls.Config), time.Now().Add(100*time.Millisecond)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the handshake ended with %v", err)
 	}
+}
+
+func TestHelloOfACallerThatHasLeftIsNotAnswered(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	l := must(Listen("127.0.0.1:0"))
+	defer l.Close()
+	caller := dial(t, l, "127.0.0.1")
+	caller.SetReadDeadline(time.Now())
+	tls.Client(caller, &tls.Config{ServerName: "localhost"}).Handshake()
+	caller.Close()
+	conn := must(l.Accept()).(*Conn)
+	defer conn.Close()
+	for deadline := time.Now().Add(waitTimeout); !socket.HungUp(conn) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	conn.Handshake(&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		t.Error("the hello was taken up")
+		return nil, nil
+	}}, time.Now().Add(waitTimeout))
 }
 
 func TestSourcesTakeTurnsInRotation(t *testing.T) {

@@ -4,7 +4,15 @@ package socket
 import (
 	"context"
 	"net"
+	"time"
 )
+
+// Patience is how much longer a new connection may take in a cluster of so many stores. They may all be dialing
+// the same one, which shakes hands with each in turn. To give up, repeat or look for another way would lengthen that line.
+func Patience(stores int) time.Duration {
+	const each = 4 * time.Millisecond // a handshake, on a crowded machine
+	return time.Duration(stores) * each
+}
 
 // Dial opens a TCP connection, and tunes it.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {

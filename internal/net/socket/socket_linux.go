@@ -48,16 +48,30 @@ func Tune(conn net.Conn) {
 
 // Unread returns how many bytes have arrived and wait to be read, or 0 if that is not known.
 func Unread(conn net.Conn) (bytes int) {
+	control(conn, func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return bytes
+}
+
+// HungUp reports whether the other end is known to have closed, though what it sent may still be unread.
+func HungUp(conn net.Conn) (closed bool) {
+	control(conn, func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		closed = err == nil && info.State != unix.BPF_TCP_ESTABLISHED
+	})
+	return closed
+}
+
+// control calls fn with the TCP socket under conn, if there is one.
+func control(conn net.Conn, fn func(fd uintptr)) {
 	type wrapper interface{ NetConn() net.Conn }
 	for outer, ok := conn.(wrapper); ok; outer, ok = conn.(wrapper) {
 		conn = outer.NetConn()
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+			_ = raw.Control(fn)
 		}
 	}
-	return bytes
 }
 
 // EmptyBacklog has a listener ignore new connections, and waits a moment until those that the kernel has

@@ -15,5 +15,8 @@ func Tune(net.Conn) {}
 // Unread is not known here.
 func Unread(net.Conn) int { return 0 }
 
+// HungUp is not known here.
+func HungUp(net.Conn) bool { return false }
+
 // EmptyBacklog needs Linux's socket filters.
 func EmptyBacklog(net.Listener) {}

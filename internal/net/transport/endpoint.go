@@ -15,7 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/net/socket"
 )
 
-// dialTimeout covers connecting, TLS and the hellos.
+// dialTimeout covers connecting, TLS and the hellos, but for any patience.
 const dialTimeout = 3 * time.Second
 
 // Endpoint is one store's presence on a port. Outside the greeting lane it talks
@@ -116,6 +116,12 @@ func (e *Endpoint) AddrOf(store uint64) string {
 	return e.addrs[store]
 }
 
+func (e *Endpoint) patience() time.Duration {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return socket.Patience(len(e.addrs))
+}
+
 func (e *Endpoint) hello(lane Lane) *Hello {
 	e.mu.RLock()
 	hello, gate := &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr, Process: e.process}, e.gate
@@ -175,7 +181,7 @@ func (e *Endpoint) Dial(ctx context.Context, lane Lane, store uint64, addr strin
 
 // dial calls reached once TCP has connected, and only the hellos are left.
 func (e *Endpoint) dial(ctx context.Context, lane Lane, store uint64, addr string, reached func()) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+e.patience())
 	defer cancel()
 	raw, err := socket.Dial(ctx, addr)
 	if err != nil {
@@ -229,6 +235,7 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 //
 // An attempt that TCP has connected waits twice as long as the last for its hello, until the store answers one. That peer
 // is more likely slow or paused than out of reach. It, or a proxy before it, keeps a socket for each until it gets to them.
+// Of attempts that were under way together, only the first to connect shakes hands. See journal/handshakes.md.
 func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where func(store uint64) string) (*Conn, error) {
 	const stagger, maxDoublings = 150 * time.Millisecond, 5
 	type outcome struct {
@@ -242,14 +249,28 @@ func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where fu
 	outcomes := make(chan outcome)
 	count, _ := e.unanswered.LoadOrStore(store, new(atomic.Int64))
 	unanswered := count.(*atomic.Int64)
+	var connected atomic.Int64
+	next, patience := time.NewTimer(stagger), e.patience()
 	for {
 		addr := where(store)
 		if addr == "" {
 			return nil, fmt.Errorf("no address is known for store %d", store)
 		}
-		next := time.NewTimer(stagger)
+		next.Reset(stagger + patience/4)
+		before := connected.Load()
 		attempts.Go(func() {
-			conn, err := e.dial(ctx, lane, store, addr, func() { next.Reset(stagger << min(unanswered.Add(1), maxDoublings)) })
+			ctx, abandon := context.WithCancel(ctx)
+			defer abandon()
+			conn, err := e.dial(ctx, lane, store, addr, func() {
+				if connected.CompareAndSwap(before, before+1) {
+					next.Reset(patience + stagger<<min(unanswered.Add(1), maxDoublings))
+				} else { // no SYN was lost: the network is slow, and one handshake is enough
+					abandon()
+				}
+			})
+			if err != nil && ctx.Err() != nil {
+				return
+			}
 			if !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 				e.unanswered.Delete(store)
 			}

@@ -18,6 +18,8 @@ const (
 	redialPause = 50 * time.Millisecond
 	// So many hangUps in a row count as a refusal.
 	hangUps = 3
+	// With manyDials under way, a lane begins no other on another store's behalf.
+	manyDials = 16
 
 	// maxQueued is the backlog for one peer beyond which frames are dropped.
 	maxQueued = 16 << 20
@@ -43,7 +45,7 @@ type Links struct {
 
 	links sync.Map // store ID to *link
 
-	sent, dropped, dials, open, bad atomic.Int64
+	sent, dropped, dials, dialing, open, bad atomic.Int64
 }
 
 // A receiver takes a frame. It may return an errand, which the connection's reader then runs, and which may block.
@@ -104,6 +106,16 @@ func (ls *Links) Stats() Stats {
 // Send sends m to a store, or drops it. It encodes m before it returns, and never waits.
 func (ls *Links) Send(to uint64, m frame.Message) { ls.linkTo(to).enqueue(m) }
 
+// Relay is Send for another store's frame. When a zone is lost or the network is slow, every store asks
+// others to reach its peers, and each of those would otherwise come to dial them all.
+func (ls *Links) Relay(to uint64, m frame.Message) {
+	if l := ls.linkTo(to); ls.dialing.Load() < manyDials || l.connected() {
+		l.enqueue(m)
+	} else {
+		ls.dropped.Add(int64(m.SizeVT()))
+	}
+}
+
 func (ls *Links) linkTo(store uint64) *link {
 	found, ok := ls.links.Load(store)
 	if !ok {
@@ -140,6 +152,12 @@ func (l *link) way() *session {
 		return l.borrowed
 	}
 	return l.own
+}
+
+func (l *link) connected() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.own != nil
 }
 
 func (l *link) enqueue(m frame.Message) {
@@ -224,8 +242,10 @@ func (l *link) retire() bool {
 func (l *link) run() {
 	for hungUp := false; hungUp && l.judge != nil || !l.retire(); {
 		l.dials.Add(1)
+		l.dialing.Add(1)
 		began := time.Now()
 		conn, err := l.e.Redial(l.e.ctx, l.lane, l.to, l.e.AddrOf)
+		l.dialing.Add(-1)
 		l.noteDial(err)
 		if err != nil {
 			l.dropQueue()
@@ -234,8 +254,8 @@ func (l *link) run() {
 			}
 			continue
 		}
-		// A slow opening suggests a long round trip.
-		stall := stallTimeout + min(2*time.Since(began), stallTimeout)
+		// A slow opening suggests a long round trip. And a store that stalls must not have hundreds dial it anew.
+		stall := stallTimeout + min(2*time.Since(began), stallTimeout) + l.e.patience()/2
 		s := newSession(conn, l.idle, stall, l.slack)
 		hungUp = isHangUp(l.use(s)) && s.used()
 	}

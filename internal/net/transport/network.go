@@ -76,9 +76,13 @@ func NewNetwork(e *Endpoint, st Store) *Network {
 
 // Send queues a batch for the next store on its way. It never blocks, and may drop.
 func (n *Network) Send(b *wire.Batch) {
-	if _, to := b.Hop(); b.Bulk {
-		n.Bulk.Send(to, b)
+	lane := n.Store
+	if b.Bulk {
+		lane = n.Bulk
+	}
+	if _, to := b.Hop(); b.Relayed {
+		lane.Relay(to, b)
 	} else {
-		n.Store.Send(to, b)
+		lane.Send(to, b)
 	}
 }
