@@ -55,6 +55,7 @@ func TestDamagedStoreIsNotWaitedForThoughItsNodeRestartedWhileRefilling(t *testi
 func TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.settings.NodeDeadAfter = 2 * time.Second // a leader that never saw another store at the old address waits this long to replace it
 	all := s.found(3)
 	damaged, away := all[0], all[2]
 	damaged.fs = halfEmptyDisk()

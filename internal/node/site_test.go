@@ -47,6 +47,7 @@ type site struct {
 	// passing has a function for each connection between nodes, which closes it if it should now be cut.
 	passing  []func()
 	warnings bytes.Buffer
+	told     sync.Once
 }
 
 type linkTest func(a, b *machine, lane transport.Lane) bool
@@ -87,6 +88,25 @@ func (s *site) warned(words string) (lines string) {
 	return lines
 }
 
+// tellOfFailure logs what each running node reports, and the warnings, if the test has failed.
+func (s *site) tellOfFailure() {
+	if !s.t.Failed() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	for _, m := range s.machines {
+		if m.node != nil {
+			operator := admin.New([]string{m.listen}, nil)
+			status, err := operator.Status(ctx)
+			replicas, _ := operator.Inspect(ctx, m.listen, new(seampb.InspectRequest))
+			s.t.Logf("%s reports %v (error: %v), and has %v", m.addr, status, err, replicas.GetReplicas())
+			operator.Close()
+		}
+	}
+	s.t.Log(s.warned(""))
+}
+
 func (s *site) address() string {
 	s.port++
 	return fmt.Sprintf("%s:%d", s.host, s.port)
@@ -100,7 +120,7 @@ func (s *site) add(count int, join ...*machine) (added []*machine) {
 			m.addr = s.address()
 			m.openGate()
 		}
-		s.t.Cleanup(m.kill)
+		s.t.Cleanup(func() { s.told.Do(s.tellOfFailure); m.kill() })
 		added = append(added, m)
 	}
 	if len(join) == 0 {
