@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -96,11 +97,17 @@ func TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals(t *testing.T) {
 				return
 			}
 			must(t, err)
-			for _, v := range run.Survivors {
-				if addr := run.Addrs[v.Store]; slices.Contains(addrsOf(originals...), addr) {
-					t.Errorf("it would end the original at %s", addr)
-				}
+			isOriginal := func(v *salvage.Survivor) bool { return slices.Contains(addrsOf(originals...), run.Addrs[v.Store]) }
+			if !slices.ContainsFunc(run.Survivors, isOriginal) {
+				return
 			}
+			// A copy that a node let in while its original was off may take that one's place. There is then only one cluster.
+			for _, m := range originals[1:] {
+				m.awaitNode("the copy to be a member, since its salvage would end the originals", func(n *seampb.NodeStatus) bool {
+					return n.Addr == stray.addr && n.State == seampb.NodeStatus_LIVE && n.Replicas > 0
+				})
+			}
+			s.expect("new", stray)
 		})
 	}
 }
