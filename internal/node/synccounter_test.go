@@ -154,3 +154,12 @@ func TestCounterThatWentWithoutARebootIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreThatReplacesADamagedOneMissesNoCounter(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.found(3)[0].damage()
+	if warning := s.warned("has not rebooted"); warning != "" {
+		t.Error(warning)
+	}
+}
