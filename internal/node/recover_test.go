@@ -103,9 +103,10 @@ func TestSenselessVersionLeavesOtherRangesServing(t *testing.T) {
 			must(t, kv.Split(t.Context(), key))
 			c.WaitHealthy()
 			var stores [3]uint64
+			afterSplit := client.At(kv.Now())
 			for i := range stores {
 				eventually(t, "the split to reach the node", func() bool {
-					_, err := kv.Get(briefly(t), key, client.At(kv.Now()), client.OnNode(c.Node(i).Addr()))
+					_, err := kv.Get(briefly(t), key, afterSplit, client.OnNode(c.Node(i).Addr()))
 					return err == nil
 				})
 				stores[i] = c.Node(i).StoreID()
