@@ -29,3 +29,5 @@ It runs the page's commands in one bash, against two clusters on free ports. It 
 - Each timestamp on the page must stand for one real timestamp throughout. That checks that a repeat, even in the restored cluster, gets the first answer.
 - The JSON library puts a space after commas in some builds and not in others, so the test allows both.
 - Statements need a transaction, which the `seam` command cannot send. So the page uses curl, and the test is skipped where there is none. CI installs it.
+
+On two shared cores it passed 20 runs in a row, at about 6 s each. It also passed 60 with five running at once, and 3 under the race detector. It failed, as it should, when one balance on the page was changed.
