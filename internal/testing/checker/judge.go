@@ -65,6 +65,9 @@ type Verdict struct {
 	Outcomes map[string]map[Outcome]int
 	// Unasked is that of the Aftermath.
 	Unasked int
+	// closest describes the demand that was met with the least margin.
+	closest string
+	margin  float64
 }
 
 // Judge runs every check. The search for one key's linearization may take up
@@ -112,6 +115,9 @@ func (v *Verdict) Print(w io.Writer) {
 	for _, class := range slices.Sorted(maps.Keys(v.Outcomes)) {
 		n := v.Outcomes[class]
 		fmt.Fprintf(w, "%-20s %9d %9d %9d %9d\n", class, n[OK], n[Refused], n[Failed], n[Unknown])
+	}
+	if v.closest != "" {
+		fmt.Fprintln(w, "the closest demand:", v.closest)
 	}
 	byCheck := map[Check][]Violation{}
 	for _, bad := range v.Violations {

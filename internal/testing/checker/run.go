@@ -59,9 +59,8 @@ type Range struct {
 // checkRun judges all that is not an answer to a client.
 func (v *Verdict) checkRun(h *History) {
 	for _, class := range slices.Sorted(maps.Keys(h.Demands.Successes)) {
-		if got, want := v.Outcomes[class][OK], h.Demands.Successes[class]; got < want {
-			v.fail(Sufficient, fmt.Sprintf("%q succeeded %d times, and the run needs %d", class, got, want))
-		}
+		got := v.Outcomes[class][OK]
+		v.demand(fmt.Sprintf("%q succeeded %d times", class, got), int64(got), int64(h.Demands.Successes[class]))
 	}
 	for _, op := range h.Ops {
 		if op.Required && op.Outcome != OK {
@@ -78,9 +77,8 @@ func (v *Verdict) checkRun(h *History) {
 		v.fail(f.Check, f.What)
 	}
 	for _, name := range slices.Sorted(maps.Keys(h.Demands.Counters)) {
-		if got, want := after.Counters[name], h.Demands.Counters[name]; got < want {
-			v.fail(Sufficient, fmt.Sprintf("%s grew by %d, and the run needs %d", name, got, want))
-		}
+		got := after.Counters[name]
+		v.demand(fmt.Sprintf("%s grew by %d", name, got), got, h.Demands.Counters[name])
 	}
 	if after.NotRecovered != "" {
 		v.fail(Recovery, "the healed cluster does not serve: "+after.NotRecovered)
@@ -107,6 +105,15 @@ func (v *Verdict) checkRun(h *History) {
 	}
 	if after.Decisions != 0 {
 		v.fail(Holds, fmt.Sprintf("replicas still keep %d decisions of transactions", after.Decisions))
+	}
+}
+
+func (v *Verdict) demand(what string, got, want int64) {
+	what = fmt.Sprintf("%s, and the run needs %d", what, want)
+	if got < want {
+		v.fail(Sufficient, what)
+	} else if margin := float64(got) / float64(want); want > 0 && (v.closest == "" || margin < v.margin) {
+		v.closest, v.margin = what, margin
 	}
 }
 
