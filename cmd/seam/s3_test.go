@@ -20,6 +20,7 @@ import (
 
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/place"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 const s3Key, s3Secret, s3Region = "tester", "no-secret-at-all", "us-east-1"
@@ -27,15 +28,15 @@ const s3Key, s3Secret, s3Region = "tester", "no-secret-at-all", "us-east-1"
 // startS3 runs SeaweedFS on loopback, with the bucket "backups". It returns what follows a prefix in a place there.
 // Every process of the test then has its credentials, and no others.
 func startS3(t *testing.T) (options string) {
-	dir := t.TempDir()
+	dir, host := t.TempDir(), testcluster.PrivateLoopback() // it takes seconds to open its ports, which must stay free
 	config := filepath.Join(dir, "s3.json")
 	must(t, os.WriteFile(config, fmt.Appendf(nil, `{"identities":[{"name":"tester","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin"]}]}`, s3Key, s3Secret), 0o600))
-	args := []string{"server", "-dir=" + dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=50", "-volume.minFreeSpace=10MiB",
+	args := []string{"server", "-dir=" + dir, "-ip=" + host, "-ip.bind=" + host, "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=50", "-volume.minFreeSpace=10MiB",
 		"-s3", "-s3.config=" + config, "-s3.port.iceberg=0", "-s3.localSocket=" + dir + "/s3.sock", "-filer.localSocket=" + dir + "/filer.sock"}
 	var addr string
 	var reserved []net.Listener
 	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := net.Listen("tcp", host+":0")
 		must(t, err)
 		addr, reserved, args = l.Addr().String(), append(reserved, l), append(args, fmt.Sprintf("-%s=%d", flag, l.Addr().(*net.TCPAddr).Port))
 	}

@@ -68,7 +68,7 @@ func Start(t testing.TB, cfg Config) *Cluster {
 	if cfg.Nodes == 0 {
 		cfg.Nodes = 3
 	}
-	c := &Cluster{t: t, cfg: cfg, host: privateLoopback(), syncCounterDir: countertest.Dir(t)}
+	c := &Cluster{t: t, cfg: cfg, host: PrivateLoopback(), syncCounterDir: countertest.Dir(t)}
 	if cfg.Secure {
 		c.certs = t.TempDir()
 		if err := certs.Generate(c.certs, []string{c.host}); err != nil {
@@ -87,9 +87,9 @@ func Start(t testing.TB, cfg Config) *Cluster {
 	return c
 }
 
-// privateLoopback returns an address that nothing else uses, where the system has
+// PrivateLoopback returns an address that nothing else uses, where the system has
 // more than one, so that the port of a node that is down is not taken.
-func privateLoopback() string {
+func PrivateLoopback() string {
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	l, err := net.Listen("tcp", host+":0")
 	if err != nil {
