@@ -17,7 +17,9 @@ type Proposal struct {
 	at     time.Duration
 	writes wire.Writes
 	bytes  int
-	calls  []Call
+	// locking counts its steps that ask for locks.
+	locking int
+	calls   []Call
 	// Once the entry is applied, calls has those that it answered, each with a response.
 	responses []seampb.Response
 	items     []seampb.Item

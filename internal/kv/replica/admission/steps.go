@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
@@ -26,7 +27,7 @@ func (q *Queue) handleStep(c Call) {
 	case len(q.writes) >= 2*maxWaiting, begins && (len(q.writes) >= maxWaiting || q.env.Engine.Overloaded()):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case begins && (q.locksAreFull() || q.leading.sweeper.behind): // locks are quicker to take than to recover
-		q.refuse(c, seampb.Error_OVERLOADED, "too many transactions are under way")
+		q.refuse(c, seampb.Error_OVERLOADED, whyTooManyLocks)
 	case step.Unlocks() && steps.Latest(step.Parts) > max(q.env.Peers.Limit(), q.machine.Data.Closed):
 		q.clock.WakeIn(followerTimeout)
 		q.parkBlameless(c, "a timestamp or a date of the batch is ahead of the clock")
@@ -139,6 +140,37 @@ func (q *Queue) CountLocks() {
 		q.countedLocks = size
 	}
 }
+
+// maxHeld bounds a range's records of locks, since every step looks at them all.
+const maxHeld = 512
+
+// shedLocks refuses the steps that would only add records beyond maxHeld. Those in the log count
+// already, or a burst would all get in. Those whose homes seem to be away do not, or they would keep out everyone.
+func (q *Queue) shedLocks(calls []Call) []Call {
+	if !slices.ContainsFunc(calls, takesLocks) {
+		return calls
+	}
+	room := maxHeld + q.leading.sweeper.stranded
+	for range q.machine.Data.Locks.Each(locks.Held) {
+		room--
+	}
+	for _, p := range q.proposed {
+		room -= p.locking
+	}
+	return slices.DeleteFunc(calls, func(c Call) bool {
+		if !takesLocks(c) {
+			return false
+		} else if room--; room >= 0 || len(c.Request.Write.Step.Parts) > 0 {
+			return false
+		}
+		q.refuse(c, seampb.Error_OVERLOADED, whyTooManyLocks)
+		return true
+	})
+}
+
+func takesLocks(c Call) bool { return len(c.Request.Write.Step.GetLocks()) > 0 }
+
+const whyTooManyLocks = "too many transactions are under way"
 
 // locksAreFull reports whether locks and batches have had their share of the range's memory, or of the store's.
 func (q *Queue) locksAreFull() bool {

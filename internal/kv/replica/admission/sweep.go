@@ -42,6 +42,8 @@ type sweeper struct {
 	late bool
 	// behind is set while some recovery waits for room in the window.
 	behind bool
+	// stranded counts the records that have outlasted windowAsks.
+	stranded int
 	// entryTakes is how long the disks may take over an entry, as of the last sweep that met an old lock.
 	entryTakes time.Duration
 }
@@ -75,6 +77,7 @@ func (q *Queue) SweepLocks() {
 	before := s.asked
 	var recovering int64
 	defer func() { q.countRecovering(recovering) }()
+	s.stranded = 0
 	if s.asked, s.late, s.behind = nil, false, false; table == nil || q.doubted() {
 		return
 	}
@@ -109,6 +112,8 @@ func (q *Queue) SweepLocks() {
 		ok, times := due(r, q.patience(), q.patience()+askAgain)
 		if times > 0 && times <= windowAsks {
 			recovering += recoveryBytes(r)
+		} else if times > 0 {
+			s.stranded++
 		}
 		if s.late = s.late || times > 1; !ok {
 			continue

@@ -96,6 +96,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 		}
 		return early
 	})
+	calls = q.shedLocks(calls)
 	var against *refusals
 	for len(calls) > 0 {
 		p := newProposal(now)
@@ -110,6 +111,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 					against = new(q.refusals(fenced))
 				}
 				w = against.onto(w)
+				p.locking++
 			}
 			writes.Writes, p.bytes = append(writes.Writes, w), p.bytes+w.SizeVT()
 			named = named || len(w.RequestId) > 0 || w.Step != nil
