@@ -39,7 +39,7 @@ A later pass of the same scenario explains nothing. The later runs under U2, U3,
 | U13 | In [the ninth check](promise-checks.md#the-ninth-check), eight transactions got no answer in 75 s of kills and slow syncs, though three had applied by 37 s (N25). | [Reproduced on starved cores, and explained](bugs/bug-repeat-needs-longer.md): no call had the time for all its commits while the faults lasted. That showed [one bug that is fixed](bugs/bug-repeat-stayed-aside.md), and the known issue `repeat-needs-longer`. A starved run can still **fail** so. |
 | U14 | `rolling` waited 116 s for its leaders to be balanced, in one crowded run. | The host took half of the processor time, and a node logged that it was avoided for 97 s because its work waited for a processor. |
 | U15 | In one crowded run of `unheard` at 7976f9a9, a node was ended by a SIGKILL that the scenario had not sent, so its ranges could not move. | The sender is not known. A node never sends that signal, and the kernel killed nothing for memory. Other fault tests were killing processes by number on that machine, whose numbers came round every two minutes. |
-| U16 | In `costly` at ebed4e26, with 32 threads on four cores, one range stayed unavailable for a minute after "listings of many locks". | Not explained, and its logs were not kept. Four later runs passed. |
+| U16 | In `costly` at ebed4e26, with 32 threads on four cores, one range stayed unavailable for a minute after "listings of many locks". | [Reproduced and fixed](bugs/bug-costly-shut-others-out.md). It was two bugs. |
 
 ## Leads that were not borne out
 

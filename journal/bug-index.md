@@ -303,3 +303,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Ending a store forgot what its node had heard](bugs/bug-ending-a-store-forgot-its-hearsay.md) | |
 | [Repeats got "outcome unknown" for writes that no salvage had doubted](bugs/bug-doubt-spread.md) | |
 | [A thousand nodes collapsed under their own handshakes](handshakes.md) | |
+| [A burst of Locks, or of large writes, shut other callers out](bugs/bug-costly-shut-others-out.md) | |

@@ -1441,6 +1441,7 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 | --- | --- | --- |
 | `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | |
 | `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. | |
+
 ## A merge of two doubtful spans
 
 `TestRestoreOfASalvage` ended by merging the first range by hand, to show that the report outlasts a merge. Those two ranges were doubtful from different times, and such a merge [is now refused](bugs/bug-doubt-spread.md).
@@ -1448,3 +1449,9 @@ The test now demands a refusal at another bound, clears the doubt of those two, 
 | `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved` | It failed 8 runs of 191. In those that were read, the node that had been away won the election. That node never saw another store at the old address, so it rightly waited for `node.dead-after` before it replaced the replica. The test now sets that to 2 s, which declares no store gone. | |
 | `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` | It failed once under the race detector, and 4 times of 8 with a pause before the salvage. The new node had let the copy in while the originals were off, so the copy took its original's place within seconds, and caught up. A salvage through a member rightly ends the cluster. The test now allows that only if every other original comes to list the copy as a live holder of replicas, and a read through it is current. With a pause, that passed 34 of 34, 16 of them in this way. | |
 | `TestSenselessVersionLeavesOtherRangesServing` | Two of its cases gave up at once, on cores that thirteen test programs shared. Its setup gave each try one second to read at a new "now", so a node that was a second behind never answered. All tries now read at one time after the split. | |
+The test now demands a refusal at another bound, clears the doubt of those two, and then makes the same merge with the same demands. No fault, limit or other step changed.
+A second reader found it **stricter**, by reading: the refusal is new, and the report must still outlast the same merge.
+
+## The S3 server's ports
+
+`TestBackupToS3` chose eight free ports of 127.0.0.1, which SeaweedFS opened seconds later, while other tests were choosing theirs. It now has a loopback address of its own. It was not seen to fail, and no fault, limit or check changed.

@@ -38,10 +38,10 @@ type caller struct {
 	share uint16
 	// unlimited is set if it may write every key.
 	unlimited bool
-	// requests is its part of the budget.
-	requests atomic.Int64
-	shedder  rpc.Shedder
-	turns    [reports]chan struct{}
+	// requests is its part of the budget, and inside what of that came through the node's own client.
+	requests, inside atomic.Int64
+	shedder          rpc.Shedder
+	turns            [reports]chan struct{}
 	// decoders has a place for each of its large gRPC messages that is being decoded.
 	decoders chan struct{}
 	// processors has a place for each of its connections and streams that is at work on what it has sent. It is nil if the caller is unlimited.

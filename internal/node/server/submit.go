@@ -107,6 +107,9 @@ func (t *ticket) settle(responses ...*seampb.Response) {
 	if t.answered.Add(n) == t.price.n {
 		refund += t.price.all - t.price.n*t.price.least
 	}
+	if t.to != nil {
+		t.caller.inside.Add(-refund)
+	}
 	if t.s.budget.give(t.caller, refund); t.poll {
 		return
 	}
@@ -225,7 +228,8 @@ func (s *Server) refuseExcess(reqs []room.Request, to Responder) {
 }
 
 // Submit starts requests from inside the process, and answers each exactly once. It
-// reorders the slice, and does not keep it. They are charged to the caller whose call ctx is part of.
+// reorders the slice, and does not keep it. They are charged to the caller whose call ctx is part of,
+// and count as one stream of that caller's.
 func (s *Server) Submit(ctx context.Context, reqs []*seampb.Request, to Responder) {
 	who, writes := s.callerIn(ctx), 0
 	for i, req := range reqs {
@@ -238,9 +242,12 @@ func (s *Server) Submit(ctx context.Context, reqs []*seampb.Request, to Responde
 		if len(part) == 0 {
 			continue
 		}
-		if t := s.admit(who, s.budget.price(part), i == 0, false, to); t != nil {
+		cost := s.budget.price(part)
+		modest := who.inside.Add(cost.all) <= s.budget.limit/modestShare
+		if t := s.admit(who, cost, i == 0, modest, to); t != nil {
 			t.submit(part)
 		} else {
+			who.inside.Add(-cost.all)
 			s.refuseExcess(part, to)
 		}
 	}
