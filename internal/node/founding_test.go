@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,6 +59,9 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 		}
 	}
 	return func() []outage {
+		for _, m := range machines {
+			defer os.RemoveAll(m.memory) // a test has thousands of outages
+		}
 		s.powerOff(machines...)
 		return outages
 	}
