@@ -43,6 +43,8 @@ type line struct {
 	// Each certificate's ranks count on from that of the last to be admitted, so they take turns.
 	rank  uint64
 	ranks map[string]uint64
+	// passing is the room that is being handed over.
+	passing int64
 	// usual is the size of the last response that had waited.
 	usual int64
 	// still is how long the first has slept since one was admitted.
@@ -61,24 +63,24 @@ func DraftOf(ctx context.Context) *Draft {
 }
 
 // Compose calls read, which must change nothing, and again in its turn whenever that fails for want of room.
-// The caller must call release once the response has been charged in its own right, or dropped.
-func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error) (release func(), err error) {
-	d := &Draft{account: AccountOf(ctx)}
+// The caller must Release the draft, or HandOver its room.
+func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error) (d *Draft, err error) {
+	d = &Draft{account: AccountOf(ctx)}
 	if d.account == nil {
-		return func() {}, read(ctx)
+		return d, read(ctx)
 	}
 	l, outgrown := &d.account.pool.line, 0
 	for ctx := context.WithValue(ctx, draftKey{}, d); ; {
 		err = read(ctx)
 		if l.leave(d, err == nil); err == nil {
-			return d.release, nil
+			return d, nil
 		}
 		if d.refused > d.account.Limit() {
 			outgrown++
 		}
 		need := 2 * d.refused
-		if d.release(); outgrown == maxOutgrown || need == 0 || d.final || !l.wait(ctx, sleep, d, need) {
-			return func() {}, err
+		if d.Release(); outgrown == maxOutgrown || need == 0 || d.final || !l.wait(ctx, sleep, d, need) {
+			return d, err
 		}
 	}
 }
@@ -127,7 +129,29 @@ func (d *Draft) take(size int64) bool {
 	return false
 }
 
-func (d *Draft) release() {
+// HandOver is Release for a response that is about to be charged in its own right, after which done must be called.
+// Until then the line still counts its room, or the next would be admitted to that, and one of the two be dropped.
+func (d *Draft) HandOver() (done func()) {
+	d.mu.Lock()
+	bytes := d.charged
+	d.mu.Unlock()
+	defer d.Release()
+	if bytes <= allowance {
+		return func() {}
+	}
+	l := &d.account.pool.line
+	l.notePassing(bytes)
+	return func() { l.notePassing(-bytes) }
+}
+
+func (l *line) notePassing(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.passing += bytes
+}
+
+// Release gives back the draft's room.
+func (d *Draft) Release() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.charged > 0 {
@@ -211,7 +235,7 @@ func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
 	defer l.mu.Unlock()
 	defer l.wakeFirst()
 	p := d.account.pool
-	used, most := p.Used(), p.limit*3/4
+	used, most := p.Used()+l.passing, p.limit*3/4
 	if need = min(max(need, l.usual), p.limit); len(l.admitted) == 0 && (used <= p.limit/4 || l.still > patience/4) {
 		most = p.Largest()
 	}

@@ -16,7 +16,7 @@ var errRefused = errors.New("no room")
 
 // list makes a response a page at a time, and takes a while to send it.
 func list(ctx context.Context, a *Account, size int64, sending time.Duration) (pages int, err error) {
-	release, err := Compose(WithAccount(ctx, a), sleep.For, func(ctx context.Context) error {
+	d, err := Compose(WithAccount(ctx, a), sleep.For, func(ctx context.Context) error {
 		for range size >> 19 {
 			time.Sleep(time.Millisecond)
 			if pages++; !DraftOf(ctx).Grow(1 << 19) {
@@ -25,12 +25,16 @@ func list(ctx context.Context, a *Account, size int64, sending time.Duration) (p
 		}
 		return nil
 	})
-	if release(); err == nil {
-		a.Charge(size)
-		time.Sleep(sending)
-		a.Release(size)
+	if err != nil {
+		return pages, err
 	}
-	return pages, err
+	done := d.HandOver()
+	time.Sleep(2 * lookEvery) // so that the line looks just then
+	a.Charge(size)
+	done()
+	time.Sleep(sending)
+	a.Release(size)
+	return pages, nil
 }
 
 func TestEveryListOfACrowdIsAnswered(t *testing.T) {

@@ -51,8 +51,8 @@ type Call struct {
 	// announced and weight are its parts of the ledger.
 	announced, weight int
 	reservation       memory.Reservation
-	changes           bool   // it has called Reserve
-	draft             func() // releases what Compose has charged; only its handler uses it
+	changes           bool          // it has called Reserve
+	draft             *memory.Draft // what Compose has charged; only its handler uses it
 
 	answering bool // the response's headers are sent
 	window    int64
@@ -237,7 +237,8 @@ func (call *Call) Reply(response any, err error) {
 	c.mu.Lock()
 	defer c.unlock()
 	if call.stopRunning(); call.draft != nil {
-		call.draft()
+		done := call.draft.HandOver()
+		defer done()
 	}
 	if err == nil && !call.closed.Load() {
 		if why := call.dropped(len(*buf)); why != nil {
