@@ -241,6 +241,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	}
 }
 
+// A fakeStore is patient, so that a busy machine costs its tests no connection.
 type fakeStore struct {
 	receive func(*wire.Batch)
 	refused chan uint64
@@ -248,7 +249,7 @@ type fakeStore struct {
 }
 
 func (f fakeStore) Deliver(b *wire.Batch) func() { f.receive(b); return f.errand }
-func (fakeStore) Slack(uint64) time.Duration     { return 0 }
+func (fakeStore) Slack(uint64) time.Duration     { return waitTimeout }
 
 func (f fakeStore) Refused(store uint64) {
 	select {

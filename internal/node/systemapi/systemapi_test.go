@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -121,12 +122,18 @@ func TestPinOutlastsCollectionAndFaults(t *testing.T) {
 		}
 	}
 	write("first")
-	write("pinned")
-	var at int64
-	must(fmt.Sscan(seam(t, c, 0, "pin", "create", "month end"), &at))
+	// A GC threshold rises only in steps of seconds. With no garbage before the pin, none stops just short of it.
+	pinned := client.NewTxn()
+	for key := range byte(30) {
+		pinned.Put([]byte{'a' + key}, []byte("pinned"))
+	}
+	at := must(kv.Commit(ctx, pinned)).Timestamp
+	expect(t, seam(t, c, 0, "pin", "create", "month end", "--at", fmt.Sprint(at)), fmt.Sprint(at))
 	expect(t, seam(t, c, 3, "pin", "create", "month end"), "has that name already")
 	expect(t, seam(t, c, 2, "pin", "create", "long", "--ttl", "25h"), "from 1s to 24h")
-	seam(t, c, 0, "pin", "create", "brief", "--ttl", "1s")
+	if now := must(strconv.ParseInt(seam(t, c, 0, "pin", "create", "brief", "--ttl", "1s"), 10, 64)); now < at {
+		t.Errorf("a pin of the present is at %d, after a write at %d", now, at)
+	}
 
 	c.Kill(2)
 	seam(t, c, 0, "range", "split", "f", "p")
@@ -135,6 +142,7 @@ func TestPinOutlastsCollectionAndFaults(t *testing.T) {
 	c.Restart(2)
 	c.Restart(0)
 	threshold := func() int64 { return must(kv.Describe(ctx, nil)).GCThreshold }
+	defer func() { t.Logf("the threshold is %v past the pin", time.Duration(threshold()-at)) }()
 	eventually(t, "the ranges merge, and collection gets to the pin", func() bool { return threshold() >= at && len(must(kv.Ranges(ctx, nil, nil))) == 1 })
 	c.WaitHealthy()
 	for i := range 3 {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -95,12 +96,15 @@ func (m *model) Read(_ context.Context, addr string, read *seampb.Read) (*seampb
 	return resp, nil
 }
 
-func run(t *testing.T, m *model) *Report {
+func run(t *testing.T, m *model) (r *Report) {
 	t.Helper()
-	r, err := Run(t.Context(), m, Options{StallTimeout: 500 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		r, err = Run(t.Context(), m, Options{StallTimeout: 500 * time.Millisecond})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
 	return r
 }
 
