@@ -142,6 +142,9 @@ func (e *Endpoint) accept(c *Conn) error {
 		}
 		return err
 	}
+	if e.ctx.Err() != nil { // a hello would tell a peer that redials after the hang-up that the store lives
+		return net.ErrClosed
+	}
 	e.mu.RLock()
 	handler := e.handlers[c.Peer.Lane]
 	e.mu.RUnlock()

@@ -261,6 +261,7 @@ func (f fakeStore) Refused(store uint64) {
 func TestStoreIsToldOfRefusals(t *testing.T) {
 	for name, die := range map[string]func(*Endpoint){
 		"nothing listens": func(e *Endpoint) { e.port.Close(); e.Close() },
+		"it is closing":   func(e *Endpoint) { e.cancel() },
 		"it hangs up":     (*Endpoint).Close,
 	} {
 		t.Run(name, func(t *testing.T) {
