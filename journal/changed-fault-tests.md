@@ -1455,3 +1455,17 @@ A second reader found it **stricter**, by reading: the refusal is new, and the r
 ## The S3 server's ports
 
 `TestBackupToS3` chose eight free ports of 127.0.0.1, which SeaweedFS opened seconds later, while other tests were choosing theirs. It now has a loopback address of its own. It was not seen to fail, and no fault, limit or check changed.
+
+## Premises of the untagged tests
+
+[The journal](flaky-tests.md) says how each was found. These await a second reader.
+
+| test | change |
+| --- | --- |
+| All of `internal/client` that use the fake cluster | They run on the clock of `synctest`, over a network in memory. No limit changed. Three allowances for a busy machine went: 1,000 tries for a witness, a repeat for a late voucher, and an excuse for too many hedges. |
+| `TestEveryListOfACrowdIsAnswered` of `memory` | It hands the room over as a call now does, and pauses there so that the line always looks just then. |
+| `TestPinOutlastsCollectionAndFaults` | One transaction makes the pinned writes, and the pin is at its timestamp. The other pin must now cover that write. |
+| `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | Its nodes are on three machines. |
+| `TestRangesOnACluster`, `TestSerializableNeedsOnlyTheContactedNode` | They first wait until the follower has reached the timestamp. Any other error fails at once. |
+| The fake store of `transport` | It asks for 20 s of slack. No test that uses it is about silence. |
+| `ops/audit` | Its model runs on the clock of `synctest`. |

@@ -230,7 +230,7 @@ func TestSerializableNeedsOnlyTheContactedNode(t *testing.T) {
 	check(t, err)
 	past := &pb.RangeRequest{Key: []byte("k"), Serializable: true, Revision: put.Header.Revision}
 	kv := pb.NewKVClient(cluster.Conn(2))
-	_, err = kv.Range(ctx, past)
+	_, err = onceCaughtUp(past, func() (*pb.RangeResponse, error) { return kv.Range(ctx, past) })
 	check(t, err)
 	cluster.Kill(0)
 	cluster.Kill(1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,6 +75,19 @@ func TestOneKeyOnACluster(t *testing.T) {
 	}
 }
 
+// awaitReplica returns once a node's replica of a key has reached a timestamp. A write waits only for a majority.
+func awaitReplica(t *testing.T, c *client.Client, addr string, key []byte, at int64) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; {
+		_, err := c.Get(t.Context(), key, client.AtConfirmed(at), client.OnNode(addr))
+		if err == nil {
+			return
+		} else if !strings.Contains(err.Error(), "has not reached the timestamp") || time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestRangesOnACluster(t *testing.T) {
 	t.Parallel()
 	const ranges = 40
@@ -99,6 +113,7 @@ func TestRangesOnACluster(t *testing.T) {
 	want, err := c.Digest(ctx, r.Start, r.End)
 	check(t, err)
 	for _, replica := range r.Replicas {
+		awaitReplica(t, c, replica.Addr, r.Start, want.Timestamp)
 		got, err := c.Digest(ctx, r.Start, r.End, client.AtConfirmed(want.Timestamp), client.OnNode(replica.Addr))
 		if err != nil || got != want || got.Count != 5 {
 			t.Errorf("%s has %+v, and the leader %+v: %v", replica.Addr, got, want, err)

@@ -1,0 +1,25 @@
+# Tests that failed by bad luck
+
+CI failed twice running, each time on another test that seldom fails. So the untagged tests were read for premises left to chance, and run many times on four crowded cores.
+
+## What found the failures
+
+Plain repeats found few. These made the rare orders common, each in a patched copy of the source:
+
+- The whole process was stopped for 0.3 to 1.5 s at random moments. That widens any window between two lines of a test.
+- News between nodes was up to 300 ms late, and polls of the system keyspace were up to twice as far apart.
+- One sync of the log in 60 took up to 300 ms, and one read of a socket in 60 up to 60 ms.
+
+| test | how often | cause | cure |
+| --- | --- | --- | --- |
+| `TestEveryListOfACrowdIsAnswered` of `memory` | once in about 35 plain runs | **A bug.** A draft was released just before its response was charged. The line could admit the next list in between, and a connection was dropped. | The line counts the room until it is charged again. |
+| `TestStoreIsToldOfRefusals` | about 1 in 500 | **A bug.** A closing endpoint greeted a peer that redialed. The peer then learned of the death only from silence. | It gives no hello. |
+| `TestPinOutlastsCollectionAndFaults` | 3 runs with stops | A GC threshold rises in steps of 5 s. One that came to rest among the writes just before the pin could never reach it. | The first garbage is at the pin. |
+| `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | 12 of 28 with late news | A range's first leader was elected before it knew the time, and so kept the doubt. Nodes that share a machine need gossip for that. | Three machines: 0 of 20. |
+| `TestRangesOnACluster` | once with slow syncs | A follower waits 30 ms for a timestamp, and a write does not wait for every follower. | The test waits for it. |
+
+The client's tests were not seen to fail. But they counted attempts against timers of 25 to 500 ms, and listened again on ports that they had given up. They now run under `synctest`, in 7 s instead of 26.
+
+## Left as it is
+
+An upgrade of several nodes on one machine may still leave ranges in doubt after an old recovery, if an election comes before the gossip. That errs on the safe side, and `seam doubt clear` ends it.
