@@ -145,6 +145,15 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	return nil
 }
 
+// Steps yields those of all its branches.
+func (p *Plan) Steps(yield func(*seampb.Step) bool) {
+	for i := range p.steps {
+		if !yield(p.steps[i].Step) {
+			return
+		}
+	}
+}
+
 // Writes reports whether some branch changes a key.
 func (p *Plan) Writes() bool {
 	return slices.ContainsFunc(p.Legs, func(l Leg) bool { return l.Writes })

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -22,7 +23,8 @@ type batch struct {
 	number uint64
 	run    []*Transaction
 	used   []*slot
-	bytes  int
+	// bytes is what its transactions are charged, and sealed is about what its parts will take.
+	bytes, sealed int
 	// room has the values that its transactions have made.
 	room []byte
 	// owed counts its parts that have not applied. The home keeps it until there are none.
@@ -33,7 +35,9 @@ type batch struct {
 func (s *session) runBatch() bool {
 	b := new(batch)
 	s.passes++
+	ahead := fetchAhead(s.active, prefetch.Value, (*Transaction).fetchToRun, (*Transaction).fetchValues)
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) (gone bool) {
+		ahead()
 		if t.done || !s.ready(t) || t.done {
 			return t.done
 		}
@@ -52,13 +56,11 @@ func (s *session) runBatch() bool {
 
 // seal turns each lock that a batch has used into its part, and returns them all.
 func (s *session) seal(b *batch) []byte {
-	size := 0
+	parts := make([]byte, 0, b.sealed)
+	ahead := fetchAhead(b.used, prefetch.Value, (*slot).fetchToSeal)
 	for _, l := range b.used {
+		ahead()
 		l.flush()
-		size += len(l.Key) + len(l.End) + len(l.changes) + legBytes/2
-	}
-	parts := make([]byte, 0, size)
-	for _, l := range b.used {
 		from := len(parts)
 		parts = steps.AppendPart(parts, steps.Part{Extent: l.Extent, Grant: l.grant, Through: l.last, Changes: l.changes})
 		l.part, l.from, l.batch = slices.Clip(parts[from:]), l.Key, b
@@ -173,7 +175,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	for _, l := range t.pieces {
 		(&use{slot: l, by: t}).await()
 	}
-	b.run, b.bytes = append(b.run, t), b.bytes+size
+	b.run, b.bytes, b.sealed = append(b.run, t), b.bytes+size, b.sealed+t.plan.Size+legBytes*len(t.uses)/2
 	return true
 }
 

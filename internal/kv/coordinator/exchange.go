@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
@@ -42,8 +43,9 @@ func (s *session) exchange() {
 	s.markWanted()
 	s.sortSlots()
 	due, rerouted := make([]*slot, 0, len(s.slots)), false
+	ahead := fetchAhead(s.slots, prefetch.Value)
 	s.slots = slices.DeleteFunc(s.slots, func(l *slot) (gone bool) {
-		switch {
+		switch ahead(); {
 		case s.isDue(l):
 			due, rerouted = append(due, l), rerouted || l.IsSpan()
 		case !l.wanted && !l.inUse():
@@ -57,8 +59,8 @@ func (s *session) exchange() {
 		slices.SortStableFunc(due, func(a, b *slot) int { return bytes.Compare(a.route(), b.route()) })
 	}
 	s.beginRound()
-	for len(due) > 0 {
-		due = s.sendStep(due)
+	for ahead := fetchAhead(due, prefetch.Value, (*slot).fetchToSend); len(due) > 0; {
+		due = s.sendStep(due, ahead)
 	}
 }
 
@@ -70,7 +72,9 @@ func (s *session) prepare() {
 		return
 	}
 	s.admit()
+	ahead := fetchAhead(s.active[from:], prefetch.Value, s.fetchToJoin)
 	for _, t := range s.active[from:] {
+		ahead()
 		if s.spans = s.spans || t.hasSpans; !s.spans {
 			s.join(t)
 		}
@@ -124,7 +128,7 @@ func (l *slot) route() []byte {
 }
 
 // sendStep sends the first range's share of some slots, which are in order, and returns the rest.
-func (s *session) sendStep(due []*slot) []*slot {
+func (s *session) sendStep(due []*slot, ahead func()) []*slot {
 	key := due[0].route()
 	of := s.cluster.Range(key)
 	if of == nil {
@@ -137,6 +141,7 @@ func (s *session) sendStep(due []*slot) []*slot {
 		if n > 0 && partBytes+lockBytes+len(l.part) > stepBytes {
 			break
 		}
+		ahead()
 		if partBytes += len(l.part); l.locking {
 			lockBytes += len(l.Key) + len(l.End) + 4
 		}
@@ -158,7 +163,9 @@ func (s *session) sendStep(due []*slot) []*slot {
 // exchanged takes the answer to a step, key by key.
 func (s *session) exchanged(f *flight, resp *seampb.Response) {
 	s.land(f)
+	ahead := fetchAhead(f.slots, prefetch.Value, (*slot).fetchWaiting, (*slot).fetchWaiter)
 	for _, l := range f.slots {
+		ahead()
 		l.flight = nil
 	}
 	if resp.Error != nil {

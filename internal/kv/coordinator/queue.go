@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	// A round takes in transactions until this many are under way, or they have this many bytes.
+	// A round takes in transactions until this many are under way, or they have this many bytes. With
+	// small values those fit in one batch, so that none is left holding its locks through a Commit.
 	mostActive      = 4 << 10
-	mostActiveBytes = 2 << 20
+	mostActiveBytes = batchBytes - batchBytes/16
 	// One that has lingered takes a part of a place.
 	lingeringPerPlace = 4
 	// One that has been kept out for longestQueue is refused. Its caller would soon give up, and the work be wasted.

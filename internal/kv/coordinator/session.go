@@ -194,7 +194,9 @@ func (s *session) commit(b *batch, step *seampb.SessionStep) {
 		s.homesLeft = 0
 		s.Stats.Batches++
 		s.Stats.Transactions += uint64(len(b.run))
+		ahead := fetchAhead(b.run, (*Transaction).fetchState)
 		for _, t := range b.run {
+			ahead()
 			t.confirm()
 		}
 	})

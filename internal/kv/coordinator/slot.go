@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
@@ -115,6 +116,7 @@ func (s *session) slotOf(key []byte) *slot {
 
 func (s *session) newSlot(e steps.Extent) (l *slot) {
 	if n := len(s.spare) - 1; n >= 0 {
+		prefetch.Value(s.spare[max(n-prefetch.Group, 0)])
 		l, s.spare = s.spare[n], s.spare[:n]
 	} else {
 		l = new(slot)

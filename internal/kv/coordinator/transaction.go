@@ -26,8 +26,15 @@ type Transaction struct {
 	// These are times of the cluster's Mono.
 	Arrived, Deadline time.Duration
 
+	state
 	plan txn.Plan
 	run  txn.Run
+}
+
+// state is all that is looked at before and after a transaction runs, in few cache lines.
+type state struct {
+	// weight is about what it adds to a batch.
+	weight int
 	// uses has an entry for each leg. That of a span has no slot.
 	uses    []use
 	fewUses [4]use
@@ -70,7 +77,7 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 	if p.Grows() {
 		t.stores = steps.Grows
 	}
-	t.uses = append(t.fewUses[:0], make([]use, len(p.Legs))...)
+	t.uses, t.weight = append(t.fewUses[:0], make([]use, len(p.Legs))...), p.Size+legBytes*len(p.Legs)
 	for i := range p.Legs {
 		l, u := &p.Legs[i], &t.uses[i]
 		if u.by, u.wants = t, t.stores; l.IsSpan() {

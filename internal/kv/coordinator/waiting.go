@@ -46,9 +46,11 @@ type waiting struct {
 func (s *session) countActive() {
 	lately, lingering := s.now-s.patience(), 0
 	s.count, s.size, s.spans = 0, 0, false
+	ahead := fetchAhead(s.active, (*Transaction).fetchState)
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) bool {
+		ahead()
 		if s.spans = s.spans || t.hasSpans; !t.done && t.since > lately {
-			s.count, s.size = s.count+1, s.size+t.plan.Size
+			s.count, s.size = s.count+1, s.size+t.weight
 		} else if !t.done && t.joined && !t.narrowed {
 			lingering++
 		}
@@ -65,7 +67,7 @@ func (s *session) admit() {
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
 			s.active, t.since = append(s.active, t), s.now
-			s.count, s.size = s.count+1, s.size+t.plan.Size
+			s.count, s.size = s.count+1, s.size+t.weight
 		}
 	}
 }
@@ -83,7 +85,9 @@ func (s *session) needsSilence(t *Transaction) bool {
 // markWanted has each active transaction say what the next exchange is to lock.
 func (s *session) markWanted() {
 	var claims []*Transaction
+	ahead := fetchAhead(s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
 	for _, t := range s.active {
+		ahead()
 		if !t.joined && t.notBefore > s.now {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
 			continue
