@@ -84,25 +84,6 @@ func (s *session) prepare() {
 	}
 }
 
-// sortSlots merges the new slots in among the rest.
-func (s *session) sortSlots() {
-	byKey := func(a, b *slot) int { return bytes.Compare(a.Key, b.Key) }
-	old, fresh, merged := s.slots[:s.inOrder], s.slots[s.inOrder:], s.merged[:0]
-	slices.SortFunc(fresh, byKey)
-	sparse := len(fresh)*8 < len(old)
-	for _, l := range fresh {
-		before := 0
-		if sparse {
-			before, _ = slices.BinarySearchFunc(old, l, byKey)
-		}
-		for before < len(old) && byKey(old[before], l) < 0 {
-			before++
-		}
-		merged, old = append(append(merged, old[:before]...), l), old[before:]
-	}
-	s.slots, s.merged, s.inOrder = append(merged, old...), s.slots, len(s.slots)
-}
-
 // isDue reports whether a slot has anything to send now, and settles what.
 func (s *session) isDue(l *slot) bool {
 	if l.flight != nil || l.batch != nil && l.batch == s.committing { // a part goes out only once it has committed

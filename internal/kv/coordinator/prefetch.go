@@ -57,6 +57,7 @@ func (t *Transaction) fetchValues() {
 
 func (s *session) fetchToJoin(t *Transaction) {
 	for i := range t.uses {
+		prefetch.Value(s.byKey.at(t.uses[i].hash))
 		prefetch.Slice(t.plan.Legs[i].Key)
 	}
 }

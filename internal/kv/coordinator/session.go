@@ -41,7 +41,8 @@ type session struct {
 	// slots has every key and span that is locked or wanted, and byKey those of one key. The first inOrder are sorted.
 	slots, merged []*slot
 	inOrder       int
-	byKey         map[string]*slot
+	byKey         index
+	sorter        sorter
 	spare         []*slot
 	// heldBytes is what the values and records of their grants take.
 	heldBytes int
@@ -61,7 +62,7 @@ type session struct {
 }
 
 func (c *Coordinator) open() {
-	s := &session{Coordinator: c, heard: c.cluster.Heard(), byKey: map[string]*slot{}, atHome: max(c.now, 1), busyAt: c.now, wakeAt: Never}
+	s := &session{Coordinator: c, heard: c.cluster.Heard(), byKey: newIndex(), atHome: max(c.now, 1), busyAt: c.now, wakeAt: Never}
 	s.id = &seampb.Session{Home: c.home, Nonce: max(c.cluster.Random(), 1), Coordinator: c.store}
 	c.session = s
 	s.send(s.id.Home, &seampb.SessionStep{Kind: seampb.SessionStep_OPEN, Session: s.id}, nil, func(resp *seampb.Response) {
@@ -250,7 +251,7 @@ func (s *session) seeTo(lock steps.Part) bool {
 	if lock.IsSpan() {
 		return slices.ContainsFunc(s.slots, func(l *slot) bool { return l.IsSpan() && l.Meets(lock.Extent) && l.inUse() && s.reaches(l) })
 	}
-	l := s.slotOf(bytes.Clone(lock.Key))
+	l := s.slotOf(hashOf(lock.Key), bytes.Clone(lock.Key))
 	if !l.inUse() {
 		l.grant, s.news = lock.Grant, true
 		s.giveUp(l)

@@ -16,7 +16,7 @@ import (
 // The last step is also the next lock's first, if the key is still wanted.
 type slot struct {
 	steps.Extent
-	name string
+	hash uint32
 	// owner is the transaction whose piece it is.
 	owner *Transaction
 	// flight is the step that is under way. A key has one at most, or a Lock could return a grant that is about to end.
@@ -104,12 +104,12 @@ func (l *slot) serves(wants steps.Flags) bool {
 func (l *slot) inUse() bool { return l.grant != 0 || l.flight != nil || l.part != nil }
 
 // slotOf returns a key's slot, which lasts for as long as it is wanted or in use.
-func (s *session) slotOf(key []byte) *slot {
-	l := s.byKey[string(key)]
+func (s *session) slotOf(hash uint32, key []byte) *slot {
+	l := s.byKey.find(hash, key)
 	if l == nil {
 		l = s.newSlot(steps.Extent{Key: key})
-		l.name = string(key)
-		s.byKey[l.name] = l
+		l.hash = hash
+		s.byKey.add(l)
 	}
 	return l
 }
@@ -128,7 +128,7 @@ func (s *session) newSlot(e steps.Extent) (l *slot) {
 // discard takes a slot that has been left out of slots.
 func (s *session) discard(l *slot) {
 	if !l.IsSpan() {
-		delete(s.byKey, l.name)
+		s.byKey.remove(l)
 	}
 	*l = slot{lock: lock{changes: l.changes}}
 	s.spare = append(s.spare, l)

@@ -62,6 +62,7 @@ type state struct {
 // A use is a transaction's need of one key.
 type use struct {
 	slot  *slot
+	hash  uint32
 	wants steps.Flags
 	// next links the uses that wait for the slot's part.
 	next *use
@@ -86,6 +87,7 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 			}
 			continue
 		}
+		u.hash = hashOf(l.Key)
 		item, value := p.Needs(i)
 		if item {
 			u.wants |= steps.WantsItem

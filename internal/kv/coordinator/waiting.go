@@ -117,7 +117,7 @@ func (s *session) join(t *Transaction) {
 	t.run.Begin(&t.plan)
 	for i := range t.uses {
 		if l := &t.plan.Legs[i]; !l.IsSpan() {
-			t.uses[i].slot = s.slotOf(l.Key)
+			t.uses[i].slot = s.slotOf(t.uses[i].hash, l.Key)
 		}
 	}
 	if t.hasSpans {
