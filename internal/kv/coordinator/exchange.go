@@ -43,7 +43,7 @@ func (s *session) exchange() {
 	s.markWanted()
 	s.sortSlots()
 	due, rerouted := make([]*slot, 0, len(s.slots)), false
-	ahead := fetchAhead(s.slots, prefetch.Value)
+	ahead := fetchAhead(s.slots, prefetch.Value, s.fetchPlace)
 	s.slots = slices.DeleteFunc(s.slots, func(l *slot) (gone bool) {
 		switch ahead(); {
 		case s.isDue(l):
@@ -82,6 +82,28 @@ func (s *session) prepare() {
 	if unsorted := len(s.slots) - s.inOrder; unsorted >= max(worthSorting, s.inOrder/4) {
 		s.sortSlots()
 	}
+}
+
+// sortSlots merges the new slots in among the rest.
+func (s *session) sortSlots() {
+	byKey := func(a, b *slot) int { return bytes.Compare(a.Key, b.Key) }
+	old, fresh, merged := s.slots[:s.inOrder], s.slots[s.inOrder:], s.merged[:0]
+	if len(fresh) == 0 {
+		return
+	}
+	slices.SortFunc(fresh, byKey)
+	sparse, ahead := len(fresh)*8 < len(old), fetchAhead(old, (*slot).fetchExtent, (*slot).fetchKey)
+	for _, l := range fresh {
+		before := 0
+		if sparse {
+			before, _ = slices.BinarySearchFunc(old, l, byKey)
+		}
+		for ; before < len(old) && byKey(old[before], l) < 0; before++ {
+			ahead()
+		}
+		merged, old = append(append(merged, old[:before]...), l), old[before:]
+	}
+	s.slots, s.merged, s.inOrder = append(merged, old...), s.slots, len(s.slots)
 }
 
 // isDue reports whether a slot has anything to send now, and settles what.

@@ -2,12 +2,7 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"hash/maphash"
-	"slices"
-
-	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // The seed decides only where a slot lies in an index, which nothing goes through in order.
@@ -72,80 +67,4 @@ func (x *index) remove(l *slot) {
 		}
 	}
 	*x.at(free), x.count = place{}, x.count-1
-}
-
-// sortSlots merges the new slots in among the rest.
-func (s *session) sortSlots() {
-	byKey := func(a, b *slot) int { return bytes.Compare(a.Key, b.Key) }
-	old, fresh, merged := s.slots[:s.inOrder], s.slots[s.inOrder:], s.merged[:0]
-	if len(fresh) == 0 {
-		return
-	}
-	s.sorter.sort(fresh)
-	sparse, ahead := len(fresh)*8 < len(old), fetchAhead(old, (*slot).fetchExtent, (*slot).fetchKey)
-	for _, l := range fresh {
-		before := 0
-		if sparse {
-			before, _ = slices.BinarySearchFunc(old, l, byKey)
-		}
-		for ; before < len(old) && byKey(old[before], l) < 0; before++ {
-			ahead()
-		}
-		merged, old = append(append(merged, old[:before]...), l), old[before:]
-	}
-	s.slots, s.merged, s.inOrder = append(merged, old...), s.slots, len(s.slots)
-}
-
-func (l *slot) fetchExtent() { prefetch.Value(&l.Extent) }
-func (l *slot) fetchKey()    { prefetch.Slice(l.Key) }
-
-// A sorter orders slots by eight bytes of their keys at a time, so that comparing two follows no pointer.
-type sorter []ranked
-
-type ranked struct {
-	word uint64
-	slot *slot
-}
-
-func (s *sorter) sort(slots []*slot) {
-	*s = (*s)[:0]
-	for _, l := range slots {
-		*s = append(*s, ranked{slot: l})
-	}
-	s.sortFrom(0)
-	for i, r := range *s {
-		slots[i] = r.slot
-	}
-}
-
-// sortFrom takes keys that are alike up to an offset, if they are padded with zeros.
-func (s sorter) sortFrom(offset int) {
-	const few, longest = 8, 128
-	if len(s) <= few || offset >= longest {
-		slices.SortFunc(s, func(a, b ranked) int { return bytes.Compare(a.slot.Key, b.slot.Key) })
-		return
-	}
-	for i := range s {
-		s[i].word = wordAt(s[i].slot.Key, offset)
-	}
-	slices.SortFunc(s, func(a, b ranked) int { return cmp.Compare(a.word, b.word) })
-	for len(s) > 0 {
-		alike := 1
-		for alike < len(s) && s[alike].word == s[0].word {
-			alike++
-		}
-		if alike > 1 {
-			s[:alike].sortFrom(offset + 8)
-		}
-		s = s[alike:]
-	}
-}
-
-func wordAt(key []byte, offset int) uint64 {
-	if len(key) >= offset+8 {
-		return binary.BigEndian.Uint64(key[offset:])
-	}
-	var padded [8]byte
-	copy(padded[:], key[min(offset, len(key)):])
-	return binary.BigEndian.Uint64(padded[:])
 }

@@ -62,6 +62,11 @@ func (s *session) fetchToJoin(t *Transaction) {
 	}
 }
 
+func (s *session) fetchPlace(l *slot) { prefetch.Value(s.byKey.at(l.hash)) }
+
+func (l *slot) fetchExtent() { prefetch.Value(&l.Extent) }
+func (l *slot) fetchKey()    { prefetch.Slice(l.Key) }
+
 func (l *slot) fetchToSeal() {
 	prefetch.Slice(l.Key)
 	prefetch.Slice(l.cell.Value)

@@ -42,7 +42,6 @@ type session struct {
 	slots, merged []*slot
 	inOrder       int
 	byKey         index
-	sorter        sorter
 	spare         []*slot
 	// heldBytes is what the values and records of their grants take.
 	heldBytes int
