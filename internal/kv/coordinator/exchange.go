@@ -19,8 +19,10 @@ const (
 	mostHeldBytes = 32 << 20
 )
 
-// A flight is an Exchange that is under way.
+// A flight is an Exchange that is under way, or about to be.
 type flight struct {
+	// step is nil once it has been sent.
+	step  *seampb.SessionStep
 	slots []*slot
 	to    rangeAsKnown
 	sent  time.Duration
@@ -34,12 +36,36 @@ type flight struct {
 // exchange begins a round. Each range is sent its parts, and then the Locks of all the transactions that wait, in one command.
 func (s *session) exchange() {
 	s.news, s.mustExchange = s.mustExchange, false // what was granted during the Commit has yet to run
-	s.reviewFlights()
-	s.countActive()
-	s.admit()
+	if s.reviewFlights(); s.drafts == nil {
+		s.countActive()
+		s.admit()
+		s.draft()
+	}
 	if s.crowded = s.queue.count > 0; len(s.active) > 0 {
 		s.probeHome()
 	}
+	s.beginRound()
+	for _, f := range s.drafts {
+		step := f.step
+		f.step, f.sent, f.admin = nil, s.now, s.admin
+		s.launch(f)
+		s.send(f.slots[0].route(), step, s.heard, func(resp *seampb.Response) { s.exchanged(f, resp) })
+	}
+	s.drafts = nil
+}
+
+// dropDrafts forgets steps that were not sent. Whatever they had is still due.
+func (s *session) dropDrafts() {
+	for _, f := range s.drafts {
+		for _, l := range f.slots {
+			l.flight = nil
+		}
+	}
+	s.drafts = nil
+}
+
+// draft makes a round's steps.
+func (s *session) draft() {
 	s.markWanted()
 	s.sortSlots()
 	due, rerouted := make([]*slot, 0, len(s.slots)), false
@@ -58,9 +84,8 @@ func (s *session) exchange() {
 	if s.inOrder = len(s.slots); rerouted {
 		slices.SortStableFunc(due, func(a, b *slot) int { return bytes.Compare(a.route(), b.route()) })
 	}
-	s.beginRound()
 	for ahead := fetchAhead(due, prefetch.Value, (*slot).fetchToSend); len(due) > 0; {
-		due = s.sendStep(due, ahead)
+		due = s.draftStep(due, ahead)
 	}
 }
 
@@ -68,7 +93,7 @@ func (s *session) exchange() {
 func (s *session) prepare() {
 	const worthSorting = 256
 	from := len(s.active)
-	if s.spans {
+	if s.spans || s.drafts != nil {
 		return
 	}
 	s.admit()
@@ -79,7 +104,9 @@ func (s *session) prepare() {
 			s.join(t)
 		}
 	}
-	if unsorted := len(s.slots) - s.inOrder; unsorted >= max(worthSorting, s.inOrder/4) {
+	if s.committing != nil && s == s.session && !s.spans && !s.hasRoom() { // nobody who comes during the Commit could be in the round
+		s.draft()
+	} else if unsorted := len(s.slots) - s.inOrder; unsorted >= max(worthSorting, s.inOrder/4) {
 		s.sortSlots()
 	}
 }
@@ -108,7 +135,8 @@ func (s *session) sortSlots() {
 
 // isDue reports whether a slot has anything to send now, and settles what.
 func (s *session) isDue(l *slot) bool {
-	if l.flight != nil || l.batch != nil && l.batch == s.committing { // a part goes out only once it has committed
+	// A part goes out only once it has committed. Only a retired session sends anything while a Commit is under way.
+	if l.flight != nil || s != s.session && l.batch != nil && l.batch == s.committing {
 		return false
 	}
 	if l.grant != 0 && !l.wanted {
@@ -130,10 +158,9 @@ func (l *slot) route() []byte {
 	return l.Key
 }
 
-// sendStep sends the first range's share of some slots, which are in order, and returns the rest.
-func (s *session) sendStep(due []*slot, ahead func()) []*slot {
-	key := due[0].route()
-	of := s.cluster.Range(key)
+// draftStep makes a step of the first range's share of some slots, which are in order, and returns the rest.
+func (s *session) draftStep(due []*slot, ahead func()) []*slot {
+	of := s.cluster.Range(due[0].route())
 	if of == nil {
 		s.putOff(due[0])
 		return due[1:]
@@ -149,8 +176,8 @@ func (s *session) sendStep(due []*slot, ahead func()) []*slot {
 			lockBytes += len(l.Key) + len(l.End) + 4
 		}
 	}
-	f := &flight{slots: due[:n], to: knownAs(of), sent: s.now, admin: s.admin}
 	step := &seampb.SessionStep{Session: s.id, Parts: make([]byte, 0, partBytes), Locks: make([]byte, 0, lockBytes)}
+	f := &flight{step: step, slots: due[:n], to: knownAs(of), sent: s.now}
 	var last *slot
 	for _, l := range f.slots {
 		l.flight, step.Parts = f, append(step.Parts, l.part...)
@@ -158,8 +185,7 @@ func (s *session) sendStep(due []*slot, ahead func()) []*slot {
 			step.Locks, last = steps.AppendLock(step.Locks, steps.Lock{Extent: l.Extent, Flags: l.asked}), l
 		}
 	}
-	s.launch(f)
-	s.send(key, step, s.heard, func(resp *seampb.Response) { s.exchanged(f, resp) })
+	s.drafts = append(s.drafts, f)
 	return due[n:]
 }
 

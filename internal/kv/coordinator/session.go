@@ -52,6 +52,8 @@ type session struct {
 	committing *batch
 	// mustExchange is set by a Commit, whose parts go out before anything else runs.
 	mustExchange bool
+	// drafts are the next round's steps. Those of a full round are made during the Commit, and have its parts.
+	drafts []*flight
 
 	rounds
 	// news is set if something has happened since the last turn. Otherwise the next is at wakeAt.
@@ -164,6 +166,7 @@ func (s *session) retire() {
 	s.session, s.retired, s.news, s.tickAt = nil, append(s.retired, s), true, 0
 	s.Stats.LostSessions++
 	s.homesLeft++
+	s.dropDrafts()
 	s.requeue(s.active)
 	s.active = nil
 }

@@ -60,9 +60,11 @@ func (s *session) countActive() {
 	s.admin = s.admin && len(s.active) > 0
 }
 
+func (s *session) hasRoom() bool { return s.count < mostActive && s.size < mostActiveBytes }
+
 // admit takes transactions from the queue while there is room.
 func (s *session) admit() {
-	for s == s.session && !s.admin && s.queue.count > 0 && s.count < mostActive && s.size < mostActiveBytes {
+	for s == s.session && !s.admin && s.queue.count > 0 && s.hasRoom() {
 		if t := s.queue.pop(); s.crowded && t.Deadline-s.now < s.patience() { // it would take the place of one that can finish
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
