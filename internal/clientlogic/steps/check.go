@@ -36,8 +36,9 @@ func (e Extent) Valid() bool {
 // CheckLocks is Check for a list of locks.
 func CheckLocks(list []byte) error {
 	var last Extent
-	for r := (reader{rest: list}); r.more(); {
-		l := r.lock()
+	var l Lock
+	for r := (&reader{list: list}); r.more(); {
+		r.lock(&l)
 		switch {
 		case r.failed || l.Flags > allFlags:
 			return errMalformed
@@ -52,8 +53,9 @@ func CheckLocks(list []byte) error {
 }
 
 func checkParts(list []byte) error {
-	for r := (reader{rest: list}); r.more(); {
-		p := r.part()
+	var p Part
+	for r := (&reader{list: list}); r.more(); {
+		r.part(&p)
 		switch {
 		case r.failed:
 			return errMalformed
@@ -69,10 +71,11 @@ func checkParts(list []byte) error {
 	return nil
 }
 
-func (p Part) checkChanges() error {
+func (p *Part) checkChanges() error {
+	var c Change
 	last, written := p.Grant+1, int64(0)
-	for r := (reader{rest: p.Changes}); r.more(); {
-		c := r.change(p.Extent)
+	for r := (&reader{list: p.Changes}); r.more(); {
+		r.change(&c, &p.Extent)
 		switch {
 		case r.failed:
 			return errMalformed

@@ -37,20 +37,24 @@ func AppendLock(list []byte, l Lock) []byte {
 	return append(appendExtent(list, l.Extent), byte(l.Flags))
 }
 
-func (r *reader) lock() Lock { return Lock{r.extent(), Flags(r.number())} }
+func (r *reader) lock(l *Lock) {
+	r.extent(&l.Extent)
+	l.Flags = Flags(r.number())
+}
 
 // FirstLock returns the lock that begins a list which is not empty, and the rest.
-func FirstLock(list []byte) (_ Lock, rest []byte) {
-	r := reader{rest: list}
-	l := r.lock()
-	return l, r.rest
+func FirstLock(list []byte) (l Lock, rest []byte) {
+	r := reader{list: list}
+	r.lock(&l)
+	return l, list[r.at:]
 }
 
 // Locks yields those in a list.
 func Locks(list []byte) iter.Seq[Lock] {
 	return func(yield func(Lock) bool) {
-		for r := (reader{rest: list}); r.more(); {
-			if l := r.lock(); r.failed || !yield(l) {
+		var l Lock
+		for r := (&reader{list: list}); r.more(); {
+			if r.lock(&l); r.failed || !yield(l) {
 				return
 			}
 		}
@@ -134,7 +138,7 @@ func AppendGrant(list []byte, g *Grant) []byte {
 // Grants yields those in a list.
 func Grants(list []byte) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
-		for r := (reader{rest: list}); r.more(); {
+		for r := (&reader{list: list}); r.more(); {
 			header := r.number()
 			g := Grant{Status: Status(header >> statusShift)}
 			if g.Status <= Unread {

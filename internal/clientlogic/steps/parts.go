@@ -23,20 +23,21 @@ func AppendPart(list []byte, p Part) []byte {
 	return appendBytes(binary.AppendUvarint(list, uint64(max(p.Through-p.Grant, 0))), p.Changes)
 }
 
-func (r *reader) part() Part {
-	p := Part{Extent: r.extent(), Grant: r.time()}
+func (r *reader) part(p *Part) {
+	r.extent(&p.Extent)
+	p.Grant, p.Through = r.time(), 0
 	if later := int64(r.number()); later != 0 {
 		p.Through = p.Grant + later
 	}
 	p.Changes = r.bytes()
-	return p
 }
 
 // Parts yields those in a list.
 func Parts(list []byte) iter.Seq[Part] {
 	return func(yield func(Part) bool) {
-		for r := (reader{rest: list}); r.more(); {
-			if p := r.part(); r.failed || !yield(p) {
+		var p Part
+		for r := (&reader{list: list}); r.more(); {
+			if r.part(&p); r.failed || !yield(p) {
 				return
 			}
 		}
@@ -91,24 +92,25 @@ func AppendChange(list []byte, c Change) []byte {
 	return binary.AppendUvarint(list, uint64(c.Date))
 }
 
-func (r *reader) change(of Extent) Change {
-	c := Change{Kind: Kind(r.number()), Timestamp: r.time(), Extent: r.extent(), Value: r.bytes()}
-	if !of.IsSpan() {
-		c.Extent = of
+func (r *reader) change(c *Change, of *Extent) {
+	c.Kind, c.Timestamp, c.Writes, c.Date = Kind(r.number()), r.time(), 0, 0
+	if r.extent(&c.Extent); !of.IsSpan() {
+		c.Key, c.End = of.Key, nil
 	}
+	c.Value = r.bytes()
 	if n := int64(r.number()); c.Kind == Put {
 		c.Writes = n
 	} else {
 		c.Date = n
 	}
-	return c
 }
 
 // Each yields the part's changes.
-func (p Part) Each() iter.Seq[Change] {
+func (p *Part) Each() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		for r := (reader{rest: p.Changes}); r.more(); {
-			if c := r.change(p.Extent); r.failed || !yield(c) {
+		var c Change
+		for r := (&reader{list: p.Changes}); r.more(); {
+			if r.change(&c, &p.Extent); r.failed || !yield(c) {
 				return
 			}
 		}

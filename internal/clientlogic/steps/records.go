@@ -97,7 +97,7 @@ type Periods []byte
 func (p Periods) With(after, until int64) Periods { return appendTime(appendTime(p, after), until) }
 
 func (p Periods) has(ts int64) bool {
-	for r := (reader{rest: p}); r.more(); {
+	for r := (&reader{list: p}); r.more(); {
 		if after, until := r.time(), r.time(); after < ts && ts <= until {
 			return true
 		}

@@ -84,36 +84,38 @@ func appendExtent(b []byte, e Extent) []byte { return appendOptional(appendBytes
 func appendTime(b []byte, ts int64) []byte { return binary.LittleEndian.AppendUint64(b, uint64(ts)) }
 
 // A reader takes fields off a list. Once one is malformed, the rest are zero.
+//
+// Every replica goes through each list several times. So items are read in place: copying them took most of that time.
 type reader struct {
-	rest   []byte
+	list   []byte
+	at     int
 	failed bool
 }
 
-func (r *reader) more() bool { return len(r.rest) > 0 }
+func (r *reader) more() bool { return r.at < len(r.list) }
+
+func (r *reader) fail() { r.at, r.failed = len(r.list), true }
 
 func (r *reader) number() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		n := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(n)
+	if at := r.at; at < len(r.list) && r.list[at] < 0x80 {
+		r.at++
+		return uint64(r.list[at])
 	}
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		*r = reader{failed: true}
-		return 0
+	n, size := binary.Uvarint(r.list[r.at:])
+	if r.at += size; size <= 0 {
+		r.fail()
 	}
-	r.rest = r.rest[size:]
 	return n
 }
 
 func (r *reader) take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
-		*r = reader{failed: true}
+	rest := r.list[r.at:]
+	if n > uint64(len(rest)) {
+		r.fail()
 		return nil
 	}
-	field := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return field
+	r.at += int(n)
+	return rest[:n:n]
 }
 
 func (r *reader) bytes() []byte { return r.take(r.number()) }
@@ -125,7 +127,10 @@ func (r *reader) optional() []byte {
 	return nil
 }
 
-func (r *reader) extent() Extent { return Extent{r.bytes(), r.optional()} }
+func (r *reader) extent(e *Extent) {
+	e.Key = r.bytes()
+	e.End = r.optional()
+}
 
 func (r *reader) time() int64 {
 	if b := r.take(8); b != nil {
