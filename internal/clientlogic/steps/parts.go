@@ -32,6 +32,13 @@ func (r *reader) part(p *Part) {
 	p.Changes = r.bytes()
 }
 
+// FirstPart returns the part that begins a list which is not empty, and the rest.
+func FirstPart(list []byte) (p Part, rest []byte) {
+	r := reader{list: list}
+	r.part(&p)
+	return p, list[r.at:]
+}
+
 // Parts yields those in a list.
 func Parts(list []byte) iter.Seq[Part] {
 	return func(yield func(Part) bool) {

@@ -32,7 +32,9 @@ func Unlock(b *mvcc.Batch, s *State, proposed Proposal, step *seampb.SessionStep
 	a := attempt{b: b, s: s, proposed: proposed}
 	var room [96]byte
 	var through int64
+	ahead := keysAhead{parts: step.Parts}
 	s.Locks, err = s.Locks.Release(locks.AppendSession(room[:0], step.Session), step.Parts, func(p steps.Part, held steps.Extent) error {
+		ahead.next(b)
 		through = max(through, p.Through)
 		return a.applyPart(p, held)
 	})
@@ -94,6 +96,7 @@ type locker struct {
 func (a *attempt) lock(session locks.Session, reply *seampb.StepReply) error {
 	list := a.w.Step.Locks
 	k := locker{attempt: a, session: session, near: a.s.Locks.Near(list), grant: a.proposed.after(a.s.Closed)}
+	ahead := keysAhead{locks: list}
 	all := true // while every lock is new, and taken as it was asked for, taken is the step's own list
 	if reply != nil {
 		reply.Memory, reply.Grants = a.memory(new(seampb.RequestMemory)), make([]byte, 0, min(2*len(list)+16, maxGrantBytes))
@@ -113,6 +116,7 @@ func (a *attempt) lock(session locks.Session, reply *seampb.StepReply) error {
 		if reply == nil {
 			continue
 		}
+		ahead.next(a.b)
 		if err := a.answerLock(l, &g, reply); err != nil {
 			return err
 		}

@@ -20,6 +20,24 @@ func (l *Lookahead) Add(key []byte, at int64) {
 	l.n++
 }
 
+// AddWrite notes that a key will be read, and given a new version.
+func (l *Lookahead) AddWrite(key []byte) {
+	l.Add(key, never)
+	l.sought[l.n-1].Replaced = true
+}
+
+// Prefetch is the engine's.
+func (b *Batch) Prefetch(l *Lookahead) { b.e.Prefetch(l) }
+
+// PrefetchRecord is a hint that Record will soon be asked for one.
+func (b *Batch) PrefetchRecord(key []byte, id RecordID) {
+	b.stored = appendRecordKey(b.stored[:0], key, id, never)
+	hash := entryHash(b.stored)
+	for _, buffer := range *b.e.behind.list.Load() {
+		prefetch.Value(&buffer.slots[buffer.home(hash)])
+	}
+}
+
 // Full reports whether it has LookaheadKeys.
 func (l *Lookahead) Full() bool { return l.n == LookaheadKeys }
 

@@ -10,6 +10,8 @@ import (
 type Sought struct {
 	Hash uint64
 	At   int64
+	// Replaced is set if the key will then get a new version.
+	Replaced bool
 	// position is of the node that was last prefetched for it, or 0 once there is no other.
 	position uint64
 }
@@ -45,6 +47,9 @@ func (c *Cache) Prefetch(group []Sought) {
 			x, s := &group[i], c.shardOf(group[i].Hash)
 			n := s.peek(x.position)
 			if x.position = 0; n == nil || int64(n.unlocked(nodeTimestamp)) <= x.At {
+				if n != nil && x.Replaced {
+					prefetch.Value(s.peekFields(n.unlocked(nodeJump)))
+				}
 				continue
 			} else if int64(n.unlocked(nodeJumpTimestamp)) > x.At {
 				x.position = n.unlocked(nodeJump)
