@@ -55,6 +55,18 @@ func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(
 	k.start()
 }
 
+// localCopy returns a request that the local node may keep. It shares a session's step, which is large, and which nobody changes.
+func localCopy(req *seampb.Request) *seampb.Request {
+	w := req.Write
+	if w.GetStep() == nil {
+		return req.CloneVT()
+	}
+	req.Write = nil
+	own := req.CloneVT()
+	req.Write, own.Write = w, &seampb.Write{Key: w.Key, Step: w.Step}
+	return own
+}
+
 // Remind is too. It asks the node at an address, once, and reports whether that keeps the session.
 func (c *Client) Remind(ctx context.Context, addr string, r *seampb.Reminder) (keep bool) {
 	k := c.newCall(ctx)

@@ -198,32 +198,35 @@ type release struct {
 func (r *release) has(i int) bool { return r.gone[i/64]>>(i%64)&1 == 0 }
 
 func (r *release) take(p steps.Part, apply func(steps.Part, steps.Extent) error) error {
-	i := r.next
-	if i == r.Len() || string(r.lock(i).Key) != string(p.Key) {
-		if p.Before(r.first) || r.last.Before(p.Key) {
-			return nil
+	if r.next < r.Len() && !p.IsSpan() {
+		if l := r.lock(r.next); !l.IsSpan() && string(l.Key) == string(p.Key) {
+			return r.takeLock(r.next, &p, l.Extent, apply)
 		}
-		i = r.from(p.Key)
 	}
-	for ; i < r.Len(); i++ {
-		l := r.lock(i)
-		if p.Before(l.Key) {
+	if p.Before(r.first) || r.last.Before(p.Key) {
+		return nil
+	}
+	for i := r.from(p.Key); i < r.Len(); i++ {
+		if l := r.lock(i); p.Before(l.Key) {
 			break
-		}
-		if !r.has(i) || !p.Covers(l.Extent) {
+		} else if !p.Covers(l.Extent) {
 			continue
-		}
-		r.gone[i/64] |= 1 << (i % 64)
-		if r.count, r.next = r.count+1, i+1; apply != nil {
-			if err := apply(p, l.Extent); err != nil {
-				return err
-			}
-		}
-		if !p.IsSpan() {
-			break
+		} else if err := r.takeLock(i, &p, l.Extent, apply); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (r *release) takeLock(i int, p *steps.Part, held steps.Extent, apply func(steps.Part, steps.Extent) error) error {
+	if !r.has(i) {
+		return nil
+	}
+	r.gone[i/64] |= 1 << (i % 64)
+	if r.count, r.next = r.count+1, i+1; apply == nil {
+		return nil
+	}
+	return apply(*p, held)
 }
 
 func (r *release) rest() []byte {

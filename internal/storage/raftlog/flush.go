@@ -8,7 +8,7 @@ import (
 const (
 	pageBytes = 4096
 	// maxIdleBuffer is the largest buffer that is kept for reuse.
-	maxIdleBuffer = 1 << 20
+	maxIdleBuffer = 2 << 20
 )
 
 // frame is a frame in memory, and those who wait for it. Its bytes are empty
