@@ -59,6 +59,9 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 // Backlogged reports whether the last Apply left entries for lack of time. Call it on the worker.
 func (r *Replica) Backlogged() bool { return r.backlogged }
 
+// Locked reports whether transactions are under way in the range, as far as it has applied. Call it on the worker.
+func (r *Replica) Locked() bool { return r.machine.Data.Locks != nil }
+
 // writesOf returns the writes in the next entry to apply, or nil. They last until it is next called.
 func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
 	if writes := r.requests.ProposedAt(e.Position); writes != nil {

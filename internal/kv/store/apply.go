@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// Those that are due wait up to lateSlack for a whole group, and a round takes maxLate at most.
 	lateSlack = 5 * time.Millisecond
 	maxLate   = 4 * prefetch.Group
+	// A coordinator's steps come in waves, and it waits for the last. So each pieceBytes that they write are committed and answered by themselves.
+	pieceBytes = 16 << 10
 )
 
 // applier is a worker's part in applying entries (journal/late-apply.md).
@@ -75,7 +78,7 @@ func (w *worker) applyActive() error {
 }
 
 func (a *applier) putOff(r *replica.Replica, now time.Duration) bool {
-	if !r.Raft().MayApplyLate() {
+	if !r.Raft().MayApplyLate() || r.Locked() && !xLate {
 		return false
 	}
 	if a.turns++; a.wasBusy && !r.Late {
@@ -127,11 +130,22 @@ func (a *applier) nextDue(next time.Duration) time.Duration {
 
 // apply applies what is committed, and answers those who waited for it.
 func (w *worker) apply(replicas []*replica.Replica) error {
+	var piece int64
+	applied, published := 0, 0
 	for group := range slices.Chunk(replicas, prefetch.Group) {
 		w.prefetchVersions(group)
 		for _, r := range group {
+			if applied++; published > 0 && xYield && w.giveWay(r) {
+				continue
+			}
+			locked, before := r.Locked(), w.batch.Grown()
 			err := blame(r, r.Apply(w.batch))
-			if err == nil && w.batch.Large() {
+			if locked && xPiece {
+				piece += w.batch.Grown() - before
+			}
+			if err == nil && piece >= pieceBytes {
+				err, published, piece = w.publish(replicas[published:applied]), applied, 0
+			} else if err == nil && w.batch.Large() {
 				err = w.batch.Commit()
 			}
 			if err != nil {
@@ -139,6 +153,25 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 			}
 		}
 	}
+	return w.publish(replicas[published:])
+}
+
+var xYield, xPiece, xLate = os.Getenv("NOYIELD") == "", os.Getenv("NOPIECE") == "", os.Getenv("LATE") != ""
+
+// giveWay leaves a follower for the next round, if that is wanted already. One that falls behind so gets a backlog, which does not give way.
+func (w *worker) giveWay(r *replica.Replica) bool {
+	if !r.Locked() || r.Requests().Awaited() || !r.Raft().MayApplyLate() || r.Raft().HasBacklog() {
+		return false
+	}
+	w.mu.Lock()
+	wanted := w.woken
+	if w.mu.Unlock(); wanted {
+		w.Schedule(r)
+	}
+	return wanted
+}
+
+func (w *worker) publish(replicas []*replica.Replica) error {
 	if err := w.batch.Commit(); err != nil {
 		return err
 	}
