@@ -347,7 +347,7 @@ func (k *call) send(sender *Batch) (local *seampb.Request, failure *seampb.Error
 	}
 	k.inFlight, k.read.Witnessed = true, false
 	if k.remote = !n.local; n.local {
-		return localCopy(&k.req), nil, nil
+		return k.localCopy(), nil, nil
 	}
 	if failure = k.sendTo(n, sender); failure == errHeld {
 		k.inFlight, k.last, failure = false, errHeld, nil

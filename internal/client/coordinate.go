@@ -55,16 +55,13 @@ func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(
 	k.start()
 }
 
-// localCopy returns a request that the local node may keep. It shares a session's step, which is large, and which nobody changes.
-func localCopy(req *seampb.Request) *seampb.Request {
-	w := req.Write
-	if w.GetStep() == nil {
-		return req.CloneVT()
+// localCopy returns a request that the local node may keep. It shares a coordinator's step, which is large, and which nobody changes.
+func (k *call) localCopy() *seampb.Request {
+	if k.heard == nil {
+		return k.req.CloneVT()
 	}
-	req.Write = nil
-	own := req.CloneVT()
-	req.Write, own.Write = w, &seampb.Write{Key: w.Key, Step: w.Step}
-	return own
+	write := &seampb.Write{Key: k.req.Write.Key, Step: k.req.Write.Step}
+	return &seampb.Request{Write: write, Admin: k.req.Admin, Incarnation: new(k.incarnation)}
 }
 
 // Remind is too. It asks the node at an address, once, and reports whether that keeps the session.
