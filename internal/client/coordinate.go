@@ -41,6 +41,17 @@ func (c *Client) Forward(ctx context.Context, request *seampb.Request, respond f
 // GoStep is too. It takes a step of a session, or a read, to the leader of its key's range. If heard is not nil,
 // each attempt names the incarnation that it has for the store. then may run inside the local node, so it must not block or start a request.
 func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(*seampb.Response)) {
+	c.newStep(req, heard, then).start()
+}
+
+// GoStep is [Client.GoStep] for a step that may wait for Flush.
+func (b *Batch) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(*seampb.Response)) {
+	if k := b.c.newStep(req, heard, then); k.admit() {
+		b.attempt(k)
+	}
+}
+
+func (c *Client) newStep(req *seampb.Request, heard map[uint64]uint64, then func(*seampb.Response)) *call {
 	k := c.newCall(c.lifetime)
 	k.req.Write, k.req.Read, k.req.Admin, k.target = req.Write, req.Read, req.Admin, target{leader: true}
 	if heard != nil {
@@ -52,7 +63,7 @@ func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(
 		}
 		then(resp)
 	}
-	k.start()
+	return k
 }
 
 // localCopy returns a request that the local node may keep. It shares a coordinator's step, which is large, and which nobody changes.

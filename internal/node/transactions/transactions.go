@@ -4,6 +4,7 @@ package transactions
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,8 @@ import (
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/coordinator"
 )
+
+var xBatch = os.Getenv("NOBATCH") == ""
 
 // longestTurn bounds the time that a caller may ask for.
 const longestTurn = 15 * time.Minute
@@ -48,6 +51,8 @@ type Service struct {
 	// These belong to the goroutine.
 	logic *coordinator.Coordinator
 	done  []*call
+	// round has the steps of one, so that each store gets its share at once, and logs it with one sync.
+	round *client.Batch
 }
 
 type inbox struct {
@@ -68,7 +73,7 @@ func (k *call) Done(*coordinator.Transaction) { k.s.done = append(k.s.done, k) }
 
 // New returns a service, which needs Run.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, epoch: time.Now(), wake: make(chan struct{}, 1)}
+	s := &Service{cfg: cfg, epoch: time.Now(), wake: make(chan struct{}, 1), round: cfg.Client.NewBatch()}
 	s.logic = coordinator.New(cluster{s})
 	return s
 }
@@ -159,6 +164,7 @@ func (s *Service) Run(ctx context.Context) {
 		} else {
 			timer.Reset(s.logic.Advance() - time.Since(s.epoch))
 		}
+		s.round.Flush()
 		s.answer()
 		s.mu.Lock()
 		s.stats, s.nonces = s.logic.Stats, s.logic.Nonces(s.nonces[:0])
@@ -189,7 +195,11 @@ func (s *Service) Stats() coordinator.Stats {
 type cluster struct{ *Service }
 
 func (c cluster) Send(req *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
-	c.cfg.Client.GoStep(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
+	send := c.cfg.Client.GoStep
+	if step := req.Write.GetStep(); step != nil && step.Kind == seampb.SessionStep_EXCHANGE && xBatch {
+		send = c.round.GoStep
+	}
+	send(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
 }
 
 func (c cluster) Heard() coordinator.Heard { return c.cfg.Client.Heard(c.cfg.Addresses()) }
