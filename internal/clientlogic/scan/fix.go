@@ -21,7 +21,7 @@ const (
 	// long a round of questions takes, and doubles with each attempt.
 	// Only a caller that stalls keeps writers that long.
 	firstHold     = 25 * time.Millisecond
-	holdPerSpan   = 2 * time.Millisecond
+	holdPerSpan   = 100 * time.Microsecond
 	roundsPerHold = 4
 	// Seals beyond the first few are spread out, as each costs an entry on three nodes.
 	promptSeals = 16
@@ -73,17 +73,6 @@ type attempts struct {
 	failed int
 	// lasted is how long the last two took from their fences to their seals. One alone may have been stalled by a fault.
 	lasted [2]time.Duration
-	// owed is how long the last may have kept writers waiting, less the time that they have had since its fences ran out.
-	owed time.Duration
-}
-
-// rest returns how much the next attempt takes of the rest that the ranges ask for. Among many, one always asks for a
-// whole second. So every other attempt only pays what the one before owes, and one fault does not cost the scan two rests.
-func (a *attempts) rest(asked time.Duration) time.Duration {
-	if a.failed%2 == 1 {
-		return min(asked, a.owed)
-	}
-	return asked
 }
 
 func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
@@ -127,7 +116,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
 	busy, quiet := divide(pieces, sofar.failed > 0)
-	if rest = sofar.rest(rest); len(busy) > 0 && rest > 0 {
+	if len(busy) > 0 && rest > 0 {
 		if err := c.Pause(rest); err != nil {
 			return 0, false, err
 		}
@@ -147,8 +136,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		timestamp = seampb.ProvisionalFrom(max(timestamp, want.provisionalFloor))
 	}
 	ok, err = seal(c, pieces, timestamp)
-	lasted := time.Duration(c.Now() - fenced)
-	sofar.lasted[sofar.failed%2], sofar.owed = lasted, min(lasted, 2*hold<<sofar.failed-lasted)
+	sofar.lasted[sofar.failed%2] = time.Duration(c.Now() - fenced)
 	return timestamp, ok, err
 }
 
