@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -78,7 +77,7 @@ func (w *worker) applyActive() error {
 }
 
 func (a *applier) putOff(r *replica.Replica, now time.Duration) bool {
-	if !r.Raft().MayApplyLate() || r.Locked() && !xLate {
+	if !r.Raft().MayApplyLate() {
 		return false
 	}
 	if a.turns++; a.wasBusy && !r.Late {
@@ -135,12 +134,9 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 	for group := range slices.Chunk(replicas, prefetch.Group) {
 		w.prefetchVersions(group)
 		for _, r := range group {
-			if applied++; published > 0 && xYield && w.giveWay(r) {
-				continue
-			}
 			locked, before := r.Locked(), w.batch.Grown()
 			err := blame(r, r.Apply(w.batch))
-			if locked && xPiece {
+			if applied++; locked {
 				piece += w.batch.Grown() - before
 			}
 			if err == nil && piece >= pieceBytes {
@@ -154,21 +150,6 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 		}
 	}
 	return w.publish(replicas[published:])
-}
-
-var xYield, xPiece, xLate = os.Getenv("NOYIELD") == "", os.Getenv("NOPIECE") == "", os.Getenv("LATE") != ""
-
-// giveWay leaves a follower for the next round, if that is wanted already. One that falls behind so gets a backlog, which does not give way.
-func (w *worker) giveWay(r *replica.Replica) bool {
-	if !r.Locked() || r.Requests().Awaited() || !r.Raft().MayApplyLate() || r.Raft().HasBacklog() {
-		return false
-	}
-	w.mu.Lock()
-	wanted := w.woken
-	if w.mu.Unlock(); wanted {
-		w.Schedule(r)
-	}
-	return wanted
 }
 
 func (w *worker) publish(replicas []*replica.Replica) error {

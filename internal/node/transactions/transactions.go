@@ -4,7 +4,6 @@ package transactions
 import (
 	"context"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -15,8 +14,6 @@ import (
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/coordinator"
 )
-
-var xBatch = os.Getenv("NOBATCH") == ""
 
 // longestTurn bounds the time that a caller may ask for.
 const longestTurn = 15 * time.Minute
@@ -196,7 +193,7 @@ type cluster struct{ *Service }
 
 func (c cluster) Send(req *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
 	send := c.cfg.Client.GoStep
-	if step := req.Write.GetStep(); step != nil && step.Kind == seampb.SessionStep_EXCHANGE && xBatch {
+	if step := req.Write.GetStep(); step != nil && step.Kind == seampb.SessionStep_EXCHANGE {
 		send = c.round.GoStep
 	}
 	send(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
