@@ -27,6 +27,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [witnessed-reads](witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
 | [batched-transactions](batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
+| [coordinator-speed](coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
 | [overlapping-rounds](overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
 | [locks-in-the-ranges](locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
 | [a-node-coordinates](a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |

@@ -54,3 +54,19 @@ Among all its scans, 681 seals found a change, and 159 of those found a lock. A 
 Fences had run out before their seals 775 times. So longer first fences are the next thing to try, and not a new rule for transactions.
 
 This is the known issue `starved-wide-scans`. `TestScanGetsThroughThoughItsSealsTakeOverASecond` shows its worst form, in which even the longest fence runs out, and is expected to fail.
+
+## Longer first fences gained nothing
+
+Every attempt was traced in `wide`, cut to 9 nodes and 45 s on four shared cores. **A wide scan spends most of its time resting.** Among a hundred ranges one nearly always asks for a whole second,
+since some narrow scan has just fenced it. The look, the fences and the seals together took about 300 ms unless a fault stalled them. So a caller's 4 s allow three attempts at most.
+
+Two changes were tried together. A first fence held for 2 ms a range in place of 0.1 ms, and every other attempt rested only for what the one before owed its writers. This is one run each, with seed 505945663.
+
+| | counts that ended | first attempts that succeeded | failed attempts that outlasted their fences | other failed attempts | puts | Go transfers |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 75 of 86 | 52 of 92 | 28 | 22 | 6,427 | 515 |
+| with both | 68 of 84 | 49 of 84 | 18 | 25 | 4,335 | 323 |
+
+Fewer fences ran out, but no more counts ended, and the writers lost a third. The cores were busier in the second run, so that loss may be overstated. Both changes went.
+They are in the commit "scan: give a wide scan longer fences, and spare every other attempt its rest", and "scan: fences and rests as before, since the change ended no more scans" removes them.
+Nine nodes use no relay, and the full `wide` was not played.

@@ -18,6 +18,9 @@ import (
 // longestTurn bounds the time that a caller may ask for.
 const longestTurn = 15 * time.Minute
 
+// Only small steps are sent together, since a node charges for all of those until it has answered the last.
+const smallStep = 4 << 10
+
 // Config is what a Service needs.
 type Config struct {
 	Client *client.Client
@@ -48,7 +51,7 @@ type Service struct {
 	// These belong to the goroutine.
 	logic *coordinator.Coordinator
 	done  []*call
-	// round has the steps of one, so that each store gets its share at once, and logs it with one sync.
+	// round has the small steps of one, so that each store gets its share at once, and logs it with one sync.
 	round *client.Batch
 }
 
@@ -193,7 +196,7 @@ type cluster struct{ *Service }
 
 func (c cluster) Send(req *seampb.Request, heard coordinator.Heard, then func(*seampb.Response)) {
 	send := c.cfg.Client.GoStep
-	if step := req.Write.GetStep(); step != nil && step.Kind == seampb.SessionStep_EXCHANGE {
+	if step := req.Write.GetStep(); step != nil && step.Kind == seampb.SessionStep_EXCHANGE && len(step.Parts)+len(step.Locks) <= smallStep {
 		send = c.round.GoStep
 	}
 	send(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
