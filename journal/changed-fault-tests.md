@@ -1440,7 +1440,7 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 | test | change | a second reader's verdict |
 | --- | --- | --- |
 | `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | |
-| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. | |
+| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. In another run that node led a range when the links were cut, and could not hand it over. The leaders are now placed before the cut. | |
 
 ## A merge of two doubtful spans
 

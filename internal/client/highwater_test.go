@@ -79,10 +79,12 @@ func TestCoveringReadDoesNotCountAProcessThatWasReplaced(t *testing.T) {
 		const original, copied = 0, 7
 		one := [][]uint64{{1, 2, 3}}
 		for recorded, wantProvisional := range map[uint64]bool{original: false, copied: true} {
-			f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one})
-			f.locked(func() { f.nodes[0].highWater().Fellows = []*seampb.Process{{Store: 2, Incarnation: recorded}} })
-			if got, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil || Provisional(got.Timestamp) != wantProvisional {
-				t.Errorf("with incarnation %d on record, the read is at %#x: %v", recorded, got.Timestamp, err)
+			for teller, other := range []uint64{2, 1} {
+				f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one})
+				f.locked(func() { f.nodes[teller].highWater().Fellows = []*seampb.Process{{Store: other, Incarnation: recorded}} })
+				if got, err := c.Get(testContext(t), []byte("k"), Covering()); err != nil || Provisional(got.Timestamp) != wantProvisional {
+					t.Errorf("with incarnation %d on record, the read is at %#x: %v", recorded, got.Timestamp, err)
+				}
 			}
 		}
 	})

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -88,7 +87,15 @@ func removeBesideAnUnseenRestore(t *testing.T, unchecked bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	account, id := []byte("account"), "z/payment"
-	must(t, s.client(all...).Split(ctx, []byte("z")))
+	everyone := s.client(all...)
+	lead := func(key []byte, m *machine) {
+		eventually(t, "a transfer of leadership", func() bool { return everyone.TransferLeader(briefly(t), key, m.node.StoreID()) == nil })
+	}
+	must(t, everyone.Split(ctx, []byte("z")))
+	for _, m := range []*machine{third, restored, dead} { // which shows that each has both ranges, and leaves the third leading neither
+		lead(account, m)
+		lead([]byte(id), m)
+	}
 	restored.kill()
 	s.setCuts(func(a, b *machine, lane transport.Lane) bool {
 		return lane == transport.Lane_TUNNEL || a == third && (b == restored || onlyGossip(lane))
@@ -96,7 +103,9 @@ func removeBesideAnUnseenRestore(t *testing.T, unchecked bool) {
 	old := restored.backUp()
 
 	c := s.client(dead, restored)
-	must(t, errors.Join(c.TransferLeader(ctx, account, dead.node.StoreID()), c.TransferLeader(ctx, []byte(id), restored.node.StoreID())))
+	lead(account, dead)
+	lead([]byte(id), dead) // the third could not hand it straight to the other
+	lead([]byte(id), restored)
 	dated := client.DatedRequestID(id, c.Now())
 	pay := func() error {
 		_, err := c.Commit(ctx, client.NewTxn().Add(account, 10), dated)
@@ -104,7 +113,7 @@ func removeBesideAnUnseenRestore(t *testing.T, unchecked bool) {
 	}
 	must(t, pay())
 	eventually(t, "the third node to have the payment", func() bool {
-		_ = c.TransferLeader(briefly(t), account, dead.node.StoreID()) // it gets nothing from any other leader
+		lead(account, dead) // it gets nothing from any other leader
 		got, err := s.operator(third).Read(ctx, third.addr, &seampb.Read{Key: account, Mode: seampb.Read_RECENT})
 		return err == nil && string(got.Item.GetValue()) == "10"
 	})

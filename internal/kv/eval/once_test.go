@@ -133,10 +133,10 @@ func TestNamedWriteThatOutlivesItsRecordIsRefused(t *testing.T) {
 // A merge brings the threshold of a range whose clock was right.
 func TestRecordIsNotMadeOldByASlowClock(t *testing.T) {
 	r := newReplica(t)
-	r.proposal = Proposal{At: 10, Latest: 1000}
+	r.proposal = Proposal{At: 10, Latest: 10e8}
 	w := &seampb.Write{Key: []byte("k"), Mutation: add(70), RequestId: []byte("rent")}
 	first := r.apply(w)
-	r.Closed, r.RequestThreshold = 1000, 900
+	r.Closed, r.RequestThreshold = 10e8, 9e8
 	r.collect(1, 0)
 	same(t, r.apply(w), first)
 }

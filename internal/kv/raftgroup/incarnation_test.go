@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -111,5 +112,17 @@ func TestDisksAreJudgedByARecordThatIsOnlyLogged(t *testing.T) {
 	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{entry}})
 	if g.enough(words, 0) {
 		t.Error("two disks that hold nothing of the logged incarnations make a quorum")
+	}
+}
+
+// The two may have been the only ones with a committed write (R19).
+func TestOldDiskMakesNoQuorumBesideAVoterThatIsGone(t *testing.T) {
+	for status, want := range map[placement.Status]int{placement.Silent: 2, placement.Gone: 1} {
+		g, _ := ofThree(t)
+		cluster := placement.NewCluster([]placement.Store{{ID: 1}, {ID: 2}, {ID: 3, Status: status}})
+		g.env.Disks, g.env.Cluster = heardOf{2: 2}, func() *placement.Cluster { return cluster }
+		if got := g.credible([]quorum.Word{{Replica: 1, Incarnation: 1}, {Replica: 2, Incarnation: 2}}); len(got) != want {
+			t.Errorf("beside a voter that is %v, these words count: %v", status, got)
+		}
 	}
 }
