@@ -1149,6 +1149,6 @@ All lanes ran again at d4b2fe46 with new seeds, and 61 of 64 runs passed. None s
 
 | run | seed | what failed |
 | --- | --- | --- |
-| `intruder`, on 4 cores | 868891013 | After "slow scans among large writes", 4 ranges were still unavailable a minute later, one frozen for a merge. It is taken for `flood-of-large-writes`, though it outlasted the flood. |
+| `intruder`, on 4 cores | 868891013 | After "slow scans among large writes", 4 ranges were still unavailable a minute later, one frozen for a merge. That was `flood-of-large-writes`: [the flood was still on](bugs/bug-flood-of-large-writes.md#it-did-not-outlast-the-flood). |
 | `salvage-twice`, on 3 cores | 577099460 | After the second salvage, the check rejected the answers to 57 repeats. Those that it printed were "outcome unknown" where it demands the first answer. It was N40, whose fix had spared merges by hand. [Traced and fixed](bugs/bug-doubt-spread.md), as is N38. |
 | `wide`, on 32 idle cores | 505945663 | Only `sufficient`: 42 and 47 counts ended, of the 50 demanded. So idle cores do not cure `starved-wide-scans`. |

@@ -1,6 +1,6 @@
 # A limited client's flood of large writes delays the others
 
-This is fixed only in part: `intruder` still fails on a starved machine. It costs time and no data (P45).
+This is fixed only in part: on a starved machine the others are still slowed. It costs time and no data (P45).
 
 **How it showed.** Beside Commits that each read 2 MiB, [another's put waited for 1 to 2.3 s](bug-processor-shares.md). And `intruder` failed, with its three nodes, load and attacker on four cores (seed 412826110).
 Its attack "listings of many holds" sends Prepares with keys of 4 KB to every node as fast as it can. The fault `wipe` first waits for the cluster to be whole, and a follower of the attacked range stayed behind for the whole minute.
@@ -59,3 +59,47 @@ A pause after each refusal, which held refused bytes to 16 MiB a second, was not
 
 The next thing to try is that pause together with a rate for a limited caller's admitted bytes, which falls as the node's waits grow.
 `TestRangesStayAvailableBesideSlowScansAmongLargeWrites` shows the bug, and is expected to fail.
+
+## It did not outlast the flood
+
+`intruder` failed with the seed 868891013, and its report was read as four ranges that stayed unavailable for a minute after the flood. That would be another bug, but it was a misreading.
+The minute is that for which the fault `wipe` waits until the cluster is whole, and the attack goes on meanwhile. By the history it lasted from 133 s to 206 s.
+
+| seconds | the others' operations in each | their median |
+| --- | --- | --- |
+| 200 to 205 | 29 to 47 | 0.4 to 1.6 s |
+| 207 to 209 | 75 to 233 | 16 to 26 ms |
+| 210 to 215 | 449 to 893 | 10 to 29 ms |
+
+By 212 s every node had logged that all ranges were available. Merges went on ending throughout, ten of them by an abort.
+
+## Pacing large requests
+
+While a node's work waits for over 20 ms, a limited caller's sockets now rest after each large request (`rpc/pace.go`). The rest grows with that pressure, as a snapshot's does, up to half a second for each MiB.
+It counts refused and admitted bytes alike, through frames and gRPC. The first 4 KiB of a request are free, so payments are never paced. Callers that may write every key are not paced at all.
+
+Three nodes and the driver shared four cores of a busy machine, with their folders in memory. The attack ran alone for about 20 s, beside a storm's load. The builds alternated.
+
+| | no attack | before | after |
+| --- | --- | --- | --- |
+| the others' operations | 11,443 | 2,813, 2,893, 3,052 | 4,953, 4,801, 5,132 |
+| times that status named an unavailable range | 0 of 7 | 12 of 16 | 3 of 18 |
+
+**The cost** falls on a limited caller that saturates the nodes by itself. One put values of 256 KiB from 32 goroutines for 5 s, and small ones beside them.
+
+| | before | after |
+| --- | --- | --- |
+| MiB a second | 32, 46, 34 | 31, 37, 38 |
+| its slowest small put, in seconds | 2.2, 0.9, 3.1 | 0.7, 0.4, 0.4 |
+
+A long rest can also make its Go client give a connection up and dial again, as on a thin link.
+
+`intruder` then passed with that seed, unchanged, in its one run on a trial build and its one on the final code. The others' round took 1.9 and 2.6 s during this attack, where it had taken about 9.
+
+| also tried | result |
+| --- | --- |
+| Resting from 10 ms on, for up to a second a MiB | 6,325 operations in one run, and no range unavailable. But one value's rest would outlast a Go client's patience. |
+| Counting each part of a batch too, against the attack "questions" | The others' round took 12, 14 and 10 s, against 14, 14 and 9. It was dropped. Why it did nothing was not traced. |
+
+**What is left.** The others still lose over half their rate. The HTTP port is not paced, and nor are small requests that cost much.
+The worst of those is "questions", which kept the others' round for 18 and 19 s in the two whole runs. The known issue and its test stay.

@@ -125,6 +125,7 @@ func (call *Call) startUnary(body []byte, b *batch) {
 		}
 	}
 	if inline != nil && inline.Start(call, m.name, request) {
+		NoteRequest(call.c.ctx, len(request))
 		b.started = true
 		return
 	}
@@ -177,6 +178,7 @@ func WithDecoders(ctx context.Context, turns chan struct{}) context.Context {
 // decode counts the message, and its handler, until the call's next message or its end.
 func (call *Call) decode(data []byte, message any) error {
 	c := call.c
+	NoteRequest(c.ctx, len(data))
 	if turns, ok := c.ctx.Value(decodersKey{}).(chan struct{}); ok && len(data) > smallMessage {
 		select {
 		case turns <- struct{}{}:

@@ -41,6 +41,7 @@ type caller struct {
 	// requests is its part of the budget, and inside what of that came through the node's own client.
 	requests, inside atomic.Int64
 	shedder          rpc.Shedder
+	pace             rpc.Pace
 	turns            [reports]chan struct{}
 	// decoders has a place for each of its large gRPC messages that is being decoded.
 	decoders chan struct{}

@@ -97,6 +97,9 @@ func clientOf(from net.Addr, state *tls.ConnectionState) string {
 }
 
 func (s *Server) serveClient(ctx context.Context, c *transport.Client) {
+	if who := s.callerIn(ctx); !who.unlimited {
+		ctx, c.Conn = who.pace.Govern(ctx, c.Conn, s.pressure)
+	}
 	switch c.Opening {
 	case frame.ClientMagic:
 		s.serveFrames(ctx, c)
@@ -105,6 +108,11 @@ func (s *Server) serveClient(ctx context.Context, c *transport.Client) {
 	default:
 		s.rpc.Serve(ctx, s.closing, c.Conn, c.Opening)
 	}
+}
+
+func (s *Server) pressure() (wait time.Duration) {
+	s.withStore(func(st Store) { wait = st.Pressure() })
+	return wait
 }
 
 // refuseHTTP1 answers HTTP/1, which only somebody at the wrong port speaks.

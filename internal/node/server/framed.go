@@ -176,6 +176,7 @@ func cutPart(batch []byte) (_ protowire.Number, part, rest []byte) {
 }
 
 func (f *framed) takeRequest(data []byte, in *intake) error {
+	rpc.NoteRequest(f.ctx, len(data))
 	req, ok := room.Decode(data)
 	if !ok {
 		if req.Request = new(seampb.Request); len(data) > shallow {

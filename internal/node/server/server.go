@@ -40,6 +40,7 @@ type Store interface {
 	Leaders() int
 	Lagging() bool
 	Slow() bool
+	Pressure() time.Duration
 	Hung() bool
 	Stalled() bool
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
