@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -25,13 +26,21 @@ type Proposal struct {
 	items     []seampb.Item
 }
 
-// keptCalls is the most calls whose memory an idle queue keeps, and keptProposed the same for a proposal.
-const keptCalls, keptProposed = 32, 256
+// keptCalls is the most calls whose memory an idle queue keeps. A busy one borrows from longLists.
+const keptCalls = 32
 
-var proposals = sync.Pool{New: func() any { return new(Proposal) }}
+var longLists sync.Pool
 
-func newProposal(timestamp int64) *Proposal {
-	p := proposals.Get().(*Proposal)
+// proposals has a pool for each power of two, so that none takes much more memory than its calls need.
+var proposals [bits.UintSize]sync.Pool
+
+func poolFor(calls int) int { return bits.Len(uint(calls - 1)) }
+
+func newProposal(timestamp int64, calls int) *Proposal {
+	p, _ := proposals[poolFor(calls)].Get().(*Proposal)
+	if p == nil {
+		p = &Proposal{calls: make([]Call, 0, 1<<poolFor(calls))}
+	}
 	p.writes.Proposed, p.bytes = timestamp, 0
 	return p
 }
@@ -56,21 +65,31 @@ func (p *Proposal) answer() {
 	if !lent {
 		p.responses, p.items = nil, nil
 	}
-	if cap(p.calls) > keptProposed {
-		return
-	}
 	clear(p.writes.Writes)
 	clear(p.calls)
 	clear(p.responses)
 	clear(p.items)
 	*p = Proposal{writes: wire.Writes{Writes: p.writes.Writes[:0]}, calls: p.calls[:0], responses: p.responses[:0], items: p.items[:0]}
-	proposals.Put(p)
+	proposals[poolFor(cap(p.calls))].Put(p)
 }
 
 // reuse returns a list of calls, in the memory of one that has been dealt with if that is worth keeping.
 func reuse(spent, calls []Call) []Call {
-	if clear(spent); cap(spent) > keptCalls || len(calls) > cap(spent) {
+	if clear(spent); cap(spent) > keptCalls {
+		longLists.Put(new(spent[:0]))
+		return calls
+	} else if len(calls) > cap(spent) {
 		return calls
 	}
 	return append(spent[:0], calls...)
+}
+
+// enlist is append, for a list that will be given to reuse.
+func enlist(calls []Call, c Call) []Call {
+	if len(calls) == cap(calls) && 2*len(calls) > keptCalls {
+		if long, _ := longLists.Get().(*[]Call); long != nil {
+			calls = append(*long, calls...)
+		}
+	}
+	return append(calls, c)
 }

@@ -97,7 +97,7 @@ func (q *Queue) handleSeal(c Call) {
 		q.park(c, "the timestamp is ahead of the clock")
 		return
 	}
-	p := newProposal(read.Timestamp)
+	p := newProposal(read.Timestamp, 1)
 	index, ok := q.proposeWrites(&p.writes)
 	if !ok {
 		q.refuse(c, seampb.Error_OVERLOADED, "the log cannot take an entry now")

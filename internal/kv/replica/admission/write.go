@@ -21,8 +21,9 @@ const (
 	// writes in it are reported as unknown. An entry waits for the sync that is under way, and then for its own.
 	proposalTimeout = 5 * time.Second
 	syncsPerEntry   = 3
-	// entryBytes is the size at which an entry takes no more writes.
+	// entryBytes is the size at which an entry takes no more writes. That is seldom more than entryCalls.
 	entryBytes = 256 << 10
+	entryCalls = 2 << 10
 )
 
 func (q *Queue) handleWrite(c Call) {
@@ -48,7 +49,7 @@ func (q *Queue) handleWrite(c Call) {
 		q.refuse(c, seampb.Error_SPILL, eval.WhySpilled)
 	case q.machine.Data.Locks != nil && !rides && q.awaitLocks(c):
 	default:
-		q.writes = append(q.writes, c)
+		q.writes = enlist(q.writes, c)
 		q.owner.Schedule()
 	}
 }
@@ -99,7 +100,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	calls = q.shedLocks(calls)
 	var against *refusals
 	for len(calls) > 0 {
-		p := newProposal(now)
+		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
 		for i := range calls {
 			w := calls[i].Request.Write
