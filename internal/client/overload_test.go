@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,28 +93,30 @@ func TestHeldCallKeepsItsPlaceWhileItsRouteStands(t *testing.T) {
 
 func TestRefusedBacklogIsRetriedAtAPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const backlog = 20_000
-		f := newFake(t, 1)
-		c := f.warm(Config{})
-		var refusals, served atomic.Int64
-		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
-			refusals.Add(1)
-			return failure(seampb.Error_OVERLOADED)
-		})
+		const backlog = 10_000
+		c := &Client{epoch: time.Now(), lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}
+		refuse := func(ctx context.Context) {
+			k := &call{callState: callState{c: c, ctx: ctx, refusals: 1, finished: true}} // so that its turn ends it
+			if err := k.pauseForOverload(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		waitingAfter := func(d time.Duration) int {
+			time.Sleep(d)
+			synctest.Wait()
+			c.overloaded.mu.Lock()
+			defer c.overloaded.mu.Unlock()
+			return len(c.overloaded.waiting)
+		}
 		for range backlog {
-			c.Go(t.Context(), OpGet([]byte("k")), func(_ Result, err error) {
-				if err == nil {
-					served.Add(1)
-				}
-			})
+			refuse(t.Context())
 		}
-		time.Sleep(time.Second)
-		if n := refusals.Load(); n > 4*backlog { // by its own pauses alone, each would be sent six times or more
-			t.Errorf("%d refusals in a second", n)
+		refuse(briefly(t, 100*time.Millisecond))
+		if n := waitingAfter(backlog * refusalCost * 3 / 4); n != backlog {
+			t.Errorf("%d calls wait, and %d have time left", n, backlog)
 		}
-		f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return nil })
-		if time.Sleep(2 * maxHold); served.Load() != backlog {
-			t.Errorf("%d were served once there was room", served.Load())
+		if n := waitingAfter(backlog * refusalCost / 2); n != 0 {
+			t.Errorf("%d calls still wait, though none has been refused since", n)
 		}
 	})
 }
