@@ -15,18 +15,19 @@ import (
 // cores is how many the process may use, before TuneRuntime adds processors.
 var cores = runtime.GOMAXPROCS(0)
 
-const spareProcessors = 2
+// A node with fewer than enoughCores gets spare processors. A larger one is quicker without (journal/fewer-writes.md).
+const enoughCores, spareProcessors = 4, 2
 
 // TuneRuntime fits Go's scheduler and garbage collector to a node; see
 // journal/tail-latency.md. It affects the whole process, so only a process that is
 // one node should call it. GOMAXPROCS, GOMEMLIMIT and GOGC take precedence.
 //
 // Those three are unset by default, as the node fits itself to its cores and to node.memory. Set one only to
-// experiment. GOGC=400 gained nothing beyond the noise, and GOMAXPROCS gives up two spare processors, whose gain
-// rests on weak evidence (journal/tail-latency.md). No gain from GOMEMLIMIT was measured.
+// experiment. GOGC=400 gained nothing beyond the noise, and GOMAXPROCS gives up a small node's spare processors
+// (journal/tail-latency.md). No gain from GOMEMLIMIT was measured.
 func TuneRuntime(s settings.Settings) {
 	tuneMalloc()
-	if quota := cores < runtime.NumCPU(); !quota && os.Getenv("GOMAXPROCS") == "" {
+	if quota := cores < runtime.NumCPU(); !quota && cores < enoughCores && os.Getenv("GOMAXPROCS") == "" {
 		// Go lets a flush or a compaction keep a processor for 10 ms at a time. With
 		// spare ones it is the kernel that decides, and it favors whoever just woke.
 		// Under a container's quota they would get the whole process throttled.
