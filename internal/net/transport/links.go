@@ -28,7 +28,7 @@ const (
 
 	// A link that carries busyBytes in each writeGap writes no more often than that, unless it has worthWriting.
 	writeGap                = 250 * time.Microsecond
-	busyBytes, worthWriting = 1 << 10, 32 << 10
+	busyBytes, worthWriting = 1536, 32 << 10
 )
 
 var epoch = time.Now()
