@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/seamkv/seam/internal/base/spin"
 )
 
 const (
@@ -67,7 +65,7 @@ type Account struct {
 	// These are the sums over its reservations.
 	reservedBytes, unusedBytes atomic.Int64
 
-	mu     spin.Mutex
+	mu     sync.Mutex
 	held   int64
 	closed bool
 	// progressed is set when bytes are given back, and cleared by Review.

@@ -8,10 +8,10 @@ package peers
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -62,7 +62,7 @@ type Table struct {
 	anySick       atomic.Bool
 	syncs, rounds gauge
 
-	mu       spin.Mutex
+	mu       sync.Mutex
 	peers    map[uint64]*peer
 	own      Health
 	disk     DiskTimes

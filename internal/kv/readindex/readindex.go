@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -59,7 +58,7 @@ type Confirmer struct {
 	env  *storeenv.Env
 	host Host
 
-	mu        spin.Mutex
+	mu        sync.Mutex
 	lastRound uint64
 	rounds    map[uint64]round
 	voters    map[uint64]*voter

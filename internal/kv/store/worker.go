@@ -3,12 +3,12 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
@@ -36,7 +36,7 @@ type worker struct {
 	store *Store
 	loop  int
 
-	mu    spin.Mutex
+	mu    sync.Mutex
 	inbox inbox
 	// writing counts its writes that are not durable yet. Nothing wakes it before gatherUntil, which the
 	// end of the last of them clears.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/net/cork"
 	"github.com/seamkv/seam/internal/net/frame"
 )
@@ -137,7 +136,7 @@ type link struct {
 	// refusals counts the dials in a row that were turned away. It is the keeper's.
 	refusals int
 
-	mu spin.Mutex
+	mu sync.Mutex
 	// own is the connection that this store has dialed, and borrowed the peer's.
 	own, borrowed *session
 	queue, spare  []byte // whole frames

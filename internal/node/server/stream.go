@@ -16,7 +16,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/cork"
@@ -40,7 +39,7 @@ type stream struct {
 	// coordinating is what its transactions take of the account.
 	coordinating atomic.Int64
 
-	mu       spin.Mutex
+	mu       sync.Mutex
 	full     []*chunk
 	open     *chunk // or nil
 	backlog  int64  // the size of those chunks and of what is being sent

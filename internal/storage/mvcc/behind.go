@@ -3,10 +3,10 @@ package mvcc
 import (
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/storage/offheap"
 )
 
@@ -27,7 +27,7 @@ type writeBehind struct {
 	list atomic.Pointer[[]*buffer]
 	_    [64]byte
 
-	mu spin.Mutex
+	mu sync.Mutex
 	tracks
 	// sealed is the size of those, and written that of all that this run has buffered.
 	sealed, written int

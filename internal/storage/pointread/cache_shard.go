@@ -3,8 +3,8 @@ package pointread
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
-	"github.com/seamkv/seam/internal/base/spin"
 	"github.com/seamkv/seam/internal/storage/offheap"
 )
 
@@ -13,7 +13,7 @@ import (
 // garbage collector has nothing to scan, and nothing is ever evicted explicitly:
 // a position counts all the bytes ever written, and tells whether it is still good.
 type shard struct {
-	mu   spin.Mutex
+	mu   sync.Mutex
 	ring []byte
 	end  uint64 // the position after the last node
 	// lap is how much of the ring is used. Positions skip the rest, which takes no memory

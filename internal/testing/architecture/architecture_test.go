@@ -25,7 +25,7 @@ var layers = strings.Fields(`base api clientlogic storage kv net client ops ledg
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`version prefetch spin yield keys memory seampb steps recovery room retry scan feed txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
+var core = strings.Fields(`version prefetch yield keys memory seampb steps recovery room retry scan feed txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
@@ -45,7 +45,7 @@ var outside = map[string]string{
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The
 // first joins a store to them, and the second names unfinished files. The others only wait for Pebble, which has its own, or pace it.
-var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/backup/bucket.go", "internal/storage/enginefs/backoff.go", "internal/base/spin/spin.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
+var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/backup/bucket.go", "internal/storage/enginefs/backoff.go", "internal/storage/mvcc/open.go", "internal/storage/mvcc/stall.go"}
 
 // A file is a source file that is neither a test nor generated.
 type file struct {
