@@ -39,8 +39,11 @@ func Run(ctx context.Context, most uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	huge := hugeRegion(most + most/4)
 	lastAllocated := readHeap().allocated
-	for due := nextDue(); ; {
-		debug.SetGCPercent(int(max(100, 125*most/readHeap().live)))
+	for due, percent := nextDue(), 100; ; {
+		if fitting := int(max(100, 125*most/readHeap().live)); fitting != percent { // setting it stops the world
+			percent = fitting
+			debug.SetGCPercent(percent)
+		}
 		if !sleep.About(ctx, time.Second) {
 			return
 		}
