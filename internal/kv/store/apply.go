@@ -50,6 +50,7 @@ type lateReplica struct {
 func (w *worker) applyActive() error {
 	a, awaited := &w.applier, 0
 	if w.now >= a.windowAt+lateBy {
+		w.loaded.Store(a.turns >= loadedFrom)
 		a.wasBusy, a.turns, a.windowAt = a.turns >= busyFrom && w.now < a.windowAt+2*lateBy || w.store.alwaysLate, 0, w.now
 	}
 	rest := a.due[:0]

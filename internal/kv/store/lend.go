@@ -15,6 +15,8 @@ const (
 	shortRound = 300 * time.Microsecond
 	// After such a round the readers run none for lendPause times as long, so they are free to read under load.
 	lendPause = 3
+	// Nor do they run any for a worker that has had loadedFrom turns of followers in lateBy, as more would arrive meanwhile.
+	loadedFrom = 4 * busyFrom
 )
 
 // Deliver is Receive for a socket's reader. It may return a round, which the caller must run, and which may block.
@@ -24,7 +26,7 @@ func (r *Running) Deliver(b *wire.Batch) (round func()) {
 		return nil
 	}
 	m, l := r.runtime, &r.runtime.loops[due.loop]
-	if at := m.lendAt.Load(); time.Duration(l.took.Load()) <= shortRound && at <= int64(m.Mono()) && m.lendAt.CompareAndSwap(at, math.MaxInt64) {
+	if at := m.lendAt.Load(); !due.loaded.Load() && time.Duration(l.took.Load()) <= shortRound && at <= int64(m.Mono()) && m.lendAt.CompareAndSwap(at, math.MaxInt64) {
 		return l.lent
 	}
 	m.Wake(due.loop)

@@ -47,6 +47,8 @@ type worker struct {
 	woken bool
 	// busySince is when the current round began, or 0.
 	busySince atomic.Int64
+	// loaded keeps readers from running its rounds.
+	loaded atomic.Bool
 
 	// The rest belongs to the round, or to whoever holds the world exclusively.
 	spare   inbox
