@@ -120,6 +120,8 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [idle-nodes](idle-nodes.md) | What does a node spend while its cluster is idle? |
 | [resting-peers](resting-peers.md) | Why did 300 nodes that had just moved ranges fill a machine? |
 | [scale](scale.md) | What broke at 300 servers, and at 1,000? |
+| [fleet-again](fleet-again.md) | What did the fleet measure on the final code? |
+| [crowded-ranges](crowded-ranges.md) | Why does the promise check run out of time on a fleet? |
 | [handshakes](handshakes.md) | Why did 1,000 nodes with TLS collapse? |
 | [fleet](fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
 | [containers](containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |

@@ -115,5 +115,5 @@ An earlier attempt gave each node 512 MiB. A founder had 1,600 connections to st
 
 ## Left unexplained
 
-- Over half of the etcd API's transactions timed out among 306 servers, even before the faults. Each node coordinates its own, so 300 sessions want the same keys. Among 1,000 nodes, on a later build and idler machines, a fifth did.
+- Over half of the etcd API's transactions timed out among 306 servers, even before the faults. That was [traced later](crowded-ranges.md).
 - Nine times in the full job, a server logged "no other replica has been compared with this one, though it was copied". The checks of replicas at the end were clean.

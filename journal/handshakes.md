@@ -47,7 +47,4 @@ The collapse has been seen only at that size. Both builds ran once on the same 1
 | ranges unavailable by then | 423, and doubling in 5 s | 0 |
 | the check | stopped after 36 s | 303,195 operations, and all held but `recovery` |
 
-## The second question
-
-Also written first. **Which of the check's requests time out among 306 servers under the full load, and among 1,000, and when? Which node is busiest, and with what?**
-Three nodes with 300 callers each show only a tenth as many timeouts, and the first run's history was not kept. Three minutes of the job will do, with its faults, on 102 machines and their drivers.
+The same run profiled 40 idle nodes. A seventh of their CPU went to their clients' connections, each of which read the certificates' files every 2 s. They now wake together, and share one reading.
