@@ -1468,4 +1468,6 @@ A second reader found it **stricter**, by reading: the refusal is new, and the r
 | `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | Its nodes are on three machines. |
 | `TestRangesOnACluster`, `TestSerializableNeedsOnlyTheContactedNode` | They first wait until the follower has reached the timestamp. Any other error fails at once. |
 | The fake store of `transport` | It asks for 20 s of slack. No test that uses it is about silence. |
+| The tests of garbage in `server` and `store` | They make 10,000 and 1,000 runs, not 100 and 50. One more object in each run still fails them. |
+| `TestLocalCleansUp`, `TestNodesDieWithLocal` | A port that another cluster has reserved since the command ended is not held against it. |
 | `ops/audit` | Its model runs on the clock of `synctest`. |

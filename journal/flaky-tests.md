@@ -16,6 +16,8 @@ Plain repeats found few. These made the rare orders common, each in a patched co
 | `TestStoreIsToldOfRefusals` | about 1 in 500 | **A bug.** A closing endpoint greeted a peer that redialed. The peer then learned of the death only from silence. | It gives no hello. |
 | `TestPinOutlastsCollectionAndFaults` | 3 runs with stops | A GC threshold rises in steps of 5 s. One that came to rest among the writes just before the pin could never reach it. | The first garbage is at the pin. |
 | `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | 12 of 28 with late news | A range's first leader was elected before it knew the time, and so kept the doubt. Nodes that share a machine need gossip for that. | Three machines: 0 of 20. |
+| `TestGroupOfPlainRequestsAllocatesOnlyItsTickets` | 2 in 33 | It counts the whole process's objects, and 75 stray ones were enough. | A hundred times as many runs. |
+| `TestLocalCleansUp` | 1 in 20 | A folder named for a port was there. Another test's cluster can take a port as soon as it is free. | It looks whether the port is reserved. |
 | `TestRangesOnACluster` | once with slow syncs | A follower waits 30 ms for a timestamp, and a write does not wait for every follower. | The test waits for it. |
 
 The client's tests were not seen to fail. But they counted attempts against timers of 25 to 500 ms, and listened again on ports that they had given up. They now run under `synctest`, in 7 s instead of 26.

@@ -2,12 +2,13 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,35 +56,45 @@ func (p playground) interrupt() {
 	}
 }
 
-func (p playground) listening() (n int) {
-	for _, addr := range p.addrs {
-		if conn, err := net.Dial("tcp", addr); err == nil {
-			conn.Close()
-			n++
-		}
-	}
-	return n
+func accepts(port int) bool {
+	conn, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", port))
+	return err == nil && conn.Close() == nil
 }
 
-func (p playground) sharedMemory() (paths []string) {
+// portsWith returns the nodes' ports for which something holds, after the command has ended.
+// It leaves out those that another test's cluster has since reserved, as it could only if they were free.
+func (p playground) portsWith(holds func(port int) bool) (ports []int) {
 	for _, addr := range p.addrs {
-		_, port, _ := net.SplitHostPort(addr)
-		found, _ := filepath.Glob("/dev/shm/seam-local-" + strconv.Itoa(os.Getuid()) + "-" + port)
-		paths = append(paths, found...)
+		if port := int(netip.MustParseAddrPort(addr).Port()); holds(port) && !accepts(port+2) {
+			ports = append(ports, port)
+		}
 	}
-	return paths
+	return ports
+}
+
+func sharedMemory(port int) string {
+	return fmt.Sprintf("/dev/shm/seam-local-%d-%d", os.Getuid(), port)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func TestLocalCleansUp(t *testing.T) {
 	t.Parallel()
 	p := startLocal(t, "--nodes", "4")
 	p.ok("put", "greeting", "hello")
-	if p.listening() != 4 || len(p.status().Nodes) != 4 {
-		t.Errorf("%d nodes listen, and the status is %+v", p.listening(), p.status())
+	if len(p.addrs) != 4 || len(p.status().Nodes) != 4 {
+		t.Errorf("it names the nodes %q, and the status is %+v", p.addrs, p.status())
+	}
+	for _, addr := range p.addrs {
+		p.ok("status", "--endpoints", addr)
 	}
 	p.interrupt()
-	if _, err := os.Stat(filepath.Dir(p.logs[0])); err == nil || p.listening() > 0 || len(p.sharedMemory()) > 0 {
-		t.Errorf("left behind: %d nodes, %q, and the folder (%v)", p.listening(), p.sharedMemory(), err)
+	nodes, counters := p.portsWith(accepts), p.portsWith(func(port int) bool { return exists(sharedMemory(port)) })
+	if folder := exists(filepath.Dir(p.logs[0])); folder || nodes != nil || counters != nil {
+		t.Errorf("left behind: the nodes at %v, the sync counters of %v, and the folder (%v)", nodes, counters, folder)
 	}
 }
 
@@ -105,10 +116,10 @@ func TestNodesDieWithLocal(t *testing.T) {
 	t.Parallel()
 	p := startLocal(t, "--nodes", "1")
 	p.ok("put", "alone", "yes")
-	for _, path := range p.sharedMemory() {
-		defer os.RemoveAll(path)
-	}
 	p.cmd.Process.Kill()
 	p.cmd.Wait()
-	eventually(t, "the node died", func() bool { return p.listening() == 0 })
+	eventually(t, "the node died", func() bool { return p.portsWith(accepts) == nil })
+	for _, port := range p.portsWith(func(int) bool { return true }) {
+		os.RemoveAll(sharedMemory(port))
+	}
 }

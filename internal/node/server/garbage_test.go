@@ -43,7 +43,8 @@ func TestGroupOfPlainRequestsAllocatesOnlyItsTickets(t *testing.T) {
 	f.Attach(store, nil)
 	in, conn := f.reading(t.Context(), socket)
 	in.framed = true
-	const runs, tickets = 100, 2
+	// The count is of the whole process. So many runs outweigh what other goroutines allocate meanwhile.
+	const runs, tickets = 10_000, 2
 	objects := testing.AllocsPerRun(runs, func() {
 		socket.Reset(sent)
 		if err := in.run(discarding{conn}); err != io.EOF {
