@@ -25,3 +25,7 @@ The client's tests were not seen to fail. But they counted attempts against time
 ## Left as it is
 
 An upgrade of several nodes on one machine may still leave ranges in doubt after an old recovery, if an election comes before the gossip. That errs on the safe side, and `seam doubt clear` ends it.
+
+## A wrong step
+
+At first the client's tests crashed the race detector. Under `synctest`, Go 1.26 runs a timer that is already due on its caller's thread, with one race context for all. The race build of that package now has one thread at a time.
