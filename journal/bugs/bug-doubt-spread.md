@@ -49,3 +49,6 @@ Each was seen to fail without its fix. The scenarios are unchanged.
 - `TestEarlierDoubtCountsOnlyUntilItExpires`
 - `TestEveryCoveredTimeIsRestoredAndNoOther`, which now checks `until`
 - `TestPieceOfASpanDeleteIsUnknownOnlyWhileItsTimeIsInDoubt`, and a new case of `TestPieceOfASpanDeleteInADoubtfulTailHasAnUnknownOutcome`
+
+Afterwards `salvage-twice` passed twice with the seed 577099460 and once with 422324751, and `stranded` passed with N38's seed, 430857226. So did five other salvage scenarios, once each. No run failed.
+That shows only that nothing broke, since the old code mostly passed too.
