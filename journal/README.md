@@ -76,6 +76,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [request-path](request-path.md) | Who owns a request's memory, so that it makes no garbage? |
 | [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [steady-tail](steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
+| [fewer-writes](fewer-writes.md) | What does spacing out a busy connection's writes gain, and which older tunings gain nothing? |
 | [sharing-the-disk](sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |
 | [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
 | [dead-keys](dead-keys.md) | How does a scan get past what was deleted? |

@@ -60,6 +60,9 @@ These three runs of 72d10b79 followed each other on one ledger, with `--keep`. T
 - One node led nothing for the first 84 s, while the others were overworked. It had probably been avoided during the load, and a probation does not end when the others need help.
 - From 95 to 105 s each node used 1.5 cores, and its rounds took under a millisecond or so, yet requests were 13 s late. So the driver or the client is slow to get out of a deep backlog. That was not profiled.
 
+The second is [now mended](bugs/bug-retries-of-a-backlog.md#plain-calls). For the first, a probation now ends after 3 s in which the peers' work waits 5 ms or more,
+if the store's last slow waits would not be slow beside theirs. That has only a unit test.
+
 At 330,000 ops/s both faults came at 20 s, and no request failed. The killed node was ready 6.2 s after its start, had rounds of 10 ms, and led again about 25 s after the kill.
 While it caught up, the worst second had a p99 of 23 ms. So the target, of 10 from 2 s on, is missed. Each run also had a second of over 100 ms at its start, with empty caches.
 

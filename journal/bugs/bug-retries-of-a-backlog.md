@@ -26,3 +26,21 @@ A node's own client gives up after 2 s of refusals, so its pauses are as they we
 **Still open.** Retries take about a quarter of the time while a backlog lasts. A window that shrinks at each refusal would end that, but must not let one full range shut out the others.
 
 The tests are in `internal/client/overload_test.go`, and the mutants are `steady-retries` and `each-seeks-a-coordinator`.
+
+## Plain calls
+
+They went round too. One that its window had held for a second was refused, slept on a timer of its own, and came back to the top of the same window.
+In a profile of the driver, that took about half of the time, and it had no more. So the nodes idled while requests were 10 s late.
+
+- **A held call keeps its place,** unless its route has changed or its time is up. A follower read is refused once, since another replica may have room. A node's own client is as it was.
+- **Calls that a node refuses again and again are retried at a pace,** of about 20,000 a second for each client. Once they get through, the rest follow at 250,000.
+  The cost is that a flood at one full range delays the same client's other refused calls. This has a test, and was not measured on a cluster.
+
+The trial offered 110,000 ops/s from one core to three nodes on three, and let the nodes run for only a tenth of the time from 2 s to 9 s. Each row is one run of 20 s.
+
+| | failed by 10 s | failed after that | the last second's write p50 | driver's µs an op |
+| --- | --- | --- | --- | --- |
+| before | 417,106 | 596,632 | 563 ms | 19.9 |
+| held calls keep their places | 407,061 | 29,244, all by 15 s | 2 ms | 9.2 |
+
+The mutants are `held-calls-go-round`, `held-calls-miss-a-new-leader` and `unpaced-refusals`.
