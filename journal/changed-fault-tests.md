@@ -1471,3 +1471,8 @@ A second reader found it **stricter**, by reading: the refusal is new, and the r
 | The tests of garbage in `server` and `store` | They make 10,000 and 1,000 runs, not 100 and 50. One more object in each run still fails them. |
 | `TestLocalCleansUp`, `TestNodesDieWithLocal` | A port that another cluster has reserved since the command ended is not held against it. |
 | `ops/audit` | Its model runs on the clock of `synctest`. |
+
+## `bug_range_id_given_twice`: another random ID
+
+A worker now [gathers for less long](fewer-writes.md), so the simulator draws its random numbers in another order. One line of the transcript has a range ID that is drawn at random, and that number changed.
+The script, the answers and the other lines did not.

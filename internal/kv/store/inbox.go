@@ -14,7 +14,9 @@ import (
 const (
 	// gatherAtMost keeps a slow disk from delaying commits that other stores' disks have made. Whoever
 	// brings more work after that wakes the worker. If nobody does, its timer rings at gatherTimeout.
-	gatherAtMost, gatherTimeout = time.Millisecond, 4 * time.Millisecond
+	gatherAtMost, gatherTimeout = 600 * time.Microsecond, 4 * time.Millisecond
+	// A worker gathers only if it writes to the log this often.
+	gatherFrom = 2 * time.Millisecond
 )
 
 type inbox struct {
