@@ -35,7 +35,15 @@ func wideScript(full bool) Script {
 			op := checker.Op{Client: 804, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Snapshot: true}
 			r.do(r.ctx, r.goClients[0], 2*requestTimeout, op)
 		})
-		return r.dealNamed(names, duration)
+		if err := r.dealNamed(names, duration); err != nil || full {
+			return err
+		}
+		// The one fault may have lasted for all of each caller's only scan. These have none, and must be answered under the load.
+		return inParallel(2, 2, func(i int) error {
+			op := checker.Op{Client: 805 + i, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Required: true}
+			r.do(r.ctx, r.anyAPI(i), progressLimit, op)
+			return nil
+		})
 	}}
 }
 
