@@ -304,3 +304,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Repeats got "outcome unknown" for writes that no salvage had doubted](bugs/bug-doubt-spread.md) | |
 | [A thousand nodes collapsed under their own handshakes](handshakes.md) | |
 | [A burst of Locks, or of large writes, shut other callers out](bugs/bug-costly-shut-others-out.md) | |
+| [Two slow voters split their votes again and again](bugs/bug-slow-voters-split-their-votes.md) | |

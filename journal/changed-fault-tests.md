@@ -1476,3 +1476,10 @@ A second reader found it **stricter**, by reading: the refusal is new, and the r
 
 A worker now [gathers for less long](fewer-writes.md), so the simulator draws its random numbers in another order. One line of the transcript has a range ID that is drawn at random, and that number changed.
 The script, the answers and the other lines did not.
+## The short `wide`
+
+The small size of `wide` lasts under four seconds, mostly under its one fault, and demands one counted scan through each API. Each of an API's two callers may send just one, which the fault then holds for nearly all of its 4 s.
+Under the race detector, one run's only two through the etcd API took 3.7 and 3.9 s. Nothing promises an answer in that time. Other runs met the demand with a scan of an almost empty cluster, before the fault.
+
+It now ends with one more scan through each API, under the same load, and both **must** be answered within the usual 20 s. Its fault, seed, callers and demands are the same, and so is the full size.
+That is stricter in that two scans of real data are always judged, and may not fail. It is looser in that those count towards the demand, which scans of 4 s had to meet. **It awaits a second reader.**

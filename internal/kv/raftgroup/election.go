@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -40,6 +41,8 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
+	// yieldedIn is the last term that it left to a rival. It does so once, since that one may be unable to win.
+	yieldedIn uint64
 	patience
 }
 
@@ -190,12 +193,20 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 		return
 	case g.upToDate(m):
 		g.campaignAt = max(g.campaignAt, g.clock.Now()+campaignStagger) // let it win
-		if g.campaigns == 1 && m.From > g.id && m.Term == g.ballots.preVotes.term {
-			g.ballots.preVotes = ballot{} // their first pre-votes have crossed, and both would vote for themselves
-		}
+		g.yieldTo(m)
 	case g.campaigns == 0:
 		g.campaignAt = g.clock.Now() // it cannot win without this replica's log
 		g.clock.WakeIn(0)
 	}
 	g.answerPreVote(from, m)
+}
+
+// yieldTo drops the replica's pre-votes as it grants a rival's, or both would vote for themselves. If their requests
+// have crossed, the lower ID gives way. A rival that asks after it has granted this one's will not.
+func (g *Group) yieldTo(rival *wire.Message) {
+	own := &g.ballots.preVotes
+	granted := slices.ContainsFunc(own.words, func(w quorum.Word) bool { return w.Replica == rival.From })
+	if rival.Term == own.term && rival.Term != g.yieldedIn && (rival.From > g.id || granted) {
+		*own, g.yieldedIn = ballot{}, rival.Term
+	}
 }
