@@ -8,6 +8,9 @@ import (
 
 // For waits until d has passed or ctx has ended, and reports whether ctx is still alive.
 func For(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
