@@ -36,7 +36,7 @@ On the ranges' side:
 | change | without | with | how it was measured | |
 | --- | --- | --- | --- | --- |
 | read a list's items in place | 182, 195 µs | 121, 126 µs | `BenchmarkCheck` | kept |
-| prefetch a step's keys, 16 at a time | 11 µs a transfer | 6 µs | the engine's lookups and cache in one profile each, prefetching included | kept |
+| prefetch a step's keys, 16 at a time | 14 µs a transfer | 7 µs | the engine's lookups and cache in one profile each, prefetching included | kept |
 | commit and answer after each 16 KiB that steps write | 73,500 a second | 85,300 | one pair of runs at the peak | kept |
 | send a round's steps together | 7.8, 8.4, 8.1 ms | 7.4, 7.5, 7.5 ms | the p50 at 5,000 a second | kept for small steps |
 | followers give way to the worker's next round | 89,400 a second | 90,700 | one pair at the peak | **lost** |
