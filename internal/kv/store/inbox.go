@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -17,6 +18,8 @@ const (
 	gatherAtMost, gatherTimeout = 600 * time.Microsecond, 4 * time.Millisecond
 	// A worker gathers only if it writes to the log this often.
 	gatherFrom = 2 * time.Millisecond
+	// waveLasts is about how long a coordinator takes over a full round.
+	waveLasts = 50 * time.Millisecond
 )
 
 type inbox struct {
@@ -72,6 +75,18 @@ func (w *worker) fill(fill func(*inbox)) (due bool) {
 	}
 	return due
 }
+
+// noteWave keeps a worker from gathering while its calls are all a coordinator's steps. No more of those come until the last
+// is answered, so gathering would only put the other stores' appends off to a later sync (journal/coordinator-speed.md).
+func (w *worker) noteWave(calls []assignedCall) {
+	if slices.ContainsFunc(calls, func(c assignedCall) bool { return c.Request.Write.GetStep() == nil }) {
+		w.waveUntil = 0
+	} else if len(calls) > 0 {
+		w.waveUntil = w.now + waveLasts
+	}
+}
+
+func (w *worker) inWave() bool { return w.now < w.waveUntil }
 
 // await ends a round.
 func (w *worker) await() {

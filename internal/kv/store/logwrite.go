@@ -45,7 +45,7 @@ func (w *worker) hasLogWork() bool {
 
 // beginWrite has a busy worker gather. A quiet one would only pay for the timer.
 func (w *worker) beginWrite() {
-	lw, busy := w.logWrite, w.now < w.wroteAt+gatherFrom
+	lw, busy := w.logWrite, w.now < w.wroteAt+gatherFrom && !w.inWave()
 	w.logWrite, w.wroteAt = w.newLogWrite(), w.now
 	w.mu.Lock()
 	if w.writing, w.gatherUntil = w.writing+1, 0; busy {

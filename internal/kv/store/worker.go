@@ -59,6 +59,8 @@ type worker struct {
 	// wroteAt is the last round that wrote to the log. gathered is set if this one has begun to gather.
 	wroteAt  time.Duration
 	gathered bool
+	// Until waveUntil, it is taken to serve only a coordinator's rounds.
+	waveUntil time.Duration
 	// awaitsLog is set from AwaitLog until all its writes are durable.
 	awaitsLog       bool
 	bulk            []visit
@@ -166,6 +168,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.deliver(in.messages)
 	w.turns.add(w.now, in.limited)
 	in.calls = w.turns.take(w.now, in.calls)
+	w.noteWave(in.calls)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
