@@ -59,7 +59,7 @@ func (w *worker) applyActive() error {
 		case r.Requests().Awaited():
 			w.active[awaited] = r
 			awaited++
-		case !a.putOff(r, w.now):
+		case w.inWave() && r.Locked(), !a.putOff(r, w.now): // the time between two waves is free
 			rest = append(rest, r)
 		}
 	}
@@ -135,9 +135,12 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 	for group := range slices.Chunk(replicas, prefetch.Group) {
 		w.prefetchVersions(group)
 		for _, r := range group {
+			if applied++; published > 0 && w.giveWay(r) {
+				continue
+			}
 			locked, before := r.Locked(), w.batch.Grown()
 			err := blame(r, r.Apply(w.batch))
-			if applied++; locked {
+			if locked {
 				piece += w.batch.Grown() - before
 			}
 			if err == nil && piece >= pieceBytes {
@@ -151,6 +154,19 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 		}
 	}
 	return w.publish(replicas[published:])
+}
+
+// giveWay leaves a follower's steps for the next round, if that is wanted already. One that falls behind so gets a backlog, which does not give way.
+func (w *worker) giveWay(r *replica.Replica) bool {
+	if !w.inWave() || !r.Locked() || r.Requests().Awaited() || !r.Raft().MayApplyLate() || r.Raft().HasBacklog() {
+		return false
+	}
+	w.mu.Lock()
+	wanted := w.woken
+	if w.mu.Unlock(); wanted {
+		w.Schedule(r)
+	}
+	return wanted
 }
 
 func (w *worker) publish(replicas []*replica.Replica) error {
