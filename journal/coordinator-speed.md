@@ -39,8 +39,8 @@ On the ranges' side:
 | prefetch a step's keys, 16 at a time | 14 µs a transfer | 7 µs | the engine's lookups and cache in one profile each, prefetching included | kept |
 | commit and answer after each 16 KiB that steps write | 73,500 a second | 85,300 | one pair of runs at the peak | kept |
 | send a round's steps together | 7.8, 8.4, 8.1 ms | 7.4, 7.5, 7.5 ms | the p50 at 5,000 a second | kept for small steps |
-| followers give way to the worker's next round | 89,400 a second | 90,700 | one pair at the peak | **lost** |
-| followers apply steps at once, and never late | 74 µs of CPU, and a p99 of 68 ms | 87 µs, and 73 ms | one pair at 50,000 a second | **lost** |
+| followers give way to the worker's next round | 89,400 a second | 90,700 | one pair at the peak | dropped, and [brought back](#waves) |
+| followers apply steps at once, and never late | 74 µs of CPU, and a p99 of 68 ms | 87 µs, and 73 ms | one pair at 50,000 a second | likewise |
 | three workers on four cores | 91,200 a second, and a p99 of 100 ms | 98,600, and 106 ms | one pair at the peak, and one at 50,000 | not taken, as it was not tried on the ledger |
 
 Three smaller changes were not measured apart. An Unlock decodes its lock once, the local store shares a step in place of a copy, and the log keeps a buffer that holds a Commit.
@@ -61,3 +61,40 @@ The new build still had the followers' two changes. The CPUs waited 0.3 to 0.7 s
 | p50 at 50,000 a second, ms | 392, 32, 31 | 24, 26, 23 |
 | p99 there | 2,445, 114, 92 | 73, 100, 77 |
 | p50 at 5,000 a second | 7.5, 8.6, 7.7 | 7.4, 7.5, 7.5 |
+
+## Waves
+
+At 5,000 a second a Commit took 0.7 ms, but a round of steps 2.3. A busy worker gathers work until its last write is durable. So each store logged its own leaders' entries first, and the other stores' appends a sync or two later.
+A worker whose calls are all steps now does not gather. The first plain call ends that, so the ledger is served as before.
+
+These are three alternate runs on a noisier host. Its CPUs waited 3 to 14 s a minute in the first column's runs, and 14 to 92 s in the second's. Followers applied late in both.
+
+| | gathering | not in a wave |
+| --- | --- | --- |
+| p50 at 5,000 a second, ms | 6.9, 7.7, 7.7 | **6.6, 6.2, 5.9** |
+| p50 at 50,000 | 428, 31, 30 | 60, 31, 36 |
+| the peak, with 16,384 under way | 48,800, 82,000, 82,300 | 66,700, 81,900, 84,200 |
+
+**Dropping the followers' two changes was a mistake.** Neither had gained much by itself. But with neither the ranges took 22 ms of a full round in these runs, where with both they had taken 17 to 18.
+Together they move the followers' work into the time in which the coordinator runs its batch. Both are back, and apply only in a wave.
+
+## Transactions beside scans
+
+`scripts/scanload -mixed` ran for 5 s with two scanners, on five nodes of four cores with ranges of 32 KiB, in the same runs. A coordinator needed over two rounds of steps for each batch.
+A fenced Lock backed off past the end of its fence, and its transaction then had to ask for its other keys again, by when the next fence had come.
+
+| | ops/s | transactions' p99, ms | scans a second | their p50, ms |
+| --- | --- | --- | --- | --- |
+| gathering | 1,922, 2,900, 2,425 | 113, 70, 88 | 98, 130, 120 | 20, 15, 16 |
+| not in a wave | 1,888, 2,582, 2,597 | 175, 91, 80 | 103, 130, 115 | 17, 15, 18 |
+| and a fenced Lock backs off only after eight refusals | 2,267, 2,360, 2,998 | 94, 63, 50 | 99, 96, 114 | 19, 22, 18 |
+| and a fence that kept out only Locks costs three times its length in rest | **2,850, 3,291, 3,210** | **36, 34, 37** | 88, 91, 94 | 20, 20, 20 |
+
+The last row is kept. It is a trade-off: reads of three keys fell from about 700 a second to 430, and their median rose from 10 to 17 ms. The third row's gain is within the noise.
+Such reads could join the batch in place of fencing. That was not built, since they would then depend on the coordinator and its home.
+
+## What is left
+
+- **The p99 at 50,000 a second is four times its target.** A round there takes 11 ms, and a transfer waits for two. The stalls that make the tail were not traced.
+- A Commit carries each journal entry and every key in full, and is copied about ten times on its way. A smaller one needs a new format.
+- One coordinator still takes turns with the ranges, so more nodes shorten only their half of a round.

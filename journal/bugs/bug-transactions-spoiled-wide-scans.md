@@ -70,3 +70,6 @@ Two changes were tried together. A first fence held for 2 ms a range in place of
 Fewer fences ran out, but no more counts ended, and the writers lost a third. The cores were busier in the second run, so that loss may be overstated. Both changes went.
 They are in the commit "scan: give a wide scan longer fences, and spare every other attempt its rest", and "scan: fences and rests as before, since the change ended no more scans" removes them.
 Nine nodes use no relay, and the full `wide` was not played.
+
+A relay made that worse, since a caller waited out the rest of the round under way and then that of its own. A round now takes callers until its seals go out.
+With the nine nodes made to relay, that alone raised the counts that ended from 34 to 62 with that seed, and from 47 to 80 with seed 7. Go transfers fell from 438 to 390, and from 688 to 546.

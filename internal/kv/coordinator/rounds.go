@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// The stragglers of a round get as long again as the median step took, and at least leastGrace.
 	leastGrace     = time.Millisecond
 	longestBackoff = 25 * time.Millisecond
+	// Most fences lift within promptAsks steps, and the next soon follows. To back off sooner would be to miss the gap.
+	promptAsks = 8
 )
 
 // rangeAsKnown has the generation too, since an old route may name a range that answers, and no longer has the key.
@@ -101,7 +104,11 @@ func (s *session) silent(r rangeAsKnown) bool {
 
 // putOff has a slot's next step wait, for longer each time.
 func (s *session) putOff(l *slot) {
-	l.retryAt = s.now + s.backoff(l.refusals)
+	failures := l.refusals
+	if l.refusal == steps.Fenced && failures < promptAsks {
+		failures = 0
+	}
+	l.retryAt = s.now + s.backoff(failures)
 	l.refusals++
 	s.wakeAt = min(s.wakeAt, l.retryAt)
 }

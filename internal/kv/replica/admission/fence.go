@@ -18,6 +18,8 @@ const (
 	restFactor    = 100
 	restCredit    = 250 * time.Millisecond
 	maxRest       = time.Second
+	// Transactions need a few steps to get their locks back, so a rest that was only as long as their wait left them under half of the time.
+	locksRestFactor = 3
 
 	// That rest is only asked for. Writers are owed as long as they waited, which is enforced once it comes to maxOwed.
 	maxOwed = maxHold / 2
@@ -183,10 +185,13 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 		return until
 	}
 	waited := now - f.blockedAt
-	if !f.onlyLocks { // any fence costs transactions a batch, so at that price each scan would wait for maxRest
+	rest := waited
+	if f.onlyLocks { // any fence costs transactions a batch, so at the writers' price each scan would wait for maxRest
+		rest *= locksRestFactor
+	} else {
 		f.paidUntil = min(max(f.paidUntil, now-restCredit)+commits.price(waited), now+maxRest)
 	}
-	f.restUntil = max(f.paidUntil, now+min(waited, maxRest))
+	f.restUntil = max(f.paidUntil, now+min(rest, maxRest))
 	barredUntil, briefUntil := f.barredUntil, f.briefUntil
 	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, f.longest()); f.evenAt-now >= maxOwed {
 		barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)

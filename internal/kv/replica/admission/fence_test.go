@@ -163,3 +163,13 @@ func TestScanIsUnlimitedOnlyForACallerThatMayWriteEveryKey(t *testing.T) {
 type nobody struct{}
 
 func (nobody) Respond(*seampb.Response) {}
+
+func TestFenceThatKeptOutOnlyLocksCostsAShortRest(t *testing.T) {
+	const began, waited = time.Minute, 20 * time.Millisecond
+	f := fences{onlyLocks: true}
+	f.put(1, true, began, waited, began)
+	f.holdUntil(f.holdUntil(began, 0), 0)
+	if rest := f.rest(began + waited); rest != 3*waited {
+		t.Errorf("a wait of %v cost a rest of %v", waited, rest)
+	}
+}
