@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,7 +40,7 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 	)
 	s.settings.LogMaxBytes = 1 << 20 // since each outage copies the log's files
 	for i, m := range machines {
-		m.dir, m.fs = "/new/data", errorfs.Wrap(disks[i], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		m.dir, m.fs = "/new/data", errorfs.Wrap(lockless{disks[i]}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock() // which holds up every machine's next step
 			defer mu.Unlock()
 			file := strings.TrimSuffix(filepath.Base(op.Path), ".new")
@@ -65,6 +66,13 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 		s.powerOff(machines...)
 		return outages
 	}
+}
+
+// lockless makes a lock's file and takes no lock. MemFS.Lock read-locks one mutex twice, so a CrashClone between the two deadlocks.
+type lockless struct{ vfs.FS }
+
+func (d lockless) Lock(name string) (io.Closer, error) {
+	return d.Create(name, vfs.WriteCategoryUnspecified)
 }
 
 func syncedOf(disks []*vfs.MemFS) (left []*vfs.MemFS) {

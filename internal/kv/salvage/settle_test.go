@@ -344,3 +344,23 @@ func TestEveryStateOfAPaymentIsSettledSafely(t *testing.T) {
 		})
 	}
 }
+
+// All three ranges have granted their locks, and the home has logged the Commit without knowing it to be committed.
+func TestCommitThatIsOnlyInADoubtfulTail(t *testing.T) {
+	engine, err := mvcc.Open(vfs.NewMem(), "db", mvcc.Options{})
+	must(t, err)
+	defer engine.Close()
+	p := &payment{t: t, engine: engine, id: "c", homes: [2]int{0, 1}}
+	states := p.states()
+	l := states[slices.IndexFunc(states, func(l logs) bool { return fmt.Sprint(l) == "[[lock1 commit1] [lock1] [lock1]]" })]
+	sound := func(r int) remains { return remains{Support_SOUND, l[r], 1, false} }
+
+	minority := wreck{payment: p, left: [3]remains{{Support_MINORITY, l[0], 1, true}, sound(1), sound(2)}}
+	if _, paid, again := minority.salvage(); paid != [2]int64{} || again.finding != steps.Forgotten {
+		t.Errorf("a minority's tail pays %v, and a retry finds %v; want no payment, and an unknown outcome", paid, again.finding)
+	}
+	lockLost := wreck{payment: p, left: [3]remains{{Support_UNRECORDED, l[0], 1, false}, {Support_UNRECORDED, nil, 0, true}, sound(2)}}
+	if result, paid, again := lockLost.salvage(); paid != [2]int64{1, 0} || !again.doubts[1] || len(result.Doubts) != 1 || result.Doubts[0].Fate != Partial {
+		t.Errorf("a presumed batch pays %v, a retry doubts %v, and the report has %v; want its lost half to be told of", paid, again.doubts, result.Doubts)
+	}
+}
