@@ -1448,6 +1448,8 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 The test now demands a refusal at another bound, clears the doubt of those two, and then makes the same merge with the same demands. No fault, limit or other step changed. **It awaits a second reader.**
 | `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved` | It failed 8 runs of 191. In those that were read, the node that had been away won the election. That node never saw another store at the old address, so it rightly waited for `node.dead-after` before it replaced the replica. The test now sets that to 2 s, which declares no store gone. | |
 | `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` | It failed once under the race detector, and 4 times of 8 with a pause before the salvage. The new node had let the copy in while the originals were off, so the copy took its original's place within seconds, and caught up. A salvage through a member rightly ends the cluster. The test now allows that only if every other original comes to list the copy as a live holder of replicas, and a read through it is current. With a pause, that passed 34 of 34, 16 of them in this way. | |
+| The tests of foundings | One hung for good. Pebble's `MemFS.Lock` read-locks a mutex twice, and another machine's `CrashClone` came between the two. The tests' disks now make the lock's file without that call. | |
+| `TestBeforeAndAfterInit`, `TestRoles` | The first probed `/readyz` as soon as status was healthy, and once the node's own replica had yet to apply its promotion. Both now wait for that, and then require the same of every probe. | |
 | `TestSenselessVersionLeavesOtherRangesServing` | Two of its cases gave up at once, on cores that thirteen test programs shared. Its setup gave each try one second to read at a new "now", so a node that was a second behind never answered. All tries now read at one time after the split. | |
 The test now demands a refusal at another bound, clears the doubt of those two, and then makes the same merge with the same demands. No fault, limit or other step changed.
 A second reader found it **stricter**, by reading: the refusal is new, and the report must still outlast the same merge.

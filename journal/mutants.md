@@ -76,3 +76,15 @@ something, so it cannot miss in silence again. Its expected output is the same. 
 | `R19 votes-carry-the-evidence` | Greetings now carry the same counts. | `TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks`, in which only the votes can. |
 
 Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and three full runs helped to fill a disk. So `make mutants` has a cache of its own, which it deletes.
+
+**The whole table, once the last protocol had landed.** Of 906 mutants, 883 were caught and 3 were spares. Three no longer compiled, and were written again. Seventeen survived a test that they name. None showed a bug in the product, but one test had stopped testing.
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `R37 minority-tail-decides`, `undecided-is-unknown` and `presumed-and-missing`; `R32 lost-leg-under-a-lock` | **`TestEveryStateOfAPaymentIsSettledSafely` had become empty.** Its clock counted in hundreds of nanoseconds. Once timestamps were rounded up, every grant was later than the payment, so no state of the search held a Commit. | Its clock counts seconds, and it fails unless each session pays in some state. It passes its 249,567 salvages of 992 states. Two short tests also see these guards. |
+| `R3 latest-stamp` | The same rounding carried its record past the threshold. | The same test, in seconds. |
+| `R2 marks-of-a-replaced-process` | Only the first of two stores ever disowned the other. | The same test, both ways round. |
+| `R5 view-keeps-tombstones`, `R19 forgetful-and-gone`, `operator recover-asks-displaced-stores` | Not traced. | A unit test each. |
+| `R7 newer`, `R19 silent`, `R22 copy-before-the-last-digest`, `identity old-disk-believes` | Not traced. | Other tests that were there already. |
+| `R31 saved`, `identity replaced-before-gone` | One of two tests passes without the guard. | The other, as before. |
+| `R23 slow-scan-waits`, `lasting pressed-neighbor` | Not traced. Both guard progress, and no answer depends on them. | **Nothing, so `make mutants` still names them.** |

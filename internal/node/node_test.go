@@ -114,6 +114,7 @@ func TestBeforeAndAfterInit(t *testing.T) {
 		t.Fatalf("init: %v, %v", founded, err)
 	}
 	c.WaitHealthy()
+	eventually(t, "the node's own replica to have caught up", func() bool { return c.Node(0).Ready() == nil })
 	probe(true)
 	write(t, c)()
 	for i := range 3 {

@@ -71,6 +71,7 @@ func TestRoles(t *testing.T) {
 		}
 	}
 
+	eventually(t, "the node to be ready", func() bool { return c.Node(0).Ready() == nil })
 	anonymous := &tls.Config{RootCAs: c.TLS(certs.Client).RootCAs}
 	for path, want := range map[string]int{"/healthz": 200, "/readyz": 200, "/metrics": 403, "/": 403, "/debug/pprof/": 403} {
 		if code, _ := fetch(t, c.Node(0), anonymous, path); code != want {

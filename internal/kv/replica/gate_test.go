@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -144,5 +145,18 @@ func TestBackgroundWriteStopsAtARestriction(t *testing.T) {
 		if wrote, _ := r.gate.WhileUnchanged(epoch, func() error { return nil }); wrote != (name == "GC threshold") {
 			t.Errorf("%s: a collection could still delete: %t", name, wrote)
 		}
+	}
+}
+
+// A reader that took the new closed timestamp from the old view would see the deleted keys.
+func TestSpanDeleteIsPublishedWithItsTimestamp(t *testing.T) {
+	r, _ := liveReplica(t)
+	r.changed = false
+	old, d := r.View(), &r.machine.Data
+	d.Closed += int64(time.Second)
+	d.Tombstones = d.Tombstones.Add(keys.Span{Start: []byte("a"), End: []byte("b")}, d.Closed)
+	r.publishApplied(old)
+	if old.Closed() == d.Closed || !r.View().Tombstones.Same(d.Tombstones) {
+		t.Error("a view is closed past a span delete that it lacks")
 	}
 }

@@ -68,7 +68,7 @@ func (p *payment) keys(r int) (keys []string) {
 
 func (p *payment) session(i int) bystep.Session {
 	s := bystep.New(string(rune('a'+p.homes[i])), uint64(1+i))
-	s.Opened = int64(100 * (1 + i))
+	s.Opened = int64(1e8 * (1 + i))
 	return s
 }
 
@@ -91,7 +91,7 @@ func (p *payment) apply(b *mvcc.Batch, r int, log []entry, each func(done int, _
 	}
 	each(0, data, nil)
 	for i, e := range log {
-		each(i+1, data, take(e.Write, int64(1000*(1+e.session))))
+		each(i+1, data, take(e.Write, int64(1e9*(1+e.session))))
 	}
 	return data
 }
@@ -109,7 +109,7 @@ func (p *payment) answer(l logs, r int, name string, session int) (reply *seampb
 // sent returns the steps that may have been sent to each range by now, whether or not it has logged them.
 func (p *payment) sent(l logs) (all logs) {
 	for i, home := range p.homes {
-		s, at := p.session(i), int64(1000*(1+i)+500)
+		s, at := p.session(i), seampb.CommitFrom(int64(1e9*(1+i)+5e8))
 		send := func(r int, name string, w *seampb.Write) { all[r] = append(all[r], entry{name, i, w}) }
 		committed := p.answer(l, home, "commit", i) != nil
 		ended, granted, unlocked := p.answer(l, home, "end", i) != nil, true, committed
@@ -324,6 +324,11 @@ func TestEveryStateOfAPaymentIsSettledSafely(t *testing.T) {
 			defer engine.Close()
 			p.t, p.engine = t, engine
 			states, wrecks := p.states(), 0
+			for session, home := range p.homes {
+				if !slices.ContainsFunc(states, func(l logs) bool { return p.acknowledged(l) && has(l[home], entry{name: "commit", session: session}) }) {
+					t.Fatalf("session %d never pays", session+1)
+				}
+			}
 			for _, l := range states {
 				sent, acknowledged := p.sent(l), p.acknowledged(l)
 				for _, a := range remainsOf(l[0], sent[0]) {

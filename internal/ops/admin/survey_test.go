@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -33,5 +34,26 @@ func TestMergeStatusFollowsALeaderThatHasMoved(t *testing.T) {
 	s := &Survey{byStore: map[uint64]*Node{1: {NodeStatus: &seampb.NodeStatus{Addr: former}}, 2: {NodeStatus: &seampb.NodeStatus{Addr: present}}}}
 	if got := c.MergeStatus(t.Context(), s, []*Range{{Descriptor: route.Range, Leader: 1}}); got[0] != "the last range" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// inspected is a node that only says which store it runs.
+type inspected struct {
+	seampb.UnimplementedAdminServer
+	seampb.UnimplementedKVServer
+	store uint64
+}
+
+func (n *inspected) Inspect(context.Context, *seampb.InspectRequest) (*seampb.InspectResponse, error) {
+	return &seampb.InspectResponse{Store: n.store}, nil
+}
+
+func TestCanvassAsksAStoreThatStatusTakesForDisplaced(t *testing.T) {
+	addr := serve(t, &inspected{store: 7})
+	c := New([]string{addr}, nil)
+	defer c.Close()
+	status := &seampb.StatusResponse{Departed: []*seampb.NodeStatus{{Store: 7, Addr: addr, Displaced: true}}}
+	if canvass, err := c.canvass(t.Context(), status, brief); err != nil || canvass.Answers[7] == nil {
+		t.Errorf("got %v, %v", canvass, err)
 	}
 }
