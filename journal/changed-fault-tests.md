@@ -1439,18 +1439,17 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 
 | test | change | a second reader's verdict |
 | --- | --- | --- |
-| `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | |
-| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. In another run that node led a range when the links were cut, and could not hand it over. The leaders are now placed before the cut. | |
+| `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | **Stricter** in its demands: each sign must do alone, and in a second run. But its nodes no longer meet, so the story in which they do is no longer played. |
+| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. In another run that node led a range when the links were cut, and could not hand it over. The leaders are now placed before the cut. | **As strict.** Only the setup changed, which was wrong to leave the leader to chance. The cuts, the restore and the demands are the same. |
+| `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved` | It failed 8 runs of 191. In those that were read, the node that had been away won the election. That node never saw another store at the old address, so it rightly waited for `node.dead-after` before it replaced the replica. The test now sets that to 2 s, which declares no store gone. | **As strict.** Silence makes a store dead and never gone, so only the node's word still passes the test. Nothing promised a quicker repair after a move. |
+| `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` | It failed once under the race detector, and 4 times of 8 with a pause before the salvage. The new node had let the copy in while the originals were off, so the copy took its original's place within seconds, and caught up. A salvage through a member rightly ends the cluster. The test now allows that only if every other original comes to list the copy as a live holder of replicas, and a read through it is current. With a pause, that passed 34 of 34, 16 of them in this way. | **Weaker.** The test was wrong for the case with a new node, since [the guide](../docs/membership.md#copied-folders) lets a copy take a stopped original's place. But the excuse also covers the case without a list of peers, in which nobody lets the copy in. |
+| The tests of foundings | One hung for good. Pebble's `MemFS.Lock` read-locks a mutex twice, and another machine's `CrashClone` came between the two. The tests' disks now make the lock's file without that call. | **As strict.** The file is still made, the same operations are cut, and no test there relies on the lock. |
+| `TestBeforeAndAfterInit`, `TestRoles` | The first probed `/readyz` as soon as status was healthy, and once the node's own replica had yet to apply its promotion. Both now wait for that, and then require the same of every probe. | **As strict**, but for a premise that nothing promises: status speaks of the leaders, and `/readyz` of the node's own replicas. |
+| `TestSenselessVersionLeavesOtherRangesServing` | Two of its cases gave up at once, on cores that thirteen test programs shared. Its setup gave each try one second to read at a new "now", so a node that was a second behind never answered. All tries now read at one time after the split. | **As strict.** Only the setup changed, and it still proves that each node has applied the split. |
 
 ## A merge of two doubtful spans
 
 `TestRestoreOfASalvage` ended by merging the first range by hand, to show that the report outlasts a merge. Those two ranges were doubtful from different times, and such a merge [is now refused](bugs/bug-doubt-spread.md).
-The test now demands a refusal at another bound, clears the doubt of those two, and then makes the same merge with the same demands. No fault, limit or other step changed. **It awaits a second reader.**
-| `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved` | It failed 8 runs of 191. In those that were read, the node that had been away won the election. That node never saw another store at the old address, so it rightly waited for `node.dead-after` before it replaced the replica. The test now sets that to 2 s, which declares no store gone. | |
-| `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` | It failed once under the race detector, and 4 times of 8 with a pause before the salvage. The new node had let the copy in while the originals were off, so the copy took its original's place within seconds, and caught up. A salvage through a member rightly ends the cluster. The test now allows that only if every other original comes to list the copy as a live holder of replicas, and a read through it is current. With a pause, that passed 34 of 34, 16 of them in this way. | |
-| The tests of foundings | One hung for good. Pebble's `MemFS.Lock` read-locks a mutex twice, and another machine's `CrashClone` came between the two. The tests' disks now make the lock's file without that call. | |
-| `TestBeforeAndAfterInit`, `TestRoles` | The first probed `/readyz` as soon as status was healthy, and once the node's own replica had yet to apply its promotion. Both now wait for that, and then require the same of every probe. | |
-| `TestSenselessVersionLeavesOtherRangesServing` | Two of its cases gave up at once, on cores that thirteen test programs shared. Its setup gave each try one second to read at a new "now", so a node that was a second behind never answered. All tries now read at one time after the split. | |
 The test now demands a refusal at another bound, clears the doubt of those two, and then makes the same merge with the same demands. No fault, limit or other step changed.
 A second reader found it **stricter**, by reading: the refusal is new, and the report must still outlast the same merge.
 
@@ -1460,28 +1459,46 @@ A second reader found it **stricter**, by reading: the refusal is new, and the r
 
 ## Premises of the untagged tests
 
-[The journal](flaky-tests.md) says how each was found. These await a second reader.
+[The journal](flaky-tests.md) says how each was found.
 
-| test | change |
-| --- | --- |
-| All of `internal/client` that use the fake cluster | They run on the clock of `synctest`, over a network in memory. No limit changed. Three allowances for a busy machine went: 1,000 tries for a witness, a repeat for a late voucher, and an excuse for too many hedges. |
-| `TestEveryListOfACrowdIsAnswered` of `memory` | It hands the room over as a call now does, and pauses there so that the line always looks just then. |
-| `TestPinOutlastsCollectionAndFaults` | One transaction makes the pinned writes, and the pin is at its timestamp. The other pin must now cover that write. |
-| `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | Its nodes are on three machines. |
-| `TestRangesOnACluster`, `TestSerializableNeedsOnlyTheContactedNode` | They first wait until the follower has reached the timestamp. Any other error fails at once. |
-| The fake store of `transport` | It asks for 20 s of slack. No test that uses it is about silence. |
-| The tests of garbage in `server` and `store` | They make 10,000 and 1,000 runs, not 100 and 50. One more object in each run still fails them. |
-| `TestLocalCleansUp`, `TestNodesDieWithLocal` | A port that another cluster has reserved since the command ended is not held against it. |
-| `ops/audit` | Its model runs on the clock of `synctest`. |
+| test | change | a second reader's verdict |
+| --- | --- | --- |
+| All of `internal/client` that use the fake cluster | They run on the clock of `synctest`, over a network in memory. No limit changed. Three allowances for a busy machine went: 1,000 tries for a witness, a repeat for a late voucher, and an excuse for too many hedges. | **Stricter** in their demands. They no longer meet real sockets, which the tests of `clienttest` and `node` still do. |
+| `TestEveryListOfACrowdIsAnswered` of `memory` | It hands the room over as a call now does, and pauses there so that the line always looks just then. | **Stricter.** The product was wrong, and was fixed. |
+| `TestPinOutlastsCollectionAndFaults` | One transaction makes the pinned writes, and the pin is at its timestamp. The other pin must now cover that write. | **As strict.** The test was wrong to demand that collection stop exactly at any pin. Reads at a pin of the present are left to `replay-pin`. |
+| `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | Its nodes are on three machines. | **Weaker.** The test was right, and the product errs on the safe side. Nothing now tests nodes that share a machine, so [the limits](../docs/limits.md#known-issues) list that. |
+| `TestRangesOnACluster`, `TestSerializableNeedsOnlyTheContactedNode` | They first wait until the follower has reached the timestamp. Any other error fails at once. | **As strict.** A follower may refuse a time that it has not reached (P4), and only that refusal, or a lock, is waited out. |
+| The fake store of `transport` | It asks for 20 s of slack. No test that uses it is about silence. | **As strict**, since silence can no longer stand in for a refusal. |
+| The tests of garbage in `server` and `store` | They make 10,000 and 1,000 runs, not 100 and 50. One more object in each run still fails them. | **As strict.** The limit is still the mean for a run, rounded down. |
+| `TestLocalCleansUp`, `TestNodesDieWithLocal` | A port that another cluster has reserved since the command ended is not held against it. | **As strict.** Only the command holds the reservation, so a node that outlived it would not be excused. |
+| `ops/audit` | Its model runs on the clock of `synctest`. | **As strict.** |
 
 ## `bug_range_id_given_twice`: another random ID
 
 A worker now [gathers for less long](fewer-writes.md), so the simulator draws its random numbers in another order. One line of the transcript has a range ID that is drawn at random, and that number changed.
-The script, the answers and the other lines did not.
+The script, the answers and the other lines did not. A second reader found it **as strict**: the ID still differs from every other.
+
 ## The short `wide`
 
 The small size of `wide` lasts under four seconds, mostly under its one fault, and demands one counted scan through each API. Each of an API's two callers may send just one, which the fault then holds for nearly all of its 4 s.
 Under the race detector, one run's only two through the etcd API took 3.7 and 3.9 s. Nothing promises an answer in that time. Other runs met the demand with a scan of an almost empty cluster, before the fault.
 
 It now ends with one more scan through each API, under the same load, and both **must** be answered within the usual 20 s. Its fault, seed, callers and demands are the same, and so is the full size.
-That is stricter in that two scans of real data are always judged, and may not fail. It is looser in that those count towards the demand, which scans of 4 s had to meet. **It awaits a second reader.**
+That is stricter in that two scans of real data are always judged, and may not fail. It is looser in that those count towards the demand, which scans of 4 s had to meet.
+
+A second reader found it **weaker** in one respect. The two new scans meet the demand by themselves, so it passes even if every scan of the four callers fails. In effect the limit went from 4 s to 20 s.
+The old demand was of speed, and could be met before the fault. No check of an answer changed.
+
+## Other changes of that day
+
+A second reader found these in the differences from 317f6aee. All verdicts on that day's changes are by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The race build of `internal/client` | It has one thread, since `synctest` [crashed the detector](flaky-tests.md#a-wrong-step). | **Weaker**: the detector sees fewer orders. The client still runs on many threads in the race builds of the tests with real nodes. |
+| `TestRelayClaimsOnlyAnInstantThatWillDo`, `TestRoundIsSharedOnlyBeforeItBegins` | A relay now raises its timestamp to a caller's, where it used to refuse. | **As strict**: every call now checks the timestamp. Neither had a span that has merged into one range, where the relay was wrong. |
+| `TestEveryStateOfAPaymentIsSettledSafely`, `TestRecordIsNotMadeOldByASlowClock` | Their clocks count seconds. | **Stricter.** Both had [stopped testing](mutants.md). |
+| `TestCoveringReadDoesNotCountAProcessThatWasReplaced`, `TestStoreIsToldOfRefusals`, `TestPieceOfASpanDeleteInADoubtfulTailHasAnUnknownOutcome`, the backups' timeline | Each has a new case or demand. | **Stricter.** |
+| The checker's demands | It also prints the one that was met most narrowly. | **As strict.** |
+| `chaos`: `impatient`, `replace`, `disputed`, `unheard`, and the dropping of lost stores | A forced removal now waits, so they pass `--no-wait`. | **As strict**: their timing is what it was. No storm plays the wait. |
+| The mutants | Nine [survived a test that they named](mutants.md), for causes that were not traced, and now name another. Two more are caught by nothing. | No test changed. But the first tests, such as `TestTransferAppliesOnceWhereverThePowerIsCut` and `forgetful_majority_with_sync_counter`, **prove less than they did**. |

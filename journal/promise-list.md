@@ -3,11 +3,12 @@
 This is everything that Seam's requirements and guides promise, but for targets of speed. Every release is checked against it
 from outside, by someone who did not write the code. `scripts/promises.sh` makes the runs, and [the journal](promise-checks.md) has their verdicts.
 
-A broken promise is a bug. The README has those that are [still open](../docs/limits.md#known-issues), and the [limits](../docs/limits.md) that cannot be helped.
+A broken promise is a bug. The manual has those that are [still open](../docs/limits.md#known-issues), and the [limits](../docs/limits.md) that cannot be helped.
 A promise keeps its number. Those that gave up availability for right answers are [in the journal](lost-majority.md#promises-that-changed), as is [the first list](first-promise-list.md).
 
 Under "checked by", a name in code type is [a check, a fault or a scenario](../docs/promises.md) of `seam-chaos`, which judges real processes from outside.
 A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/promises.md#the-replay). A name in *italics* is a test or a script of the simulator, with no such record.
+Some of these scenarios are played only by hand, and not by the script or by CI: `threads-…`, `cold`, `returns`, `one-way`, `zone`, `heat`, `spread`, `twitchy`, `grow`, the three `clocks…`, and several `disk-…`, `limp…` and `overload…`.
 
 ## The main promises
 
@@ -31,13 +32,14 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/pro
 
 | | promise | checked by |
 | --- | --- | --- |
-| P14 | A current scan, count or batch get is one snapshot, across ranges and pages, which its keys really passed through during the call. So are reads at the timestamp that `Instant` returns, and scans that a relay seals for many callers. | `snapshot`, `across-keys`; replay; relays: only `wide` at full size. Often refused: `starved-wide-scans`. |
+| P14 | A current scan, count or batch get, through any API, is one snapshot, across ranges and pages, which its keys really passed through during the call. So are reads at the timestamp that `Instant` returns, and scans that a relay seals for many callers. | `snapshot`, `across-keys`; replay; relays: only `wide` at full size. Often refused: `starved-wide-scans`. |
 | P15 | A snapshot scan is the state at one timestamp, holds every write acknowledged before it began, and never holds back a write. | `snapshot`; replay |
 | P16 | A scan is in key order, or in reverse if that was asked for. It is within its span and limit, and says truly whether there is more, and which key is next. A count is exact at its timestamp. | `shape`; replay |
 | P17 | A recent read is exact at the timestamp that it reports. That is a few seconds old at most on a connected node, and never over a minute. | `exact-at`, `fresh`; "a few seconds": nothing yet |
 | P18 | Reads at a timestamp are served for `history.keep`. One that is older, or ahead of the clock, is exact or an error. | `exact-at`; that it is served: replay only |
 | P19 | A range with no majority still answers reads of the past from any replica that is left, up to its last write. | `alone`. Broken: `survivor-behind`. |
 | P20 | A write reports its commit timestamp, and those of one key's versions strictly increase. `Modified`, `Created` and `Version`, and etcd's `mod_revision`, `create_revision` and `version`, are exact in every answer. | `timestamps`; the last two fields: replay only |
+| P175 | `Client.BatchGet` reads all its keys at one timestamp, also if it is recent or of the past. | replay, through HTTP and gRPC, which call it; recent: *`TestBatchGetReadsEveryKeyAtOneTimestamp`* |
 | P78 | `Client.Now` never falls, and covers every timestamp that the client was given. | *`TestNowCoversTimestampsThatWereGiven`*, *`TestNowKeepsGoingPastAReadingThatWasHeldUp`* |
 
 ## Writes
@@ -113,7 +115,7 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/pro
 | P42 | Damage to any file of one node gives no wrong answer, and the node comes back by itself. Bytes that change between two nodes are refused. | fault `damage`; `corrupt`, `unmended`; replay. Broken, for two nodes: `two-stores-cannot-open`. |
 | P43 | A replica that differs from a majority of independent ones is found, stops serving and is rebuilt. Any other difference stops the range until there is such a majority, or until `seam range keep` names a replica. | `corrupt`, `disputed` |
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
-| P45 | Under overload a node keeps serving, within `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`, `wedged-engine-memory`. |
+| P45 | Under overload a node keeps serving, within 1.25 times `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`, `wedged-engine-memory`. |
 | P172 | A crowd of large lists waits in turn, and all are answered. A node that turns away an unlimited Go client hands over its leaders. | *`TestEveryListOfACrowdIsAnswered`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
 | P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | nothing yet. Broken: `logs-outrun-their-limit`. |
 
@@ -125,6 +127,7 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/pro
 | P49 | No command lets a range go on without a safe quorum. `seam salvage` loses nothing outside the spans that it names, and nothing in them up to the time that it shows. After one lost disk and mere reboots it loses nothing at all. | `undecided`, `salvage-…`; replay, with `--salvage` and `--strand` |
 | P63 | If either of two lost disks can still be read, a node that is started on it loses nothing, though after a reboot that takes a salvage. `seam salvage` can be run again if it is interrupted, and changes no data in the old folders. | `salvage-…`; *`TestSalvageAfterADeathAndARebootLosesNothing`* |
 | P74 | After a salvage no retry pays twice while the doubt stands. Transactions among sound spans are whole. | `salvage-…`; replay, with `--strand` |
+| P176 | A merge spreads no doubt, even if it is made by hand. | `salvage-twice`; *`TestMergeByHandSpreadsNoDoubt`* |
 | P75 | An ended node never serves again. A restored cluster is another cluster, and its clients get nothing from the old one's nodes. | `salvage-two-of-three`; *`TestSalvageFromOneSurvivor`* |
 | P76 | `seam restore` loads exactly what the files hold, request IDs included. It refuses damaged files, and can be run again if it is interrupted. Until `seam open`, only administrators are served. | `salvage-…`; replay, with `--salvage`; *`TestRestoreRefusesBadFilesAndThenTakesGoodOnes`*, *`TestRestoreKeepsTheOldClientsOut`* |
 
@@ -171,4 +174,6 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/pro
 | P65 | Each split and merge is counted once. The metrics are there even when they are 0, and while the disk hangs. | nothing yet |
 | P77 | Every release opens the folders of 9dd52c34, with every key, version and request ID, even if the nodes were killed or the power fails meanwhile. But the repeat of a transaction from [before a recovery in place](../docs/upgrading.md#after-an-earlier-recovery) gets "outcome unknown". | *`TestOldFoldersOpenWhole`*, *`TestPowerCutDuringAnUpgradeIsHarmless`* |
 | P79 | A rolling restart behind a proxy fails no call. A node serves on if nobody reads its log. | *`TestRollingRestartsBehindAProxyFailNoCall`*, *`TestNodeOutlivesTheReaderOfItsLog`* |
+| P177 | Writes resume within 5 s of a node's unannounced death, and usually within 1 s. | `failover`, which is not in the script |
+| P178 | The tutorial's commands print what it shows, and the reference has every command, setting, metric and error. | *`TestTutorial`*, *`TestReference…`* |
 | P174 | Programs build from the Go client's own module, without the node's dependencies, and from a checkout. | *`TestProgramsBuildFromTheClientsModuleAndFromACheckout`* |
