@@ -95,9 +95,9 @@ func (r *result) seconds() (median, worst float64) {
 func (r *result) brief() string {
 	p := r.report
 	median, worst := r.seconds()
-	return fmt.Sprintf("ops/s=%.0f cpu/op=%sus alloc/op=%.0fB write=%v seconds=%s/%s read99=%s follower99=%s errors=%d wrong=%d subsumed=%.0f disk=%dMiB driver=%sus/%.0fB%v%s",
+	return fmt.Sprintf("ops/s=%.0f cpu/op=%sus alloc/op=%.0fB write=%v seconds=%s/%s read99=%s follower99=%s errors=%d wrong=%d subsumed=%.0f rss=%dMiB disk=%dMiB driver=%sus/%.0fB%v%s",
 		p.OpsPerSecond, short(r.perOp(r.serverCPU)), r.allocated/r.served(), p.Write, short(median), short(worst), short(p.Read.P99), short(p.FollowerRead.P99),
-		p.Errors, p.Wrong, r.subsumed, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.backup, r.feeds()+r.verdict())
+		p.Errors, p.Wrong, r.subsumed, r.peakRSS>>20, r.disk>>20, short(r.perOp(r.driverCPU)), p.Driver.Allocated/r.served(), r.backup, r.feeds()+r.verdict())
 }
 
 func (r *result) feeds() string {

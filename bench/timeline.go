@@ -38,7 +38,8 @@ var nodeColumns = []struct {
 	{"cores*10", "process_cpu_seconds_total", 0.1},
 	{"level0", "seam_engine_l0_sublevels", 1},
 	{"snapshots", snapshotsMetric, 1},
-	{"sync-ms", `seam_wait_seconds{cause="disk"}`, 0.001},
+	{"fetches", "seam_fetches_total", 1},
+	{"sync-ms*10", `seam_wait_seconds{cause="disk"}`, 0.0001},
 	{"round-ms", `seam_wait_seconds{cause="cpu"}`, 0.001},
 }
 

@@ -114,6 +114,9 @@ func (e *Engine) Close() error {
 	e.janitor.stop()
 	e.behind.replaceSpare(nil)
 	err := e.closePebble()
+	if e.err() == nil { // or the folder may be another run's by now
+		e.dropLeftovers()
+	}
 	return errors.Join(err, e.err())
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // newTablePrefix begins the names of the tables that the engine writes for an ingest, until Pebble has taken them in.
@@ -277,10 +277,12 @@ func (f *flushJob) discard() {
 	}
 }
 
-// dropNewTables removes what an ingest has left that was cut short.
-func (e *Engine) dropNewTables() {
+// dropLeftovers removes what an ingest has left that was cut short, and the spare tables.
+func (e *Engine) dropLeftovers() {
 	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, newTablePrefix) }) {
-		_ = e.disk.Remove(e.disk.PathJoin(e.dir, name)) // it costs only room
+	for _, name := range names {
+		if strings.HasPrefix(name, newTablePrefix) || strings.HasPrefix(name, enginefs.SpareTablePrefix) {
+			_ = e.disk.Remove(e.disk.PathJoin(e.dir, name)) // it costs only room
+		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package pacedelete deletes large files a little at a time.
+// Package pacedelete deletes large files a little at a time, and has new tables written over old ones.
 //
 // A file system that is mounted with "discard", as many in clouds are, tells the
 // disk of all the blocks that a deletion frees, and every sync waits behind that.
@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 const (
@@ -25,13 +27,17 @@ const (
 )
 
 // FS is the operating system's file system. A file that it removes loses its name
-// at once, so only its space is returned late, and a crash returns that too.
+// at once, so only its space is returned late.
 type FS struct {
 	vfs.FS
 
 	mu      sync.Mutex
 	queue   []doomed
 	backlog int64
+
+	sparesMu sync.Mutex
+	spares   []spare
+	expiring bool
 }
 
 type doomed struct {
@@ -51,6 +57,9 @@ func (fs *FS) Remove(name string) error {
 	info, err := os.Lstat(name)
 	if err != nil || !info.Mode().IsRegular() || info.Size() <= stepBytes || !onlyName(info) {
 		return fs.FS.Remove(name)
+	}
+	if enginefs.IsTable(name) && fs.keepSpare(name, info.Size()) {
+		return nil
 	}
 	file, err := os.OpenFile(name, os.O_WRONLY, 0)
 	if err != nil {
@@ -97,7 +106,7 @@ func (fs *FS) work() {
 // shrink leaves alone a file that anyone could still read. Each step is synced, or
 // the file system would gather them up again.
 func (d doomed) shrink() {
-	for !unreachable(d.File) {
+	for !alone(d.File, 0) {
 		if time.Since(d.since) > closeTimeout {
 			return
 		}
