@@ -36,8 +36,10 @@ type FS struct {
 	backlog int64
 
 	sparesMu sync.Mutex
-	spares   []spare
+	spares   []spare // the largest first
 	expiring bool
+	// usual is about the largest that each kind of table has lately been.
+	usual map[vfs.DiskWriteCategory]int64
 }
 
 type doomed struct {
@@ -47,7 +49,7 @@ type doomed struct {
 }
 
 // New needs no closing.
-func New() *FS { return &FS{FS: vfs.Default} }
+func New() *FS { return &FS{FS: vfs.Default, usual: map[vfs.DiskWriteCategory]int64{}} }
 
 // Unwrap is for Pebble.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,8 +18,9 @@ import (
 // while as a spare, for the next to be written over, and frees nothing (journal/reusing-tables.md).
 
 const (
-	maxSpareBytes = maxBacklog / 2
-	spareLife     = 10 * time.Second
+	// One compaction may remove nearly this much.
+	maxSpareBytes = 1 << 30
+	spareLife     = 20 * time.Second
 )
 
 type spare struct {
@@ -35,11 +37,12 @@ func (fs *FS) keepSpare(name string, size int64) bool {
 	}
 	fs.sparesMu.Lock()
 	defer fs.sparesMu.Unlock()
-	if fs.spares = append(fs.spares, s); !fs.expiring {
+	at := sort.Search(len(fs.spares), func(i int) bool { return fs.spares[i].size/stepBytes < size/stepBytes })
+	if fs.spares = slices.Insert(fs.spares, at, s); !fs.expiring {
 		fs.expiring = true
 		go func() {
 			for fs.expire(time.Now()) {
-				time.Sleep(spareLife / 20)
+				time.Sleep(time.Second / 2)
 			}
 		}()
 	}
@@ -67,7 +70,7 @@ func (fs *FS) expire(now time.Time) bool {
 	return fs.expiring
 }
 
-// takeSpare returns the oldest that suits.
+// takeSpare returns the first that suits.
 func (fs *FS) takeSpare(suits func(spare) bool) (s spare, ok bool) {
 	fs.sparesMu.Lock()
 	defer fs.sparesMu.Unlock()
@@ -82,10 +85,10 @@ func (fs *FS) takeSpare(suits func(spare) bool) (s spare, ok bool) {
 // Create returns a table that can only be written from its start to its end.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !enginefs.IsTable(name) || fs.spareBytes() == 0 {
+	if err != nil || !enginefs.IsTable(name) {
 		return f, err
 	}
-	return &table{File: f, fs: fs, name: name}, nil
+	return &table{File: f, fs: fs, name: name, kind: category, placed: fs.spareBytes() == 0}, nil
 }
 
 // table moves to a spare once it has shown that it is not a small one.
@@ -93,6 +96,7 @@ type table struct {
 	vfs.File
 	fs   *FS
 	name string
+	kind vfs.DiskWriteCategory
 	// head is what has been written, until it is placed.
 	head   []byte
 	placed bool
@@ -127,7 +131,9 @@ func (t *table) place() (err error) {
 
 func (t *table) moveToSpare() error {
 	fs, dir := t.fs, t.fs.PathDir(t.name)
-	s, ok := fs.takeSpare(func(s spare) bool { return fs.PathDir(s.path) == dir && unread(s.path) })
+	s, ok := fs.takeSpare(func(s spare) bool { // what is left over must be freed after all
+		return s.size <= fs.usual[t.kind]*3/2 && fs.PathDir(s.path) == dir && unread(s.path)
+	})
 	if !ok {
 		return nil
 	}
@@ -179,4 +185,12 @@ func (t *table) SyncTo(length int64) (fullSync bool, err error) {
 
 func (t *table) Sync() error     { return errors.Join(t.settle(), t.File.Sync()) }
 func (t *table) SyncData() error { return errors.Join(t.settle(), t.File.SyncData()) }
-func (t *table) Close() error    { return errors.Join(t.settle(), t.File.Close()) }
+
+func (t *table) Close() error {
+	t.fs.sparesMu.Lock()
+	if t.size > stepBytes {
+		t.fs.usual[t.kind] = max(t.size, t.fs.usual[t.kind]*7/8)
+	}
+	t.fs.sparesMu.Unlock()
+	return errors.Join(t.settle(), t.File.Close())
+}

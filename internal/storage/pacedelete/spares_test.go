@@ -40,7 +40,8 @@ type folder struct {
 
 func newFolder(t *testing.T) *folder {
 	f := &folder{T: t, disk: &disk{FS: vfs.Default, free: 1 << 40}, dir: t.TempDir()}
-	f.fs, f.old = &FS{FS: f.disk, expiring: true}, filepath.Join(f.dir, "1.sst")
+	f.fs, f.old = New(), filepath.Join(f.dir, "1.sst")
+	f.fs.FS, f.fs.expiring, f.fs.usual[vfs.WriteCategoryUnspecified] = f.disk, true, int64(len(content))
 	if f.check(os.WriteFile(f.old, content, 0o600)); !unread(f.old) {
 		t.Skip("this file system grants no leases")
 	}
@@ -89,6 +90,16 @@ func TestALargeTableIsWrittenOverASpare(t *testing.T) {
 			t.Error("a power cut could take the table's name from it")
 		}
 	}
+}
+
+func TestAKindOfSmallerTablesLeavesASpare(t *testing.T) {
+	f := newFolder(t)
+	f.fs.usual[vfs.WriteCategoryUnspecified] /= 2
+	f.check(f.fs.Remove(f.old))
+	f.write(len(content))
+	f.expectSpares(1)
+	f.write(len(content))
+	f.expectSpares(0)
 }
 
 func TestASpareThatCanStillBeReadIsNotWrittenOver(t *testing.T) {
