@@ -87,6 +87,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [direct-scans](direct-scans.md) | Why does a scan read Pebble's tables itself? |
 | [value-separation](value-separation.md) | Can the engine write less, with values apart from their keys? |
 | [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
+| [reusing-tables](reusing-tables.md) | Where do the bytes go at full size, and why are new tables written over old ones? |
 | [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
 | [catching-up](catching-up.md) | Why did a returning follower slow its leaders? |
 | [coming-back](coming-back.md) | Why did a restart under the full load end in a collapse? |

@@ -35,7 +35,7 @@ segments when the load falls.
 
 1. **Tell operators to mount without `discard`.** Right, but many cannot, and the default should work.
 2. **Write new tables over old ones.** It frees nothing, but a table's size is not known in advance, so the tail is still cut;
-   and a reader that still has the old table open would find well-formed blocks of another. Not built.
+   and a reader that still has the old table open would find well-formed blocks of another. [Built later](reusing-tables.md).
 3. **Free a megabyte at a time.** The name goes at once, and a goroutine keeps the file open, truncating and syncing it. A crash
    frees the rest, so there is no folder of rubbish to sweep.
 
