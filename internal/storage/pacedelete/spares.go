@@ -169,7 +169,8 @@ func (t *table) settle() error {
 	err := t.place()
 	for err == nil && t.stale > t.size {
 		t.stale = max(t.stale-stepBytes, t.size)
-		if err = os.Truncate(t.name, t.stale); err == nil && t.stale > t.size {
+		// Not by its name, which may be a later run's by now.
+		if err = t.File.(interface{ Truncate(int64) error }).Truncate(t.stale); err == nil && t.stale > t.size {
 			err = t.File.Sync()
 		}
 	}
