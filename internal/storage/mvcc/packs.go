@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 // packBytes is about the size of the largest pack.
@@ -121,11 +122,11 @@ func (e *Engine) packDue() ([]trackMark, error) {
 		}
 		return nil
 	}
-	links := p.links[:0]
+	links, total := p.links[:0], 0
 	for _, at := range due {
 		for link := itemAt(at); link != nil; link = itemAt(at) {
-			links = append(links, at)
-			at, _ = link.link()
+			earlier, size := link.link()
+			links, total, at = append(links, at), total+int(size), earlier
 		}
 	}
 	if p.links = links; len(links) == 0 {
@@ -136,6 +137,9 @@ func (e *Engine) packDue() ([]trackMark, error) {
 		p.batch = e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(int(e.opts.packTableBytes / 2)))
 	}
 	b := p.batch
+	if int64(total) > e.opts.packTableBytes { // Pebble keeps such a batch until it is flushed, and would double it as it grew
+		_ = b.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+total+total/64)) // an empty one is sound
+	}
 	defer b.Reset()
 	for i, at := range links {
 		_, size := itemAt(at).link()
