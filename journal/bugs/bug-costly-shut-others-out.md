@@ -33,7 +33,24 @@ The node's own client now counts as one stream for each caller.
 
 Before the fix it was a matter of luck: in two other runs the slowest put took 1.2 and 0.4 s.
 
-**What is left.** `seam check` shares its turns with the attacker's scans, and took up to 11 s, of the 60 that the scenario allows.
+## Memory
+
+Under the same large writes the node came to 581 MiB, of the 640 that the scenario allows. One busy range has whole buffers packed, and Pebble keeps each such batch on the heap until it is flushed and no scan has it.
+A batch of just over 16 MiB had been doubled to 32. It is now made at its size. These are the peaks of that burden alone, played two to three times as long as in the scenario, on six cores:
+
+| | with 32 threads | with 6 |
+| --- | --- | --- |
+| before | 529, 609 and 576 MiB | |
+| sealed buffers flushed before a large pack, which was not kept | 625 and 531 | 458 |
+| **the batch made at its size** | 566 and 482 | 470 |
+
+The runs are too few to show a gain. With more threads than cores, the collector falls behind by up to 160 MB.
+
+## What is left
+
+Those batches still took up to 109 MB, and are in no share of `node.memory`. A checkpoint that flushed in place of so large a pack would end that.
+
+`seam check` shares its turns with the attacker's scans, and took up to 11 s, of the 60 that the scenario allows.
 
 **The tests** are `TestBurstOfLocksLeavesARangeFewRecords`, `TestRecordsOfLostHomesLeaveRoomForOthers` and `TestFewRequestsFromInsideAreServedThoughStreamsHaveTheBudget`.
 The mutants are `records-under-way`, `records-stranded` and `modest-inside`.
