@@ -305,3 +305,4 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A thousand nodes collapsed under their own handshakes](handshakes.md) | |
 | [A burst of Locks, or of large writes, shut other callers out](bugs/bug-costly-shut-others-out.md) | |
 | [Two slow voters split their votes again and again](bugs/bug-slow-voters-split-their-votes.md) | |
+| [A relayed scan of a span that had become one range could be stale](crowded-ranges.md#recovery-counts-turns) | |

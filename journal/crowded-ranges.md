@@ -70,4 +70,7 @@ Two things were mended:
   Both runs above have this. The 306 had taken 43 s, on other machines and with one destroyed.
 - When a round ran out of its 5 s, each of its callers sealed the keyspace for itself. In the same seconds, scans took 8 s and writes waited for a second. A caller now asks the relay twice. Only the run on 306 has this, and one scan still took 9 s.
 
+The first of those brought **a wrong answer**, which a second reader found within the hour. If the span had merged into one range, a shortcut read it with no seals, and so never shut the round.
+A caller that joined after that read missed an acknowledged write. A shared round now always seals (`TestRelayOfASpanThatHasMergedMissesNoWrite`).
+
 Sixteen turns cannot fit in 30 s while ranges rest so long. The check was left as it is, and 1,000 nodes fail it.

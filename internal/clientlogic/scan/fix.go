@@ -63,7 +63,7 @@ type aim struct {
 	fresh bool
 	// provisionalFloor, unless it is 0, asks for a provisional one that is no earlier.
 	provisionalFloor int64
-	// shut may be nil.
+	// shut may be nil. Otherwise only seals that follow it can give a timestamp.
 	shut func() int64
 }
 
@@ -111,7 +111,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	if err != nil {
 		return 0, false, err
 	}
-	if len(pieces) == 1 && want.provisionalFloor == 0 { // one current read is enough, unless the range has just split
+	if len(pieces) == 1 && want.provisionalFloor == 0 && want.shut == nil { // one current read is enough, unless the range has just split
 		resp, err := askOne(c, bounds(pieces[0].Span))
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
