@@ -184,6 +184,21 @@ func TestForcedRemovalIsRefusedBesideARebootedNode(t *testing.T) {
 	s.prints("kept\n", "get", "k")
 }
 
+// B reboots as soon as A's forced removal has returned.
+func TestRangesOutlastARebootRightAfterAForcedRemoval(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.ok("put", "k", "kept")
+	s.check() // so every replica has applied the last change of members
+	a, b := c.Node(0), c.Node(1)
+	a.Kill()
+	s.ok("node", "remove", "--force", a.Addr)
+	b.Kill()
+	must(t, b.ForgetSyncCounter())
+	must(t, b.Start(t.Context()))
+	s.prints("kept\n", "get", "k", "--timeout", "30s")
+}
+
 // The removed node is switched off as soon as the command allows, and another dies with it.
 // If the news had died with them, the others would wait for the removed one.
 func TestRemovalIsKnownThoughAnotherNodeDies(t *testing.T) {

@@ -119,11 +119,11 @@ func newRemove() *cobra.Command {
 be shut down for good. NODE is an address, an ID or a machine's name. The move goes
 on if this command is interrupted: run it again to finish the removal.
 
-With --force, declare that a node which is down will never return. Its ranges drop
-it at once, so that no later reboot makes them wait for it. It refuses unless every
-range has a safe quorum without the node. One whose other voter has already rebooted
-has none, and needs the node's disk or "seam salvage": see "A rebooted node waits" in
-docs/runbooks.md.`,
+With --force, declare that a node which is down will never return, and wait until its
+ranges have dropped it, so that no later reboot makes them wait for it. It refuses
+unless every range has a safe quorum without the node. One whose other voter has already
+rebooted has none, and needs the node's disk or "seam salvage": see "A rebooted node
+waits" in docs/runbooks.md.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {
 		find := admin.Find
 		if force {
@@ -141,11 +141,7 @@ docs/runbooks.md.`,
 			node.Leaving = false
 			return s.print(describeNode(node), "%s stays in the cluster.", node.Name())
 		case force:
-			if err := s.admin.DeclareGone(ctx, node); err != nil {
-				return err
-			}
-			node.State = seampb.NodeStatus_GONE
-			return s.print(describeNode(node), "%s is declared gone. Its %s will be rebuilt on other nodes.", node.Name(), plural(node.Replicas, "replica"))
+			return s.removeByForce(ctx, node, noWait)
 		}
 		return s.remove(ctx, node, noWait)
 	})
@@ -154,9 +150,24 @@ docs/runbooks.md.`,
 	// (journal/operator-commands.md, journal/lost-majority.md).
 	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished; for a forced one, first bring up every node that ran then")
-	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the move has begun")
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the removal has begun")
 	cmd.MarkFlagsMutuallyExclusive("force", "cancel")
 	return cmd
+}
+
+func (s *session) removeByForce(ctx context.Context, node *seampb.NodeStatus, noWait bool) error {
+	const noReboot = `Reboot no machine until "seam status" no longer lists it`
+	if err := s.admin.DeclareGone(ctx, node); err != nil {
+		return err
+	}
+	if node.State = seampb.NodeStatus_GONE; noWait {
+		return s.print(describeNode(node), "%s is declared gone. %s.", node.Name(), noReboot)
+	}
+	if err := s.admin.AwaitDropped(ctx, node); err != nil {
+		return fmt.Errorf("%s is declared gone, but %w. %s", node.Name(), err, noReboot)
+	}
+	node.Replicas, node.Leaders = 0, 0
+	return s.print(describeNode(node), "%s is declared gone, and every range has dropped it. Its replicas are rebuilt if there are enough nodes.", node.Name())
 }
 
 func (s *session) remove(ctx context.Context, node *seampb.NodeStatus, noWait bool) error {

@@ -22,6 +22,8 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// missedWithin is how long gossip may take to miss a node that has just stopped.
 	missedWithin = 10 * time.Second
+	// droppedWithin is how long ranges that can change their members may take to drop a store that is gone.
+	droppedWithin = time.Minute
 	// markCopies is how many other nodes record a removal, so that it outlasts any two.
 	markCopies = 3
 )
@@ -32,12 +34,12 @@ var (
 )
 
 // inquire has every range confirm its descriptor, and asks the stores what they are doing.
-func (c *Client) inquire(ctx context.Context) (*inquiry.Tiling, *inquiry.Canvass, error) {
+func (c *Client) inquire(ctx context.Context, req *seampb.InspectRequest) (*inquiry.Tiling, *inquiry.Canvass, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	canvass, err := c.canvass(ctx, status, brief)
+	canvass, err := c.canvass(ctx, status, req)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -53,7 +55,7 @@ func (c *Client) MayStop(ctx context.Context, node *seampb.NodeStatus) error {
 		return fmt.Errorf("%s now runs store %d, not %d", node.Addr, other, node.Store)
 	}
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
-		tiling, canvass, err := c.inquire(ctx)
+		tiling, canvass, err := c.inquire(ctx, brief)
 		if err != nil {
 			return err
 		}
@@ -108,7 +110,7 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 	if err := c.mark(ctx, &seampb.NodeStatus{}, &seampb.RemoveRequest{}); Code(err) == codes.PermissionDenied {
 		return err
 	}
-	tiling, canvass, err := c.inquire(ctx)
+	tiling, canvass, err := c.inquire(ctx, brief)
 	if err == nil {
 		err = inquiry.MayLeave(node.Store, tiling, canvass)
 	}
@@ -257,6 +259,27 @@ func (c *Client) DeclareGone(ctx context.Context, node *seampb.NodeStatus) error
 		}
 		return nil
 	})
+}
+
+// AwaitDropped waits until no range counts on a node that was declared gone. If it gives up, it returns what it was waiting for.
+func (c *Client) AwaitDropped(ctx context.Context, node *seampb.NodeStatus) (waiting error) {
+	ctx, cancel := context.WithTimeout(ctx, droppedWithin)
+	defer cancel()
+	for {
+		tiling, canvass, err := c.inquire(ctx, new(seampb.InspectRequest))
+		if err == nil {
+			err = inquiry.AllDropped(node.Store, tiling, canvass)
+		}
+		if err == nil {
+			return nil
+		}
+		if waiting == nil || ctx.Err() == nil {
+			waiting = err
+		}
+		if !sleep.For(ctx, pollEvery) {
+			return waiting
+		}
+	}
 }
 
 // writeOff has the nodes that answered record for good that a store is about to be gone, and fails unless most voters of

@@ -111,6 +111,27 @@ func MayRetire(store uint64, t *Tiling) error {
 	return err
 }
 
+// AllDropped returns nil if no range counts on a store that is gone, even in the eyes of its slowest member that answers.
+// Until then, a reboot of another voter can leave the range waiting for that store for good.
+func AllDropped(store uint64, t *Tiling, c *Canvass) error {
+	if err := MayRetire(store, t); err != nil {
+		return err
+	}
+	ranges, _ := t.Ranges(keys.Span{}) // MayRetire found no gap
+	current := map[uint64]*seampb.Descriptor{}
+	for _, r := range ranges {
+		current[r.Route.Range.Id] = r.Route.Range
+	}
+	for _, n := range c.Nodes {
+		for _, info := range c.Answers[n.Store].GetReplicas() {
+			if d := info.Route.Range; d.OnStore(store) != nil && current[d.Id] != nil && current[d.Id].OnStore(n.Store) != nil {
+				return fmt.Errorf("%s has not heard that range %d dropped it", c.name(n.Store), d.Id)
+			}
+		}
+	}
+	return nil
+}
+
 // MayDisown is MayRetire for a store that its node has set aside. It may have had the only right
 // replica of a disputed range, which only an operator may give up (R22).
 func MayDisown(store uint64, t *Tiling) error {

@@ -131,6 +131,11 @@ func TestDecisions(t *testing.T) {
 		"retire a learner":    {MayRetire('E', confirmed(0, "- 2 ABCe")), "still has a replica"},
 		"retire across a gap": {MayRetire('A', confirmed(0, "m- 2 BCD")), "no range has confirmed"},
 
+		"dropped":                    {AllDropped('A', confirmed(0, "- 3 BC"), canvass("BC", "- 3 BC")), ""},
+		"not dropped":                {AllDropped('A', whole, canvass("BCD")), "range 1 still has a replica"},
+		"dropped by the leader only": {AllDropped('A', confirmed(0, "- 3 BC"), canvass("BC").hold('B', "- 3 BC").hold('C', "- 2 ABC")), "C has not heard"},
+		"dropped beside an ex-voter": {AllDropped('A', confirmed(0, "- 3 BC"), canvass("BCD", "- 3 BC").hold('D', "- 1 ABD")), ""},
+
 		"disown":              {MayDisown('E', whole), ""},
 		"disown a learner":    {MayDisown('E', confirmed(0, "- 2 ABCe")), "still has a replica"},
 		"disown in a dispute": {MayDisown('E', disputed("- 2 ABC")), "is disputed"},

@@ -173,7 +173,7 @@ func (s strike) impatient() error {
 	}
 	s.wait()
 	for _, n := range late {
-		s.note("declare %v gone: %v", n, s.seam(s.ctx, nil, "node", "remove", "--force", n.Addr))
+		s.note("declare %v gone: %v", n, s.seam(s.ctx, nil, "node", "remove", "--force", "--no-wait", n.Addr))
 	}
 	return errors.Join(sleep(s.ctx, statusLag+time.Second-s.hold), s.start(late...))
 }

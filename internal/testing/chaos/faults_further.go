@@ -118,7 +118,7 @@ func (s strike) replace() error {
 	args := []string{"node", "remove", id}
 	if force {
 		s.kill(n)
-		args = append(args, "--force")
+		args = append(args, "--force", "--no-wait")
 	}
 	if err := await(s.ctx, settleLimit, func(ctx context.Context) error { return s.seam(ctx, nil, args...) }); err != nil {
 		return err

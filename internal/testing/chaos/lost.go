@@ -64,7 +64,7 @@ func (r *run) declareLost() error {
 
 // drop is the condition that a store runs, or that it has been declared gone and no range names it.
 func (r *run) drop(ctx context.Context, id string) error {
-	if err := r.seam(ctx, nil, "node", "remove", "--force", id); err != nil && strings.Contains(err.Error(), "is running") {
+	if err := r.seam(ctx, nil, "node", "remove", "--force", "--no-wait", id); err != nil && strings.Contains(err.Error(), "is running") {
 		return nil
 	} else if err != nil {
 		return err

@@ -330,7 +330,9 @@ func disputedScript() Script {
 				return expect(failure(kv.Get(ctx, key)) != nil && r.whole(r.ctx) != nil, "the range is disputed, and passes for sound")
 			},
 			func() error { return expect(r.total(nodes, divergedCount) == 0, "a replica was outvoted") },
-			func() error { return r.seam(r.ctx, nil, append([]string{"node", "remove", "--force"}, r.lost...)...) },
+			func() error {
+				return r.seam(r.ctx, nil, append([]string{"node", "remove", "--force", "--no-wait"}, r.lost...)...)
+			},
 			func() error { return r.seam(r.ctx, nil, "range", "keep", string(key), nodes[1].Addr) },
 			func() error { return r.seam(r.ctx, nil, "node", "drain", "--cancel", wrong.Addr) },
 			r.awaitWhole,

@@ -178,7 +178,7 @@ func unheardScript() Script {
 		if err := gone(dead, cutOff); err != nil {
 			return err
 		}
-		if _, err := r.cluster.Run(r.ctx, "node", "remove", "--force", dead.Addr, "--endpoints", cutOff.Addr); err != nil {
+		if _, err := r.cluster.Run(r.ctx, "node", "remove", "--force", "--no-wait", dead.Addr, "--endpoints", cutOff.Addr); err != nil {
 			return err
 		}
 		return await(r.ctx, 10*time.Second, func(ctx context.Context) error {
