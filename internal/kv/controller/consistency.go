@@ -137,8 +137,8 @@ func (ctl *Controller) abandonCheck() {
 // together do not all fall due together.
 func (ctl *Controller) beginCheck() bool {
 	now, m := ctl.clock.Now(), ctl.meter
-	if m.checkAt == 0 {
-		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(2*int64(ctl.env.Settings().RangeCheckEvery)))
+	if longest := 2 * ctl.env.Settings().RangeCheckEvery; m.checkAt == 0 || m.checkAt-now > longest { // the setting may have fallen
+		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(int64(longest)))
 	}
 	s, voters := ctl.state(), ctl.desc().Voters()
 	if now < m.checkAt || !s.Checkable() || s.Range.Joint() || len(voters) < placement.Replication || s.LearnerStore() != 0 && !s.Disputed {

@@ -132,3 +132,23 @@ func TestCopyOfADamagedEntryOutvotesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestShorterIntervalBringsTheNextCheckForward(t *testing.T) {
+	c := newStepped(t, func(s *settings.Settings) { s.RangeCheckEvery = 1000 * time.Hour })
+	checks := func() (n uint64) {
+		for _, s := range c.stores {
+			n += uint64(s.Stats().ConsistencyChecks)
+		}
+		return n
+	}
+	c.run(time.Minute) // new members are checked at once
+	before := checks()
+	for _, s := range c.stores {
+		shorter := *s.env.Settings()
+		shorter.RangeCheckEvery = 2 * time.Second
+		s.env.SetSettings(&shorter)
+	}
+	if c.run(30 * time.Second); checks() == before {
+		t.Error("the range still waits out the old interval")
+	}
+}
