@@ -1502,3 +1502,9 @@ A second reader found these in the differences from 317f6aee. All verdicts on th
 | The checker's demands | It also prints the one that was met most narrowly. | **As strict.** |
 | `chaos`: `impatient`, `replace`, `disputed`, `unheard`, and the dropping of lost stores | A forced removal now waits, so they pass `--no-wait`. | **As strict**: their timing is what it was. No storm plays the wait. |
 | The mutants | Nine [survived a test that they named](mutants.md), for causes that were not traced, and now name another. Two more are caught by nothing. | No test changed. But the first tests, such as `TestTransferAppliesOnceWhereverThePowerIsCut` and `forgetful_majority_with_sync_counter`, **prove less than they did**. |
+That is stricter in that two scans of real data are always judged, and may not fail. It is looser in that those count towards the demand, which scans of 4 s had to meet. **It awaits a second reader.**
+
+## The storms' forced removals pass `--no-wait`
+
+`seam node remove --force` now [waits for the ranges](operator-commands.md#a-forced-removal-returned-too-soon). Five calls in `testing/chaos` pass `--no-wait`, which does just what the command did before,
+so their next fault comes as early as it did. No limit, workload or seed changed.

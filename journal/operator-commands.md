@@ -48,6 +48,20 @@ because draining stores took no replica; they now take one when no other store k
 so during a change of zones one machine counted as two, and ranges were spread onto it twice. A name in exactly two zones is now one machine. One
 in three zones or more is taken for a pattern of naming.
 
+## A forced removal returned too soon
+
+Following the runbook by hand showed it. On three nodes, `seam node remove --force` returned, a second node rebooted at once, and both ranges then waited
+for the removed one for good. The command had only recorded the store as gone, and the ranges drop it a second or so later. The storms had never shown this,
+because their operator polls `seam status` before a reboot. A warning in the runbook would have left the trap in every script, so the command now waits
+until each range has confirmed a descriptor without the store, and each member that answers has applied it. With 31 ranges that took one to two seconds.
+It gives up after a minute and says so, because a disputed range drops no member.
+
+## A difference that `seam check` found could not be repaired
+
+With one value changed in a replica's log, `seam check` reported the difference, but that replica served on until the range's own check, up to two hours later.
+Lowering `range.check-every` did not help, because each range had already drawn the time of its next check. A range now draws again if that time is further off
+than the setting allows. With `10s`, the replica was rebuilt within 28 s. `seam check` itself still changes nothing, since a reader may run it.
+
 ## How it is tested
 
 The simulator's storms have an operator who restarts the cluster and declares gone whichever nodes are slow to return, whenever `inquiry`
