@@ -1508,3 +1508,8 @@ That is stricter in that two scans of real data are always judged, and may not f
 
 `seam node remove --force` now [waits for the ranges](operator-commands.md#a-forced-removal-returned-too-soon). Five calls in `testing/chaos` pass `--no-wait`, which does just what the command did before,
 so their next fault comes as early as it did. No limit, workload or seed changed.
+
+## A slow scan's deadline
+
+`TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end before its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
+Its last attempt met the deadline, which cut short the pause that makes the scan slow.

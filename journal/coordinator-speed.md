@@ -76,7 +76,7 @@ These are three alternate runs on a noisier host. Its CPUs waited 3 to 14 s a mi
 | the peak, with 16,384 under way | 48,800, 82,000, 82,300 | 66,700, 81,900, 84,200 |
 
 **Dropping the followers' two changes was a mistake.** Neither had gained much by itself. But with neither the ranges took 22 ms of a full round in these runs, where with both they had taken 17 to 18.
-Together they move the followers' work into the time in which the coordinator runs its batch. Both are back, and apply only in a wave.
+Together they move the followers' work into the time in which the coordinator runs its batch. Both are back, and apply only in a wave. That reading compares two hosts, and was not confirmed side by side.
 
 ## Transactions beside scans
 
@@ -90,7 +90,7 @@ A fenced Lock backed off past the end of its fence, and its transaction then had
 | and a fenced Lock backs off only after eight refusals | 2,267, 2,360, 2,998 | 94, 63, 50 | 99, 96, 114 | 19, 22, 18 |
 | and a fence that kept out only Locks costs three times its length in rest | **2,850, 3,291, 3,210** | **36, 34, 37** | 88, 91, 94 | 20, 20, 20 |
 
-The last row is kept. It is a trade-off: reads of three keys fell from about 700 a second to 430, and their median rose from 10 to 17 ms. The third row's gain is within the noise.
+The last row is kept. It is a trade-off: reads of three keys fell from about 700 a second to 430, and their median rose from 10 to 17 ms. A slow scan of ranges that only transactions write to also rests longer, up to the usual second. The third row's gain is within the noise.
 Such reads could join the batch in place of fencing. That was not built, since they would then depend on the coordinator and its home.
 
 ## What is left

@@ -89,10 +89,12 @@ func TestSlowScanGetsThroughTransactions(t *testing.T) {
 	c.Unlimited = true
 	paid := keepTransacting(c.NewCoordinator("X"), "a", "m")
 	c.RunFor(100 * time.Millisecond)
-	done := false
+	done, deadline := false, c.Now()+20*time.Second
 	c.runScanner(20*time.Second, func(via scan.Cluster) {
 		if _, err := scan.Fix(slowToSeal{via, 600 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Error(err)
+		} else if c.Now() >= deadline {
+			t.Error("the scan got through only when its deadline had cut the pause short")
 		}
 		done = true
 	})
