@@ -77,6 +77,31 @@ These were measured on four shared cores.
 - **The collector's pacer no longer stops the world each second.** That was not measured.
 - **The driver's schedule begins once its lanes are built.** This mends the measurement, and not the nodes. The first 400 ms are still slow.
 
+## The result
+
+These runs of 3c8fb815 took turns with 9dd52c34's, and include that day's other changes. No request failed, and no answer was wrong. A wait covers a whole turn.
+
+    bench/job.sh peak --accounts 300000 --driver-cpus 12-31 --duration 5s [--systems seam-etcd] -- --concurrency 6000
+    bench/job.sh large --accounts 1500000 --rates 440000 --systems seam-tls --duration 15s -- --request-ids
+
+| | 9dd52c34 | 3c8fb815 | target |
+| --- | --- | --- | --- |
+| the peak, thousands of ops/s | 299, 571, 644 | 800, 1,027, 1,041 | 1.7 times: 1.80 by the medians, but **1.62** in the quietest turn |
+| µs an op | 33.8, 18.9, 17.3 | 12.7, 9.8, 9.8 | |
+| through etcd's API | 176, 180, 185 | 224, 225, 231 | 1.5 times: **missed**, at 1.25 |
+| µs an op | 62, 61, 59 | 41, 42, 41 | |
+| with TLS, request IDs and a pause: write p99 | | 26, 11, 26 | 10: **missed** |
+| the longest write | | 114, 37, 121 | |
+| µs, and bytes, an op | | 34, 33, 34; 1,089, 910, 1,343 | |
+| seconds waited for the host | 10.7, 7.5, 0.6 | 21.8, 4.9, 3.4 | |
+
+Through etcd's API the nodes now use 9.4 of their 12 cores, and the driver 16 of its 20. So etcd's client may be part of that limit.
+
+**The [write of 4.1 s](whole-job.md#feeds-a-backup-and-tls) is still not explained.** It did not recur in those three pauses, nor in eleven more on four crowded cores.
+
+**The `overload` scenario fails on four cores, before and after,** since its driver cannot offer three times the peak. It lagged by 1.3 to 1.8 s in all five runs.
+317f6aee served 76 and 104% of the peak, and 80 and 88% of its writes. With these changes that was 102, 78 and 113%, and 74, **69** and 96%, where 70 is required. It was not run on more cores.
+
 ## Wrong guesses
 
 - **The pause before a sync seemed the best change of all.** But this machine sends every interrupt of its disk to core 31, which was one of the driver's. With the driver on other cores, the gain was gone.
