@@ -1500,9 +1500,7 @@ A second reader found these in the differences from 317f6aee. All verdicts on th
 | `TestEveryStateOfAPaymentIsSettledSafely`, `TestRecordIsNotMadeOldByASlowClock` | Their clocks count seconds. | **Stricter.** Both had [stopped testing](mutants.md). |
 | `TestCoveringReadDoesNotCountAProcessThatWasReplaced`, `TestStoreIsToldOfRefusals`, `TestPieceOfASpanDeleteInADoubtfulTailHasAnUnknownOutcome`, the backups' timeline | Each has a new case or demand. | **Stricter.** |
 | The checker's demands | It also prints the one that was met most narrowly. | **As strict.** |
-| `chaos`: `impatient`, `replace`, `disputed`, `unheard`, and the dropping of lost stores | A forced removal now waits, so they pass `--no-wait`. | **As strict**: their timing is what it was. No storm plays the wait. |
 | The mutants | Nine [survived a test that they named](mutants.md), for causes that were not traced, and now name another. Two more are caught by nothing. | No test changed. But the first tests, such as `TestTransferAppliesOnceWhereverThePowerIsCut` and `forgetful_majority_with_sync_counter`, **prove less than they did**. |
-That is stricter in that two scans of real data are always judged, and may not fail. It is looser in that those count towards the demand, which scans of 4 s had to meet. **It awaits a second reader.**
 
 ## The storms' forced removals pass `--no-wait`
 
@@ -1513,3 +1511,4 @@ so their next fault comes as early as it did. No limit, workload or seed changed
 
 `TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end before its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
 Its last attempt met the deadline, which cut short the pause that makes the scan slow.
+so their next fault comes as early as it did. No limit, workload or seed changed. A second reader found them **as strict**. No storm plays the wait.

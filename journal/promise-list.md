@@ -123,7 +123,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 
 | | promise | checked by |
 | --- | --- | --- |
-| P48 | A node is said to be free to stop, is retired or is declared gone only if every range keeps a majority. `seam node remove --force` also needs a safe quorum without the node. Its ranges then drop it, and outlast reboots. | fault `impatient`; `elastic`, `unheard`, `undecided` |
+| P48 | A node is said to be free to stop, is retired or is declared gone only if every range keeps a majority. `seam node remove --force` also needs a safe quorum without the node. It returns once its ranges have dropped the node, and outlast reboots. | fault `impatient`; `elastic`, `unheard`, `undecided`; the wait: *`TestRangesOutlastARebootRightAfterAForcedRemoval`* |
 | P49 | No command lets a range go on without a safe quorum. `seam salvage` loses nothing outside the spans that it names, and nothing in them up to the time that it shows. After one lost disk and mere reboots it loses nothing at all. | `undecided`, `salvage-…`; replay, with `--salvage` and `--strand` |
 | P63 | If either of two lost disks can still be read, a node that is started on it loses nothing, though after a reboot that takes a salvage. `seam salvage` can be run again if it is interrupted, and changes no data in the old folders. | `salvage-…`; *`TestSalvageAfterADeathAndARebootLosesNothing`* |
 | P74 | After a salvage no retry pays twice while the doubt stands. Transactions among sound spans are whole. | `salvage-…`; replay, with `--strand` |
