@@ -1512,3 +1512,5 @@ so their next fault comes as early as it did. No limit, workload or seed changed
 `TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end before its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
 Its last attempt met the deadline, which cut short the pause that makes the scan slow.
 so their next fault comes as early as it did. No limit, workload or seed changed. A second reader found them **as strict**. No storm plays the wait.
+`TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end within half of its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
+Its last attempt came near the deadline, which cut short the pause that makes the scan slow.

@@ -89,12 +89,12 @@ func TestSlowScanGetsThroughTransactions(t *testing.T) {
 	c.Unlimited = true
 	paid := keepTransacting(c.NewCoordinator("X"), "a", "m")
 	c.RunFor(100 * time.Millisecond)
-	done, deadline := false, c.Now()+20*time.Second
+	done, halfTime := false, c.Now()+10*time.Second
 	c.runScanner(20*time.Second, func(via scan.Cluster) {
 		if _, err := scan.Fix(slowToSeal{via, 600 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Error(err)
-		} else if c.Now() >= deadline {
-			t.Error("the scan got through only when its deadline had cut the pause short")
+		} else if c.Now() >= halfTime {
+			t.Error("the scan got through only near its deadline, which cuts the pause short")
 		}
 		done = true
 	})
