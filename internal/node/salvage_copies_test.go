@@ -100,6 +100,8 @@ func TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals(t *testing.T) {
 			isOriginal := func(v *salvage.Survivor) bool { return slices.Contains(addrsOf(originals...), run.Addrs[v.Store]) }
 			if !slices.ContainsFunc(run.Survivors, isOriginal) {
 				return
+			} else if name != "with a new node" {
+				t.Fatal("it would end an original")
 			}
 			// A copy that a node let in while its original was off may take that one's place. There is then only one cluster.
 			for _, m := range originals[1:] {
