@@ -24,6 +24,8 @@ The client's tests were not seen to fail. But they counted attempts against time
 
 ## Left as it is
 
+`TestRestoreOutlastsItsCommandAndANode` failed once under the race detector, at a low priority beside a build and other tests on four cores. Its restarted node took itself for hung while it caught up, for all of `seam check`'s patience.
+
 An upgrade of several nodes on one machine may still leave ranges in doubt after an old recovery, if an election comes before the gossip. That errs on the safe side, and `seam doubt clear` ends it.
 
 ## A wrong step
