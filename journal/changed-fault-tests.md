@@ -1491,7 +1491,10 @@ The old demand was of speed, and could be met before the fault. No check of an a
 
 That form then **failed** once under the race detector, beside compilers and on a busy disk. Its last scan through the etcd API got no answer in 20 s, nor did most others, as with the known issue `starved-wide-scans`. No answer was wrong, and the first form would have passed that run.
 It demanded what the system is known not to give, so it was withdrawn. The two scans now come as the load begins, and must each be answered within the first form's 4 s.
-That makes certain the early scan by which most runs of the first form passed. It is still **weaker** in that the four callers' scans may all fail. Those that end are judged as before. **This form awaits a second reader.**
+That makes certain the early scan by which most runs of the first form passed. It is still **weaker** in that the four callers' scans may all fail. Those that end are judged as before.
+
+A second reader agrees that it is **weaker** than the first form, and than the one that failed. Its two scans come before the reshaping and the fault, so a pass no longer shows that any scan crossed a bound.
+Only the full size demands that.
 
 ## Other changes of that day
 
@@ -1509,12 +1512,9 @@ A second reader found these in the differences from 317f6aee. All verdicts on th
 ## The storms' forced removals pass `--no-wait`
 
 `seam node remove --force` now [waits for the ranges](operator-commands.md#a-forced-removal-returned-too-soon). Five calls in `testing/chaos` pass `--no-wait`, which does just what the command did before,
-so their next fault comes as early as it did. No limit, workload or seed changed.
+so their next fault comes as early as it did. No limit, workload or seed changed. A second reader found them **as strict**. No storm plays the wait.
 
 ## A slow scan's deadline
 
-`TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end before its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
-Its last attempt met the deadline, which cut short the pause that makes the scan slow.
-so their next fault comes as early as it did. No limit, workload or seed changed. A second reader found them **as strict**. No storm plays the wait.
 `TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end within half of its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
-Its last attempt came near the deadline, which cut short the pause that makes the scan slow.
+Its last attempt came near the deadline, which cut short the pause that makes the scan slow. A second reader found it **stricter**.
