@@ -88,32 +88,33 @@ func removeBesideAnUnseenRestore(t *testing.T, unchecked bool) {
 	defer cancel()
 	account, id := []byte("account"), "z/payment"
 	everyone := s.client(all...)
-	lead := func(key []byte, m *machine) {
-		eventually(t, "a transfer of leadership", func() bool { return everyone.TransferLeader(briefly(t), key, m.node.StoreID()) == nil })
+	transfer := func(via *client.Client, key []byte, m *machine) {
+		eventually(t, "a transfer of leadership", func() bool { return via.TransferLeader(briefly(t), key, m.node.StoreID()) == nil })
 	}
 	must(t, everyone.Split(ctx, []byte("z")))
-	for _, m := range []*machine{third, restored, dead} { // which shows that each has both ranges, and leaves the third leading neither
-		lead(account, m)
-		lead([]byte(id), m)
+	for _, m := range []*machine{third, restored, dead} { // which shows that each has both ranges
+		transfer(everyone, account, m)
+		transfer(everyone, []byte(id), m)
 	}
 	restored.kill()
-	s.setCuts(func(a, b *machine, lane transport.Lane) bool {
-		return lane == transport.Lane_TUNNEL || a == third && (b == restored || onlyGossip(lane))
-	})
+	s.isolate(third)
 	old := restored.backUp()
 
+	// The third gets its one link only once its logs are behind. If it won an election, it would know of no live node to hand over to.
 	c := s.client(dead, restored)
-	lead(account, dead)
-	lead([]byte(id), dead) // the third could not hand it straight to the other
-	lead([]byte(id), restored)
+	transfer(c, account, dead)
+	transfer(c, []byte(id), restored)
 	dated := client.DatedRequestID(id, c.Now())
 	pay := func() error {
 		_, err := c.Commit(ctx, client.NewTxn().Add(account, 10), dated)
 		return err
 	}
 	must(t, pay())
+	s.setCuts(func(a, b *machine, lane transport.Lane) bool {
+		return lane == transport.Lane_TUNNEL || a == third && (b == restored || onlyGossip(lane))
+	})
 	eventually(t, "the third node to have the payment", func() bool {
-		lead(account, dead) // it gets nothing from any other leader
+		_ = c.TransferLeader(briefly(t), account, dead.node.StoreID()) // it gets nothing from the other
 		got, err := s.operator(third).Read(ctx, third.addr, &seampb.Read{Key: account, Mode: seampb.Read_RECENT})
 		return err == nil && string(got.Item.GetValue()) == "10"
 	})

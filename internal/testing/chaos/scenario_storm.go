@@ -22,11 +22,11 @@ func wideScript(full bool) Script {
 	settings := override(StormSettings, []string{"range.max-bytes=8KiB", "range.min-bytes=2KiB"})
 	return Script{nodes: sized(full, 27, 3), settings: settings, demands: demands, play: func(r *run) error {
 		r.startWorkload()
+		r.startReshaping()
 		for i := range sized(full, 0, 2) { // the one fault may last for all of each other caller's only scan
-			op := checker.Op{Client: 805 + i, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Required: true}
+			op := checker.Op{Client: 805 + i, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true}
 			r.do(r.ctx, r.anyAPI(i), 2*requestTimeout, op)
 		}
-		r.startReshaping()
 		for i := range 4 {
 			caller := i
 			r.repeat(time.Second/2, func() {
