@@ -11,7 +11,19 @@ Each was written down before its machines were rented.
 3. **Do 1,000 nodes pass a merge storm and the promise check?** 300 idle processes already take a good part of 32 cores, and the check has each node serve callers.
 4. **With five replicas, does the job go on when one machine is destroyed as another loses power?** Twelve machines are enough to show it.
 
-[The guide](../docs/scale.md) has the answers. They cost about 500 core-hours, of which some 70 were machines left idle between runs.
+The answers cost about 500 core-hours, of which some 70 were machines left idle between runs.
+
+## The figures
+
+[Later runs](fleet-again.md) have replaced these in the guide.
+
+| run | figures |
+| --- | --- |
+| the full job on 306 servers | 219 µs an op; write p50, p99 and p99.9 of 15, 118 and 415 ms; none of 421 million requests failed |
+| its longest write at a destroyed machine, a power cut and a lost zone | 1.0, 1.1 and 1.9 s |
+| five replicas on 36 servers, with two machines at once | 0.9 s |
+| the peak of a server among 12, and among 48 | 61,000 to 68,000 a second, and 42,000 |
+| an idle node among 102 with TLS, and among 1,000 without | 3.1% and 3.7% of a core |
 
 ## The runs
 
