@@ -1440,7 +1440,7 @@ It passed 100 runs, and one with a pause of 8 s after each Lock. With `via.passe
 | test | change | a second reader's verdict |
 | --- | --- | --- |
 | `TestSalvageDoubtsARangeThatSplitAfterItsBackups` | It had found [a bug](bugs/bug-ending-a-store-forgot-its-hearsay.md) by chance, and now finds it every time. | **Stricter** in its demands: each sign must do alone, and in a second run. But its nodes no longer meet, so the story in which they do is no longer played. |
-| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. In another run that node led a range when the links were cut, and could not hand it over. Placing the leaders before the cut did not end that, since it could win a later election. It is now cut off until the payment is made, and then gets its one link with logs too short to win. | **As strict.** Only the setup changed, which was wrong to leave the leader to chance. The third node still gets the payment by its one link, and the restore and the demands are the same. |
+| `TestRepeatPaysNothingTwiceAfterAForcedRemovalBesideAnUnseenRestore` | On starved cores its third node never got the payment. That node is linked to one peer only, so the test now keeps the range's leader there while it waits. In another run that node led a range when the links were cut, and could not hand it over. Placing the leaders before the cut did not end that, since it could win a later election. It is now cut off until the payment is made, and then gets its one link with logs too short to win. | **As strict.** Only the setup changed, which was wrong to leave the leader to chance. The third node still gets the payment by its one link, and the restore and the demands are the same. Run with its mutant, both cases still pay twice. |
 | `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved` | It failed 8 runs of 191. In those that were read, the node that had been away won the election. That node never saw another store at the old address, so it rightly waited for `node.dead-after` before it replaced the replica. The test now sets that to 2 s, which declares no store gone. | **As strict.** Silence makes a store dead and never gone, so only the node's word still passes the test. Nothing promised a quicker repair after a move. |
 | `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` | It failed once under the race detector, and 4 times of 8 with a pause before the salvage. The new node had let the copy in while the originals were off, so the copy took its original's place within seconds, and caught up. A salvage through a member rightly ends the cluster. The test now allows that only if every other original comes to list the copy as a live holder of replicas, and a read through it is current. With a pause, that passed 34 of 34, 16 of them in this way. | **Weaker.** The test was wrong for the case with a new node, since [the guide](../docs/membership.md#copied-folders) lets a copy take a stopped original's place. But the excuse also covers the case without a list of peers, in which nobody lets the copy in. It has since been limited to the first case, as this reader proposed. |
 | The tests of foundings | One hung for good. Pebble's `MemFS.Lock` read-locks a mutex twice, and another machine's `CrashClone` came between the two. The tests' disks now make the lock's file without that call. | **As strict.** The file is still made, the same operations are cut, and no test there relies on the lock. |

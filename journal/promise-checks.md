@@ -1152,3 +1152,102 @@ All lanes ran again at d4b2fe46 with new seeds, and 61 of 64 runs passed. None s
 | `intruder`, on 4 cores | 868891013 | After "slow scans among large writes", 4 ranges were still unavailable a minute later, one frozen for a merge. That was `flood-of-large-writes`: [the flood was still on](bugs/bug-flood-of-large-writes.md#it-did-not-outlast-the-flood). |
 | `salvage-twice`, on 3 cores | 577099460 | After the second salvage, the check rejected the answers to 57 repeats. Those that it printed were "outcome unknown" where it demands the first answer. It was N40, whose fix had spared merges by hand. [Traced and fixed](bugs/bug-doubt-spread.md), as is N38. |
 | `wide`, on 32 idle cores | 505945663 | Only `sufficient`: 42 and 47 counts ended, of the 50 demanded. So idle cores do not cure `starved-wide-scans`. |
+
+## The seventeenth check
+
+This follows the coordinator's speed work, corked connections, spare tables and the new manual. All lanes ran once, from a fresh clone of 2fab61a8 and with new seeds, and 63 of 64 runs passed.
+None showed a wrong answer, or a lost write that no salvage had announced. The lanes shared one disk, and had three cores each, but `callers` had four and `loads` seven. `wide` then had all 32, and 79 and 69 of its counts ended, of 107 and 100.
+
+Reading the changes beforehand found one wrong answer, which was fixed before the runs: [a relay's round](crowded-ranges.md) took callers after its read, if its span had merged into one range.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `every-fault` | 750173446 | 209,909 | passed |
+| `every-fault-tls` | 228183988 | 189,411 | passed |
+| `copies` | 855145643 | 130,802 | passed |
+| `tangle` | 960627400 | 51,030 | passed |
+| `mixed` | 370769994 | 18,870 + 41,079 | passed |
+| `limited` | 59645719 | 15,505 + 26,425 | passed |
+| `clocks` | 337642845 | 12,686 + 33,525 | passed |
+| `large-values` | 72264439 | 15,521 + 26,320 | passed |
+| `power` | 602092082 | 18,271 + 42,797 | passed |
+| `slow-syncs` | 357576159 | 11,300 + 13,668 | passed |
+| `fsync` | 330509127 | 441 | passed |
+| `corrupt` | 488123671 | 4,038 | passed |
+| `disk-needed` | 430690200 | 278 | passed |
+| `disk-all-full` | 835746627 | 780 | passed |
+| `space` | 934430852 | 126,538 | passed |
+| `kept` | 676259774 | 21,537 | passed |
+| `unmended` | 735149897 | 129,641 | passed |
+| `disputed` | 646302360 | 128 | passed |
+| `alone` | 576874564 | 9,132 | passed |
+| `bank` | 540809538 | 30,771 | passed |
+| `dated-ids` | 994221807 | 8,222 | passed |
+| `dead-coordinators` | 74389046 | 2,140 | passed |
+| `deposed` | 26892192 | 18,915 | passed |
+| `elastic` | 316500640 | 200,806 | passed |
+| `fold-one-down` | 826891667 | 48,168 | passed |
+| `forgetful-reboot` | 931237700 | 20,979 | passed |
+| `reboot-in-turn` | 580201871 | 38,286 | passed |
+| `undecided` | 332338778 | 2,213 | passed |
+| `upgrade` | 169579603 | 101,547 | passed |
+| `salvage` | 52297553 | 8,049 + 34,041 | passed |
+| `stranded-1` | 777807763 | 8,147 + 28,687 | passed |
+| `stranded-2` | 980172213 | 5,074 + 22,376 | passed |
+| `salvage-reboot` | 28374940 | 28 | passed |
+| `salvage-two-of-five` | 68280540 | 28 | passed |
+| `salvage-two-of-three` | 454779845 | 28 | passed |
+| `salvage-three-of-five` | 607205159 | 28 | passed |
+| `salvage-old-disk` | 446374720 | 28 | passed |
+| `salvage-old-disks` | 227622632 | 28 | passed |
+| `salvage-clock` | 943143141 | 28 | passed |
+| `salvage-twice` | 485394242 | 28 | passed |
+| `pins` | 903782093 | 20,127 + 41,853 | passed |
+| `access` | 454726011 | 37,333 | passed |
+| `intruder` | 864266432 | 190,909 | passed |
+| `forger` | 331301376 | 93,283 | passed |
+| `overload` | 202821544 | 28 | **failed**: N45 |
+| `overload-etcd-crowd` | 78769022 | 28 | passed |
+| `overload-large` | 442505288 | 28 | passed |
+| `swamped` | 708937219 | 228 | passed |
+| `spilled-ids` | 487589356 | 48,512 | passed |
+| `held-scan` | 917613524 | 99 | passed |
+| `bank-load` | 248278327 | 37 | passed |
+| `five-mixed` | 647117745 | 17,518 + 32,687 | passed |
+| `five` | 885417452 | 44,331 | passed |
+| `five-ledger` | 152284881 | 55 | passed |
+| `policies` | 159737353 | 49,189 | passed |
+| `five-power` | 900045597 | 10,378 + 16,145 | passed |
+| `restored` | 413351761 | 9,102 + 41,935 | passed |
+| `backup` | 444808896 | 37 | passed |
+| `restored-odd` | 119433621 | 7,360 + 23,428 | passed |
+| `restored-five` | 811518078 | 6,236 + 20,902 | passed |
+| `feed` | 411464256 | 37 | passed |
+| `feed-copy` | 689989238 | 103,864 | passed |
+| `etcd-watch` | 166017951 | 110,087 | passed |
+| `wide` | 6327902 | 193,202 | passed |
+
+| | failure | cause |
+| --- | --- | --- |
+| N45 | At three times the peak, `overload` served 105% of the peak, but only 55% of its writes, where it demands 70%. | Reads took the writes' share. Why was not traced. **Open.** |
+
+I first blamed the nodes' one core, which also took all of the disk's interrupts. These runs of the same seed, made once each to compare the builds, show that neither that nor the new code is needed.
+They are too few to say whether the new code is worse, though its shares are lower here and in [earlier runs](fewer-writes.md).
+
+| commit | cores | share of the peak; of its writes | the driver's lag, p99 ms | verdict |
+| --- | --- | --- | --- | --- |
+| 317f6aee | 5 | 132%; 94% | 141 | passed |
+| 2fab61a8 | 5 | 105%; 88% | 807 | **failed**, for the lag |
+| 317f6aee | 8 | 130%; 69% | 37 | **failed** |
+| 2fab61a8 | 8 | 117%; 61% | 124 | **failed** |
+| 317f6aee | 8 | 133%; 73% | 57 | passed |
+| 2fab61a8 | 8 | 135%; 78% | 34 | passed |
+
+These runs are in no lane:
+
+| run | verdict |
+| --- | --- |
+| `bench/transfers.sh` with 16,384 callers, and its coordinator killed; then the same with it paused | No answer was wrong, and no request failed. The longest took 0.9 and 1.6 s. |
+| `threads-transactions`, seed 559129929, on three cores | **Failed** nine demands of `sufficient`, with 8,218 operations. Every other check held. That fits U12, by which it needs more cores than I gave it. |
+
+No lane was made to write tables of over a megabyte while the power is cut, so this check says little about [spare tables](reusing-tables.md) in a power cut.
