@@ -2,7 +2,7 @@
 
 What did the redesigned steady path gain, and does it reach 550,000 ops/s on the whole ledger? It saves a fifth of the CPU. [A later build](#five-minutes-at-full-size) carries that rate, but **not within the limits**.
 
-These are all the runs behind [performance.md](../docs/performance.md), which has the commands. The machine was a quiet one of 32 cores with one disk, on a host that had other work.
+[Later runs](final-figures.md) have replaced these in the guide. The machine was a quiet one of 32 cores with one disk, on a host that had other work.
 Each program was built with its compiler's profile, and each run had a new seed. Latencies are in ms. "Waited" is the seconds that the processors waited for the host.
 
 ## Against 9dd52c34
