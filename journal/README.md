@@ -157,6 +157,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [review-of-the-clients](review-of-the-clients.md) | What did a second reading of the etcd API, the client's errors and reads of the past find? |
 | [review-upgrades-and-pins](review-upgrades-and-pins.md) | Do upgrades, settings and pins hold up on real processes? |
 | [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
+| [steady-tests](steady-tests.md) | Why did CI fail on tests that had always passed, and what did the long runs find? |
 | [flaky-tests](flaky-tests.md) | Which tests failed by bad luck, and how were they found? |
 | [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |

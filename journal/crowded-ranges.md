@@ -50,7 +50,7 @@ Each row is one run of 21 s on those three nodes, on two cores. The figures are 
 Leaving out the dying coordinators, the transactions with spans or the reads of the future did not cure it either.
 
 **None was kept.** The best pays only below the check's rate, and makes a scan of busy ranges wait up to 250 ms longer in any cluster. They are in
-"scan, admission, coordinator: trials of turns between fences and locks on crowded ranges", on the branch `fleet-crowd-trials`.
+"scan, admission, coordinator: trials of turns between fences and locks on crowded ranges".
 The likelier cure is to let a small scan that meets locks ride in the coordinator's batch, so that the two no longer take turns. That was not built.
 
 ## `recovery` counts turns
