@@ -1251,3 +1251,5 @@ These runs are in no lane:
 | `threads-transactions`, seed 559129929, on three cores | **Failed** nine demands of `sufficient`, with 8,218 operations. Every other check held. That fits U12, by which it needs more cores than I gave it. |
 
 No lane was made to write tables of over a megabyte while the power is cut, so this check says little about [spare tables](reusing-tables.md) in a power cut.
+
+That seed of `overload` was later played twice more on each build, on eight cores each with no other lane running. 317f6aee served 83 and 100% of its peak's writes, and the final code 109 and 103%.

@@ -6,15 +6,15 @@ CI failed twice running, each time on one test that had passed in every run befo
 
 - **Retry a failed test.** The second failure was [a bug in the product](bugs/bug-ending-a-store-forgot-its-hearsay.md), which a retry would have hidden. It was not tried.
 - **Run the failed test many times.** It passed 92 of 92 by itself.
-- **Run whole packages again and again on few, crowded cores**, with more threads than cores, and trace each failure. This found all of those below.
+- **Run whole packages again and again on few, crowded cores**, with more threads than cores, and trace each failure. With stalls put in for some packages, this found those below.
 - **Read each test for a premise that it leaves to chance.** In the node's package that foresaw one failure, and missed the rest.
 
 ## What the repeats found
 
 | tests | runs | what failed |
 | --- | --- | --- |
-| the node's package | about 90 of the whole package, a dozen with the race detector | Six tests, in 11 runs. Five left something to chance, most often who leads. One met a deadlock in Pebble's file system for tests. |
-| the other untagged packages | 1,194 of a package or part of one, many with stalls put in | 15 runs. Two causes were in the product: a large list took the memory of one that was being sent, and a closing node greeted a peer that then missed its death. |
+| the node's package | about 90 of the whole package, a dozen with the race detector | Six tests, in about ten runs. Five left something to chance, most often who leads. One met a deadlock in Pebble's file system for tests. |
+| [the other untagged packages](flaky-tests.md) | 1,194 of a package or part of one, many with stalls put in | 15 runs. Two causes were in the product: a large list took the memory of one that was being sent, and a closing node greeted a peer that then missed its death. |
 | storms and system tests | about 455 of single tests | Three runs. Those and the thin margins led to three bugs: [bursts of locks and starved calls](bugs/bug-costly-shut-others-out.md), and split votes on slow disks. |
 
 [Each changed test](changed-fault-tests.md#the-nodes-tests-made-steady) has a second reader's verdict, and three were judged weaker.
