@@ -34,7 +34,7 @@ These were made once the last protocol had landed, beside other work.
 | --- | --- |
 | `make model` | passed, in 33 minutes |
 | `make mutants` | [20 of 906 needed work](mutants.md), and two still survive |
-| seeds 94,000,000 to 94,011,999 | passed. The aim was 100,000, which would take about 17 core-hours. |
+| 12,000 seeds from 94,000,000, and 300 each from 6,094,000,000 and 7,094,000,000 | passed. The aim was 100,000, which would take about 17 core-hours. |
 | `make test` in a fresh clone, on two cores | passed, in 32 minutes |
 
 The mutants and most of the seeds ran before the last changes for speed.
