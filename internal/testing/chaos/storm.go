@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -46,6 +47,34 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 		settings = append(slices.Clone(settings), damageSetting)
 	}
 	return Script{nodes: nodes, settings: settings, demands: demands, play: func(r *run) error {
+		if os.Getenv("CROWD") != "" { // the callers of 300 nodes, on a slow network, with no faults
+			r.network.set(func(int, int) link { return link{delay: 6 * time.Millisecond} })
+			few := r.etcd
+			r.etcd = slices.Repeat(few, 300/len(few))
+			r.startWorkload()
+			r.etcd = few
+			r.startReshaping()
+			sleep(r.ctx, duration)
+			counts := map[string][2]int{}
+			took := map[string][]time.Duration{}
+			for _, op := range r.since(duration / 3) {
+				c := counts[op.Class()]
+				if c[0]++; op.Err != "" {
+					c[1]++
+				}
+				counts[op.Class()], took[op.Class()] = c, append(took[op.Class()], op.Return-op.Call)
+				if op.Class() == "etcd txn-transfer" && op.Outcome == checker.OK {
+					counts["cas"] = [2]int{counts["cas"][0] + 1}
+				}
+			}
+			for _, class := range []string{"go put", "etcd scan", "etcd txn-read", "go txn-read", "go txn-transfer", "etcd txn"} {
+				slices.Sort(took[class])
+				fmt.Printf("%s %dms/%d%%; ", class, took[class][len(took[class])/2].Milliseconds(), 100*counts[class][1]/counts[class][0])
+			}
+			fmt.Println("CAS", counts["cas"][0])
+			r.cluster.Close()
+			os.Exit(0)
+		}
 		r.brief = duration == 0
 		r.startWorkload()
 		r.startReshaping()
