@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/scan"
 )
@@ -45,6 +46,9 @@ func (c *Client) newRead(ctx context.Context, read *seampb.Read, to target) *cal
 }
 
 func (s scanner) Ask(reads ...*seampb.Read) (responses []*seampb.Response, first error) {
+	if trial.On("F") && len(reads) > 0 && reads[0].Fix.GetFence() != 0 {
+		s.ctx = s.c.lifetime
+	}
 	calls := make([]*call, len(reads))
 	for i, read := range reads {
 		calls[i] = s.newRead(s.ctx, read)
@@ -80,7 +84,7 @@ func (s scanner) Random() uint64 { return rand.Uint64() }
 
 // Pause leaves the scan most of the time that its caller has.
 func (s scanner) Pause(d time.Duration) error {
-	if deadline, ok := s.ctx.Deadline(); ok {
+	if deadline, ok := s.ctx.Deadline(); ok && !trial.On("P") {
 		d = min(d, time.Until(deadline)/4)
 	}
 	select {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
@@ -116,10 +117,19 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
 	busy, quiet := divide(pieces, sofar.failed > 0)
+	if const250 := 250 * time.Millisecond; trial.On("G") && (rest > 0 || sofar.failed > 0) || trial.On("K") {
+		if trial.On("K") {
+			rest = 0
+		}
+		rest += const250 - (time.Duration(c.Now())+rest)%const250
+	}
 	if len(busy) > 0 && rest > 0 {
 		if err := c.Pause(rest); err != nil {
 			return 0, false, err
 		}
+	}
+	if trial.On("H") {
+		round = min(round, 25*time.Millisecond)
 	}
 	fenced, hold := c.Now(), firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second)
 	if busy, err = fence(c, busy, sofar.first, hold<<sofar.failed); err != nil {

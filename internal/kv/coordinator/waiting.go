@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
@@ -99,7 +100,7 @@ func (s *session) markWanted() {
 			claims = append(claims, t)
 		}
 		var insists steps.Flags
-		if t.fencedFor > s.stretch(insistAfter) {
+		if t.fencedFor > s.stretch(insistAfter) || trial.On("A") && t.fencedAt != 0 && s.now-t.Arrived > insistAfter {
 			insists = steps.Insists
 		}
 		for l, wants := range t.slots {

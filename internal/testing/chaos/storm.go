@@ -68,6 +68,9 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 				}
 			}
 			for _, class := range []string{"go put", "etcd scan", "etcd txn-read", "go txn-read", "go txn-transfer", "etcd txn"} {
+				if took[class] == nil {
+					continue
+				}
 				slices.Sort(took[class])
 				fmt.Printf("%s %dms/%d%%; ", class, took[class][len(took[class])/2].Milliseconds(), 100*counts[class][1]/counts[class][0])
 			}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
 
@@ -45,6 +46,9 @@ func (w *workload) startTransactions(callersEach, rate int) {
 	}
 	coordinator, caller := w.transactor(len(vias), nil), w.transactor(len(vias)+1, nil)
 	w.repeat(deathPace, func() {
+		if trial.On("D") {
+			return
+		}
 		op := coordinator.doomedTransaction()
 		coordinator.followUp(op, w.coordinateAndDie(op, coordinator.IntN(mostWrites+1)))
 	})
@@ -68,6 +72,7 @@ func (w *workload) transactor(i int, via api) *worker {
 func (w *worker) transact() {
 	_, native := w.via.(*goAPI)
 	switch n := w.IntN(100); {
+	case trial.On("S") && n >= 56 && (n < 64 || n < 72 && native), trial.On("U") && n >= 72 && n < 76:
 	case n < 30 && native:
 		w.sendNamed(w.transfer())
 	case n < 30:

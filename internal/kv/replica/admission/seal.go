@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
@@ -41,6 +43,9 @@ func (q *Queue) handleLook(c Call) {
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
 		q.park(c, "another scan has fenced it")
+	} else if lock := q.machine.Data.Locks.Earliest(extentOf(c.Request.Read)); trial.On("L") && lock != nil && q.host.Now()-lock.At > q.commits.hold(grace) {
+		q.clock.WakeIn(grace)
+		q.park(c, "a transaction has locked the key")
 	} else if !q.clock.Due(f.allowedAt(c.unlimited())) {
 		q.park(c, "its writers have waited long for other fences")
 	} else if !c.unlimited() && time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !q.clock.Due(f.briefUntil) {
@@ -59,6 +64,10 @@ func (q *Queue) handleFence(c Call) {
 		return
 	}
 	f := &q.leading.fences
+	if trial.On("E") && f.blocking() && c.since-f.blockedAt > q.commits.hold(0) && !slices.ContainsFunc(f.list, func(e fence) bool { return e.id == fix.Fence }) {
+		c.Respond(q.bounded(c, &seampb.Response{}))
+		return
+	}
 	f.allowFor(q.raft.MajoritySync(), q.pace)
 	// A scan that gives up leaves its fence behind, so it gets no more of a slow disk's time than it has already waited.
 	age := time.Duration(q.env.Peers.Now() - fix.Began)
@@ -70,13 +79,22 @@ func (q *Queue) handleFence(c Call) {
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case q.machine.Data.Locks.Locked() && !q.clock.Due(patientUntil): // their batches finish, or are given up
+	case q.awaitsLocks() && !q.clock.Due(patientUntil): // their batches finish, or are given up
 		q.park(c, "transactions have locked its keys")
 	case changing && !q.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:
 		c.Respond(q.bounded(c, &seampb.Response{}))
 	}
+}
+
+func (q *Queue) awaitsLocks() bool {
+	for r := range q.machine.Data.Locks.Each(locks.Held) {
+		if !trial.On("L") || q.host.Now()-r.At < 2*q.commits.hold(grace) {
+			return true
+		}
+	}
+	return false
 }
 
 // handleSeal lets the writes go at once, since they enter the log behind the seal. If
