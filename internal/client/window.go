@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -19,8 +20,10 @@ const (
 	// Its rate is taken over rateMemory. A busy node answers in bursts, and a window
 	// that opened by a whole burst would make each larger than the last.
 	rateMemory = time.Second
-	// maxHold is how long a call is held back before it is refused for overload.
+	// maxHold is how long a call is held back before it is refused for overload, if it has anything to gain by that.
 	maxHold = time.Second
+	// Held calls are looked over after reviewEach for each of them, up to maxHold.
+	reviewEach = 20 * time.Microsecond
 )
 
 // Each kind of request has a window of its own, so that writes which wait for a
@@ -68,6 +71,8 @@ type window struct {
 	// earned is the window beyond minWindow. Answers add to it, and it decays.
 	earned float64
 	held   []*call
+	// reviewed is when those were last looked over.
+	reviewed time.Duration
 }
 
 // letGo has the calls that are held try again. They were never sent, so none is in doubt.
@@ -126,11 +131,37 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 	for i := range ws {
 		w := &ws[i]
 		w.earned *= decay
-		for len(w.held) > 0 && (now-w.held[0].sent > maxHold || w.held[0].expired(now) != nil) {
+		for len(w.held) > 0 && w.held[0].heldTooLong(now) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}
+		if now-w.reviewed < min(time.Duration(len(w.held))*reviewEach, maxHold) {
+			continue
+		}
+		w.reviewed, w.held = now, slices.DeleteFunc(w.held, func(k *call) bool {
+			over := k.heldTooLong(now)
+			if over {
+				refused = append(refused, k)
+			}
+			return over
+		})
 	}
 	return refused
+}
+
+// heldTooLong leaves in its place a call that would only come back to the same window. A deep backlog
+// that went round and round would take all of the client's time (journal/bugs/bug-retries-of-a-backlog.md).
+func (k *call) heldTooLong(now time.Duration) bool {
+	switch {
+	case k.expired(now) != nil:
+		return true
+	case now-k.sent <= maxHold:
+		return false
+	case k.c.config.OverloadTimeout > 0, k.req.Txn != nil, k.target.addr != "", k.route == nil:
+		return true
+	case k.target.leader:
+		return k.c.routes.Lookup(k.route.Range.Start) != k.route
+	}
+	return k.refusals == 0 // another replica may have room
 }
 
 const shareShift = seampb.ShareShift
