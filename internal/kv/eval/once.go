@@ -3,6 +3,7 @@ package eval
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
@@ -127,14 +128,29 @@ func (a *attempt) answerFromVersion(out *seampb.Response) (bool, error) {
 	return true, nil
 }
 
+// A draftRecord is the memory in which an answer is made into a record, which the batch copies.
+type draftRecord struct {
+	response seampb.Response // without the tag, which belongs to one attempt
+	item     seampb.Item
+	value    [384]byte
+	record   [512]byte
+}
+
+var draftRecords = sync.Pool{New: func() any { return new(draftRecord) }}
+
 func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint64, out *seampb.Response) error {
-	var response seampb.Response // without the tag, which belongs to one attempt
-	if err := a.evaluate(&response); err != nil {
+	draft, item := draftRecords.Get().(*draftRecord), a.proposed.Item
+	defer draftRecords.Put(draft)
+	draft.response, draft.item, a.proposed.Item = seampb.Response{}, seampb.Item{Value: draft.value[:0]}, &draft.item
+	if err := a.evaluate(&draft.response); err != nil {
 		return err
 	}
-	record := steps.AppendRecord(nil, fingerprint, &response)
+	record := steps.AppendRecord(draft.record[:0], fingerprint, &draft.response)
 	if a.s.putRecord(a.b, mvcc.Record{Key: a.w.Key, ID: id, Timestamp: ts, Data: record}); out == nil {
 		return nil
+	}
+	if draft.response.Item != nil && item != nil {
+		*item, out.Item = seampb.Item{}, item
 	}
 	return decodeRecord(record, fingerprint, out)
 }
