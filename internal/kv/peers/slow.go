@@ -29,6 +29,9 @@ const (
 	// slow again within relapseWithin, as it will be if leading is what makes it so.
 	firstProbation, longestProbation = 10 * time.Second, 160 * time.Second
 	relapseWithin                    = time.Minute
+	// A probation ends early after toRecall windows in a row in which the peers' work waited overworkedWait, and beside
+	// which the store would not have been slow even when it last was. They need it more than they need it to be quick.
+	toRecall, overworkedWait = 10, 2 * roomyWait
 )
 
 // Pace is what a store says of its own speed.
@@ -51,12 +54,12 @@ type verdict struct {
 	// history has a bit for each window that was slow, the last one lowest.
 	history          uint64
 	probation, until time.Duration
+	// needed counts the windows toward toRecall.
+	needed int
 }
 
-// judge takes a window's waits, and the peers'.
-func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duration) {
-	var cause Cause
-	var excess time.Duration
+// excess returns the wait that is furthest beyond its limit, and how far, or 0.
+func (v *verdict) excess(own, usual Waits, margin time.Duration) (cause Cause, excess time.Duration) {
 	factor := v.factor * max(1, float64(usual[CPU])/float64(roomyWait))
 	for c := range own {
 		limit := time.Duration(factor * float64(usual[c]))
@@ -64,8 +67,19 @@ func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duratio
 			cause, excess = Cause(c), over
 		}
 	}
+	return cause, excess
+}
+
+// judge takes a window's waits, and the peers'.
+func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duration) {
+	cause, excess := v.excess(own, usual, margin)
 	if v.history <<= 1; excess > 0 {
 		v.history++
+	}
+	if _, earlier := v.excess(v.Waits, usual, margin); excess+earlier == 0 && usual[CPU] >= overworkedWait {
+		v.needed++
+	} else {
+		v.needed = 0
 	}
 	switch {
 	case excess > 0 && v.Shed > 0 && v.slowAmong(stayWithin) >= toStay:
@@ -78,7 +92,7 @@ func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duratio
 		} else {
 			v.probation = min(2*v.probation, longestProbation)
 		}
-	case v.Shed > 0 && now < v.until:
+	case v.Shed > 0 && now < v.until && v.needed < toRecall:
 		return
 	default:
 		v.Pace = Pace{Waits: own}

@@ -127,3 +127,28 @@ func TestRoundTripsLeaveOutTheWaitForABatchToRideOn(t *testing.T) {
 		t.Errorf("the round trip took %v", got)
 	}
 }
+
+func TestProbationEndsWhenThePeersAreOverworked(t *testing.T) {
+	for name, c := range map[string]struct {
+		was, peers time.Duration
+		ends       bool
+	}{
+		"they have room":        {9 * time.Millisecond, 4 * time.Millisecond, false},
+		"they are overworked":   {9 * time.Millisecond, 8 * time.Millisecond, true},
+		"it was far slower yet": {900 * time.Millisecond, 8 * time.Millisecond, false},
+	} {
+		v := verdict{factor: 2}
+		for range avoidWithin {
+			v.judge(0, Waits{CPU: c.was}, Waits{CPU: time.Millisecond}, busyMargin)
+		}
+		for i := range time.Duration(toRecall) {
+			if v.Shed == 0 {
+				t.Fatalf("%s: it ended after %d windows", name, i)
+			}
+			v.judge(i*window, Waits{CPU: time.Millisecond}, Waits{CPU: c.peers}, busyMargin)
+		}
+		if ended := v.Shed == 0; ended != c.ends {
+			t.Errorf("%s: ended is %t", name, ended)
+		}
+	}
+}
