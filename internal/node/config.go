@@ -126,7 +126,7 @@ func (c *Config) complete() error {
 	if c.Settings == (settings.Settings{}) {
 		c.Settings = settings.Default()
 	}
-	if c.Workers == 0 {
+	if c.Workers, _ = strconv.Atoi(os.Getenv("WORKERS")); c.Workers == 0 {
 		// They must keep up while a peer is away, and this node leads half as much again (journal/steady-tail.md).
 		c.Workers = min(max(cores/2, cores-2, 1), 8)
 	}

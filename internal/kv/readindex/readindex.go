@@ -16,6 +16,7 @@ package readindex
 
 import (
 	"cmp"
+	"github.com/seamkv/seam/internal/base/trial"
 	"maps"
 	"slices"
 	"sync"
@@ -230,7 +231,7 @@ var spareQuestions = sync.Pool{New: func() any { return new(question) }}
 
 // ask begins a round for what has gathered, unless it is too soon.
 func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
-	if (v.round != 0 || !v.needed) && now < v.askedAt+GatherFor {
+	if (v.round != 0 || !v.needed) && now < v.askedAt+GatherFor || trial.Level(trial.Confirm) == 1 && now < v.askedAt+400_000 {
 		return
 	}
 	reads := slices.DeleteFunc(v.gathered, func(read *Read) bool { return read.settled })

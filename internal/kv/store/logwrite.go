@@ -1,8 +1,10 @@
 package store
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"time"
 )
 
 // A logWrite is all that waits for one of a worker's writes to be durable. It is used again.
@@ -49,7 +51,7 @@ func (w *worker) beginWrite() {
 	w.logWrite, w.wroteAt = w.newLogWrite(), w.now
 	w.mu.Lock()
 	if w.writing, w.gatherUntil = w.writing+1, 0; busy {
-		w.gatherUntil, w.gathered = w.now+gatherAtMost, true
+		w.gatherUntil, w.gathered = w.now+[]time.Duration{1000, 3000, 1000}[trial.Level(trial.Gather)]*1000, true
 	}
 	w.mu.Unlock()
 	w.store.writeLog(w.logBatch, lw.done)
@@ -73,7 +75,7 @@ func (s *Store) endWrites() {
 		w := lw.worker
 		w.deposit(func(in *inbox) {
 			in.durable, in.posts = append(in.durable, lw), append(in.posts, lw.callbacks...)
-			if w.writing--; w.writing == 0 {
+			if w.writing--; w.writing == 0 && (trial.Level(trial.Gather) != 2 || s.runtime.Mono() > w.gatherUntil-200_000) {
 				w.gatherUntil = 0
 			}
 		})

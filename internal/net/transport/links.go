@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"github.com/seamkv/seam/internal/base/trial"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -122,6 +123,9 @@ type link struct {
 	queue, spare  []byte // whole frames
 	// writing is set while somebody is in flush.
 	running, writing bool
+	wroteAt          time.Duration
+	cork             *time.Timer
+	corked           bool
 }
 
 // way runs under mu, and returns the connection to write on, or nil.
@@ -152,6 +156,20 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
+	if gap := []time.Duration{0, 100_000, 250_000}[trial.Level(trial.Link)]; trial.Mono() < l.wroteAt+gap {
+		if l.cork == nil {
+			l.cork = time.AfterFunc(time.Hour, func() {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				l.flush()
+			})
+		}
+		if !l.corked {
+			l.corked = true
+			l.cork.Reset(l.wroteAt + gap + gap/2 - trial.Mono())
+		}
+		return
+	}
 	l.flush()
 }
 
@@ -165,6 +183,10 @@ func (l *link) flush() {
 	for l.own != nil && len(l.queue) > 0 {
 		own, way, frames := l.own, l.way(), l.queue
 		l.queue, l.spare = l.spare[:0], nil
+		if l.wroteAt = trial.Mono(); l.corked {
+			l.corked = false
+			l.cork.Stop()
+		}
 		l.mu.Unlock()
 		if way != own {
 			own.doubt()

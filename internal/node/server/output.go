@@ -1,7 +1,9 @@
 package server
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -86,9 +88,21 @@ func (st *stream) encode(field protowire.Number, m frame.Message, size int, cost
 
 // wakeSender runs under mu, before anything is queued.
 func (st *stream) wakeSender() {
-	if !st.queued() && !st.holding {
-		signal(st.wake)
+	if st.holding || st.woken {
+		return
 	}
+	if gap := []time.Duration{0, 250_000, 600_000}[trial.Level(trial.Reply)]; trial.Mono() < st.sentAt+gap {
+		if st.cork == nil {
+			st.cork = time.AfterFunc(time.Hour, func() { signal(st.wake) })
+		}
+		if !st.corked {
+			st.corked = true
+			st.cork.Reset(st.sentAt + gap + 300_000 - trial.Mono())
+		}
+		return
+	}
+	st.woken = true
+	signal(st.wake)
 }
 
 func (st *stream) queued() bool { return st.open != nil || len(st.full) > 0 }

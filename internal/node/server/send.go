@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"github.com/seamkv/seam/internal/base/trial"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -51,6 +52,10 @@ func (st *stream) flush(conn batches) (ending, err error) {
 	st.taken, st.full = st.full, st.taken[:0]
 	if st.open != nil {
 		st.taken, st.open = append(st.taken, st.open), nil
+	}
+	if st.woken, st.sentAt = false, trial.Mono(); st.corked {
+		st.corked = false
+		st.cork.Stop()
 	}
 	pinged := st.pinged
 	if st.pinged = false; st.inFlight == 0 {

@@ -39,15 +39,18 @@ type stream struct {
 	// coordinating is what its transactions take of the account.
 	coordinating atomic.Int64
 
-	mu       spin.Mutex
-	full     []*chunk
-	open     *chunk // or nil
-	backlog  int64  // the size of those chunks and of what is being sent
-	inFlight int64  // the stream's part of the budget
-	pinged   bool
-	ending   error // why no more requests are taken
-	ended    bool  // responses have nowhere to go
-	holding  bool  // the reader will see to the chunks, so the sender need not wake
+	mu            spin.Mutex
+	full          []*chunk
+	open          *chunk // or nil
+	backlog       int64  // the size of those chunks and of what is being sent
+	inFlight      int64  // the stream's part of the budget
+	pinged        bool
+	woken, corked bool
+	sentAt        time.Duration
+	cork          *time.Timer
+	ending        error // why no more requests are taken
+	ended         bool  // responses have nowhere to go
+	holding       bool  // the reader will see to the chunks, so the sender need not wake
 
 	// sending guards the rest, and is held while responses are written.
 	sending sync.Mutex

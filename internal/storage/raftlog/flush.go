@@ -2,7 +2,9 @@ package raftlog
 
 import (
 	"fmt"
+	"github.com/seamkv/seam/internal/base/trial"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -78,6 +80,9 @@ func (l *Log) enqueueLocked(records []byte) uint64 {
 // callback ever runs again.
 func (l *Log) Flush() error {
 	for {
+		if trial.Level(trial.Sync) == 1 {
+			syscall.Nanosleep(&syscall.Timespec{Nsec: 150_000}, nil)
+		}
 		if err := l.flushOnce(); err != nil {
 			return err
 		}
