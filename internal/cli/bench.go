@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"github.com/seamkv/seam/internal/base/trial"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -162,6 +163,7 @@ func newSeed() uint64 { return 1<<36 + rand.Uint64N(15<<36) } // ten hexadecimal
 // relaxCollector makes the driver's own collections rare, as they would show in the latencies.
 func relaxCollector() (undo func()) {
 	ctx, undo := context.WithCancel(context.Background())
+	go trial.Run(false, 0)
 	go gcpace.Run(ctx, 2<<30)
 	return undo
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ type books struct {
 	count   int    // their sum
 	tally   *tally // since the monitor last collected it
 	spare   []*op
+	number  int
 	entered []outcome
 
 	_       [64]byte
@@ -67,6 +69,8 @@ func (l *lane) admit(o *op) (now time.Duration, err error) {
 	}
 	l.open[o.second]++
 	l.count++
+	l.number = l.index
+	trial.Note(l.index, 4, now-o.due)
 	l.tally.record(sendLag, now-o.due)
 	if l.count > maxOpen || now-o.due > l.Timeout {
 		return now, errBacklog
@@ -100,6 +104,7 @@ func (b *books) enter() {
 	t := b.tally
 	for _, o := range b.entered {
 		b.open[o.second]--
+		trial.Note(b.number, int(o.class), o.took)
 		if t.record(o.class, o.took); o.popular && o.class != followerRead {
 			t.record(popularWrite+o.class-write, o.took)
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"github.com/seamkv/seam/internal/base/trial"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -37,5 +38,6 @@ func TuneRuntime(s settings.Settings) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}
+	go trial.Run(true, cores)
 	go gcpace.Run(context.Background(), uint64(limit/3*2))
 }

@@ -2,6 +2,7 @@
 package spin
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"runtime"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ func (m *Mutex) Lock() {
 }
 
 func (m *Mutex) contend() {
-	for began := time.Now(); !alone && time.Since(began) < patience; {
+	for began := time.Now(); !alone && trial.Level(trial.NoSpin) == 0 && time.Since(began) < patience; {
 		if m.TryLock() {
 			return
 		}

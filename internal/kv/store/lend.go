@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"math"
 	"time"
 
@@ -24,7 +25,7 @@ func (r *Running) Deliver(b *wire.Batch) (round func()) {
 		return nil
 	}
 	m, l := r.runtime, &r.runtime.loops[due.loop]
-	if at := m.lendAt.Load(); time.Duration(l.took.Load()) <= shortRound && at <= int64(m.Mono()) && m.lendAt.CompareAndSwap(at, math.MaxInt64) {
+	if at := m.lendAt.Load(); trial.Level(trial.NoLend) == 0 && time.Duration(l.took.Load()) <= shortRound && at <= int64(m.Mono()) && m.lendAt.CompareAndSwap(at, math.MaxInt64) {
 		return l.lent
 	}
 	m.Wake(due.loop)

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"syscall"
+	"time"
 )
 
 // A logWrite is all that waits for one of a worker's writes to be durable. It is used again.
@@ -24,8 +27,9 @@ type promise struct {
 
 // written belongs to whoever is flushing the log.
 type written struct {
-	writes []*logWrite
-	outbox outbox
+	writes  []*logWrite
+	outbox  outbox
+	appends int
 }
 
 func (w *worker) newLogWrite() *logWrite {
@@ -49,7 +53,7 @@ func (w *worker) beginWrite() {
 	w.logWrite, w.wroteAt = w.newLogWrite(), w.now
 	w.mu.Lock()
 	if w.writing, w.gatherUntil = w.writing+1, 0; busy {
-		w.gatherUntil, w.gathered = w.now+gatherAtMost, true
+		w.gatherUntil, w.gathered = w.now+[]time.Duration{1000, 600}[trial.Level(trial.Gather)]*1000, true
 	}
 	w.mu.Unlock()
 	w.store.writeLog(w.logBatch, lw.done)
@@ -58,8 +62,9 @@ func (w *worker) beginWrite() {
 // endWrites follows a sync. All the workers' promises to a peer leave in one batch, straight
 // from the log's goroutine, since commits are waiting for them.
 func (s *Store) endWrites() {
-	written := &s.written
+	written, appends := &s.written, 0
 	for _, lw := range written.writes {
+		appends += len(lw.appended)
 		for _, p := range lw.promises {
 			if p.frame != nil {
 				written.outbox.addFrame(p.to, p.frame)
@@ -79,6 +84,9 @@ func (s *Store) endWrites() {
 		})
 	}
 	written.writes = written.writes[:0]
+	if written.appends += appends - written.appends/8; written.appends >= 8*24 && trial.Level(trial.Sync) > 0 {
+		syscall.Nanosleep(&syscall.Timespec{Nsec: 150_000 * int64(trial.Level(trial.Sync))}, nil)
+	}
 }
 
 // maxSpareWrites is more than a worker has under way, unless its disk stalls.

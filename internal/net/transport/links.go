@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"github.com/seamkv/seam/internal/base/trial"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -162,7 +163,7 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
-	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting {
+	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting || trial.Level(trial.Link) == 0 {
 		l.flush()
 	}
 }

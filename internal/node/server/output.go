@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"sync"
 	"time"
 
@@ -130,7 +131,7 @@ func (o *outlet) RespondAll(responses []*seampb.Response) {
 // sendSoon runs under mu, after some responses have been put.
 func (o *outlet) sendSoon(responses int) {
 	st := o.st
-	if !st.cork.Holds(time.Since(st.s.epoch), responses) || st.owed < fewOwed || len(st.full) > 0 {
+	if !st.cork.Holds(time.Since(st.s.epoch), responses) || st.owed < fewOwed || len(st.full) > 0 || trial.Level(trial.Reply) == 0 {
 		st.wakeSender()
 	}
 }
