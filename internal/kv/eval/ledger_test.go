@@ -79,6 +79,7 @@ func BenchmarkLedger(b *testing.B) {
 	}))
 	defer close(l.collections)
 	before := e.Metrics()
+	println(e.Trial())
 	for b.Loop() {
 		background.Go(labeled(b, "sync", func() { l.check(e.SyncUndeferred()) }))
 		background.Go(labeled(b, "tidy", e.Tidy))
@@ -86,6 +87,7 @@ func BenchmarkLedger(b *testing.B) {
 	}
 	used, after := cpuTime()-loadCPU, e.Metrics()
 
+	println(e.Trial())
 	var took []time.Duration
 	var scanning time.Duration
 	for _, w := range l.workers {

@@ -61,9 +61,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*e.opts.packTableBytes), // Pebble takes its memtables out of this
 		MemTableSize:                uint64(e.opts.packTableBytes),
 		MemTableStopWritesThreshold: stallMemTables,
-		L0CompactionThreshold:       12,
+		L0CompactionThreshold:       2*trial("DEPTH",6),
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
-		LBaseMaxBytes:               4 * memTable,
+		LBaseMaxBytes:               int64(trial("BASE",4)) * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		BytesPerSync:                enginefs.WriteBytes,
@@ -83,6 +83,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.noteReshaped()
+				noteTrial(info)
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				} else if errors.Is(info.Err, syscall.ENOSPC) {
@@ -99,11 +100,15 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	if e.opts.KeepFree > 0 {
 		o.TargetFileSizes[0] = min(o.TargetFileSizes[0], max(e.opts.KeepFree/level0TablesInKeepFree, 32<<10))
 	}
-	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
+	o.Levels[0].BlockSize = trial("BLOCK",8) << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
 	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
-	o.Experimental.LevelMultiplier = 5
+	o.Experimental.LevelMultiplier = trial("MULT",5)
+	o.L0CompactionFileThreshold = 5000
+	if trial("NOEXTRA",0)==1 { o.Experimental.ReadSamplingMultiplier = -1; o.Experimental.TombstoneDenseCompactionThreshold = -1 }
+	if trial("NOMULTI",0)==1 { o.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{} }
+	o.TargetFileSizes[0] /= int64(trial("L0DIV",1))
 	o.EnsureDefaults()
 	return o
 }
