@@ -20,6 +20,10 @@ CI failed twice running, each time on one test that had passed in every run befo
 [Each changed test](changed-fault-tests.md#the-nodes-tests-made-steady) has a second reader's verdict, and three were judged weaker.
 A failed test of the node's package now logs each node's status and warnings. That showed three of the causes at a glance.
 
+All of CI then passed, and a second run of the same code failed `TestForcedRemovalIsRefusedBesideARebootedNode`. That too was the product's fault.
+A leader that outlasts one voter's death and the other's reboot refused current reads without saying whom the range waits for. The test nearly always kills the leader, so it seldom saw that.
+Such a refusal now gives the reason. The test is unchanged, and the script `leader_says_why_it_waits` fails without the fix.
+
 ## What is still thin
 
 - `TestClusterGetsOverTheBacklogOfAnOutage` and `TestRestoreOutlastsItsCommandAndANode` each failed once beside other work on their cores. Neither was traced.
@@ -34,7 +38,7 @@ These were made once the last protocol had landed, beside other work.
 | --- | --- |
 | `make model` | passed, in 33 minutes |
 | `make mutants` | [20 of 906 needed work](mutants.md), and two still survive |
-| 12,000 seeds from 94,000,000, and 300 each from 6,094,000,000 and 7,094,000,000 | passed. The aim was 100,000, which would take about 17 core-hours. |
+| 12,000 seeds from 94,000,000, 600 from 8,094,000,000, and 300 each from 6,094,000,000 and 7,094,000,000 | passed. The aim was 100,000, which would take about 17 core-hours. |
 | `make test` in a fresh clone, on two cores | passed, in 32 minutes |
 
 The mutants and most of the seeds ran before the last changes for speed.

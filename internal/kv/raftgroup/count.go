@@ -208,13 +208,16 @@ func (g *Group) quorumReachable() bool {
 		awaited = g.unsurveyed()
 	}
 	if !slices.Equal(awaited, g.WaitingFor()) || !slices.Equal(old, g.OldDisks()) {
-		g.awaited.Store(&wait{awaited, old})
+		g.awaited.Store(&wait{awaited, old, g.explainWait(awaited)})
 	}
 	return verdict != quorum.Short
 }
 
 // A wait is why a range cannot go on, though most of its voters answer.
-type wait struct{ stores, oldDisks []uint64 }
+type wait struct {
+	stores, oldDisks []uint64
+	why              string
+}
 
 // WaitingFor lists the stores that must answer before the range can record a restart and go on. One that is gone
 // is listed only if no other could help. A sole voter lists its own if it doubts its disk. It may be called from anywhere.
@@ -234,8 +237,17 @@ func (g *Group) OldDisks() []uint64 {
 }
 
 // WhyWaiting explains WaitingFor to a caller, or returns "" if the range waits for nobody.
-func (g *Group) WhyWaiting() string {
-	awaited := g.WaitingFor()
+func (g *Group) WhyWaiting() string { return g.explainWait(g.WaitingFor()) }
+
+// WhyWaitBegan is WhyWaiting as it was when the wait began. It may be called from anywhere.
+func (g *Group) WhyWaitBegan() string {
+	if awaited := g.awaited.Load(); awaited != nil {
+		return awaited.why
+	}
+	return ""
+}
+
+func (g *Group) explainWait(awaited []uint64) string {
 	if len(awaited) == 0 {
 		return ""
 	}

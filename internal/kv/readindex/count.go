@@ -1,6 +1,7 @@
 package readindex
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -89,7 +90,8 @@ func (c *Confirmer) carryOut(out *outcome) {
 		r := read.Replica
 		c.release(read)
 		c.env.Counters.Refused.Add(1)
-		read.Call.Refuse(seampb.Error_UNAVAILABLE, c.env.Directory.Lookup(read.Call.Request.Key()), "range %d: no majority confirmed that this replica still leads", r.RangeID())
+		why := cmp.Or(r.Raft().WhyWaitBegan(), "no majority confirmed that this replica still leads")
+		read.Call.Refuse(seampb.Error_UNAVAILABLE, c.env.Directory.Lookup(read.Call.Request.Key()), "range %d: %s", r.RangeID(), why)
 		read.Reading = replica.Reading{}
 		c.host.CheckLeadership(r)
 	}
