@@ -1521,3 +1521,8 @@ so their next fault comes as early as it did. No limit, workload or seed changed
 
 `TestSlowScanGetsThroughTransactions` has one more demand, and nothing else has changed: the scan must end within half of its 20 s. It had not failed, but with longer rests the mutant `insists-early` survived.
 Its last attempt came near the deadline, which cut short the pause that makes the scan slow. A second reader found it **stricter**.
+
+## A leader says why it waits
+
+One refusal in the script `five_replicas` now names the nodes that the range waits for. A second reader found it as strict on safety, but noted that a follower gives the same words.
+So the script now also shows that the node still leads, as that reader proposed.
