@@ -24,6 +24,9 @@ All of CI then passed, and a second run of the same code failed `TestForcedRemov
 A leader that outlasts one voter's death and the other's reboot refused current reads without saying whom the range waits for. The test nearly always kills the leader, so it seldom saw that.
 Such a refusal now gives the reason. The test is unchanged, and the script `leader_says_why_it_waits` fails without the fix.
 
+In that second run a test of foundings also hung. `MemFS.Link` has the same deadlock as `MemFS.Lock`, which the first repair had missed.
+Both calls now wait for any clone, and `Lock` takes its lock again. No check changed, and no second reader has seen this.
+
 ## What is still thin
 
 - `TestClusterGetsOverTheBacklogOfAnOutage` and `TestRestoreOutlastsItsCommandAndANode` each failed once beside other work on their cores. Neither was traced.

@@ -40,7 +40,7 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 	)
 	s.settings.LogMaxBytes = 1 << 20 // since each outage copies the log's files
 	for i, m := range machines {
-		m.dir, m.fs = "/new/data", errorfs.Wrap(lockless{disks[i]}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		m.dir, m.fs = "/new/data", errorfs.Wrap(betweenClones{disks[i], &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock() // which holds up every machine's next step
 			defer mu.Unlock()
 			file := strings.TrimSuffix(filepath.Base(op.Path), ".new")
@@ -68,11 +68,22 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 	}
 }
 
-// lockless makes a lock's file and takes no lock. MemFS.Lock read-locks one mutex twice, so a CrashClone between the two deadlocks.
-type lockless struct{ vfs.FS }
+// betweenClones keeps CrashClone out of the calls in which MemFS read-locks one mutex twice, since that deadlocks.
+type betweenClones struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
 
-func (d lockless) Lock(name string) (io.Closer, error) {
-	return d.Create(name, vfs.WriteCategoryUnspecified)
+func (d betweenClones) Lock(name string) (io.Closer, error) {
+	d.cloning.Lock()
+	defer d.cloning.Unlock()
+	return d.FS.Lock(name)
+}
+
+func (d betweenClones) Link(from, to string) error {
+	d.cloning.Lock()
+	defer d.cloning.Unlock()
+	return d.FS.Link(from, to)
 }
 
 func syncedOf(disks []*vfs.MemFS) (left []*vfs.MemFS) {
