@@ -11,8 +11,10 @@ type Version = uint32
 const (
 	// Transactions is that of commit 9dd52c34. Its folders are opened, and taken to the next at once.
 	Transactions Version = 1 + iota
-	// Salvage has no recovery in place, and finds a request ID without its date.
+	// Salvage is that of commit ef3e152a. It has no recovery in place, and finds a request ID without its date.
 	Salvage
+	// Strict has the fixes that change what an entry does, or what is stored.
+	Strict
 	// CompressedEntries is in no release (next.go).
 	CompressedEntries
 )
