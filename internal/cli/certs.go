@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -14,20 +17,30 @@ import (
 
 func newCerts() *cobra.Command {
 	var dir string
+	var replace bool
 	cmd := &cobra.Command{
 		Use:   "certs HOST...",
 		Short: "Make a certificate authority, and node, admin and client certificates",
 		Long: `Make a certificate authority, and a certificate for each role. HOST is each name
 or IP address at which clients reach nodes. If the folder has an authority it is
-kept, so running this again renews the certificates or changes the hosts. Those that
+kept, so running this again renews the certificates and adds the hosts. Those that
 it replaces stay valid. They are kept as ROLE.oldN.crt, so that you can revoke them.`,
 		Example: "  seam certs --dir certs a.example.com b.example.com 10.0.0.3",
 		Args:    usageArgs,
-		RunE: func(cmd *cobra.Command, hosts []string) error {
+
+		SuggestionsMinimumDistance: 2,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			hosts, err := parseHosts(cmd, args)
+			if err != nil {
+				return invalid(err)
+			}
+			if !replace {
+				hosts = append(certs.Hosts(dir), hosts...)
+			}
 			if err := certs.Generate(dir, hosts); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Wrote certificates to %s. Everyone needs ca.crt, and:\n", dir)
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote certificates to %s, for %s. Everyone needs ca.crt, and:\n", dir, strings.Join(append(certs.Hosts(dir), "localhost"), ", "))
 			t := newTable(cmd.OutOrStdout())
 			t.row("  node.crt, node.key", "go on each node")
 			t.row("  admin.crt, admin.key", "let an operator change ranges and nodes")
@@ -38,8 +51,34 @@ it replaces stay valid. They are kept as ROLE.oldN.crt, so that you can revoke t
 	}
 	cmd.PersistentFlags().StringVar(&dir, "dir", "certs", "the `DIR` of the authority")
 	cobra.CheckErr(cmd.MarkPersistentFlagDirname("dir"))
+	// --replace-hosts is off by default, since a host that is left out by mistake shuts out its clients. Give it once a host is retired.
+	cmd.Flags().BoolVar(&replace, "replace-hosts", false, "drop the hosts of the earlier certificate that are not named again")
 	cmd.AddCommand(newIssue(&dir), newRevoke(&dir))
 	return cmd
+}
+
+// guessedCommands are words that people try after "seam certs", and that must not replace the folder's keys.
+var guessedCommands = strings.Fields("add check create delete gen generate get help info init inspect list ls new remove renew rm rotate show status unrevoke verify view")
+
+// parseHosts also takes hosts with commas between them, as --join does.
+func parseHosts(cmd *cobra.Command, args []string) (hosts []string, _ error) {
+	const ifHost = "If it is a host, give it with its port"
+	if like := cmd.SuggestionsFor(args[0]); len(like) > 0 && len(args[0]) > 2 {
+		return nil, fmt.Errorf("unknown command %q: did you mean %q? %s", args[0], like[0], ifHost)
+	} else if slices.Contains(guessedCommands, strings.ToLower(args[0])) {
+		return nil, fmt.Errorf(`unknown command %q: there are "issue" and "revoke". %s`, args[0], ifHost)
+	}
+	for _, text := range strings.FieldsFunc(strings.Join(args, ","), func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+		host, err := certs.ParseHost(text)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, host)
+	}
+	if len(hosts) == 0 {
+		return nil, errors.New("missing HOST")
+	}
+	return hosts, nil
 }
 
 func newIssue(dir *string) *cobra.Command {
@@ -60,6 +99,9 @@ you can revoke it.`,
 	out := cmd.Flags().String("out", "", "the `DIR` to write to (default: NAME, inside --dir)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		g := certs.Grant{Role: certs.Role(*role), Name: args[0]}
+		if strings.TrimSpace(g.Name) == "" || strings.ContainsFunc(g.Name, unicode.IsControl) {
+			return invalid(fmt.Errorf("%q is not a name", g.Name))
+		}
 		for _, text := range *prefixes {
 			prefix, err := keys.Unescape(text)
 			if err != nil || len(prefix) == 0 {
@@ -90,14 +132,15 @@ func newRevoke(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke FILE",
 		Short: "Stop trusting a certificate",
-		Long: `Add the certificate in FILE to revoked.crt. Copy that to every node's --certs folder:
-within a few seconds each closes the certificate's connections, and takes no more.`,
+		Long: `Add the certificates in FILE to revoked.crt, in the folder of their authority. Copy that
+to every node's --certs folder: within a few seconds each closes their connections, and
+takes no more.`,
 		Example: "  seam certs revoke certs/statements/client.crt",
 		Args:    usageArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := certs.Revoke(*dir, args[0])
+			names, err := certs.Revoke(*dir, args[0])
 			if err == nil {
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Now copy %s to every node.\n", name, filepath.Join(*dir, "revoked.crt"))
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Now copy %s to every node.\n", strings.Join(names, ", "), filepath.Join(*dir, "revoked.crt"))
 			}
 			return err
 		},

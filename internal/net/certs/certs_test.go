@@ -149,8 +149,8 @@ func TestRevokedCertificateFailsTheHandshake(t *testing.T) {
 			t.Errorf("revoked is %v, and the handshake gave %v", revoked, err)
 		}
 		far.Close()
-		if name, err := Revoke(dir, certPath(holder, "client")); name != "alice" || err != nil {
-			t.Fatal(name, err)
+		if names, err := Revoke(dir, certPath(holder, "client")); !slices.Equal(names, []string{"alice"}) || err != nil {
+			t.Fatal(names, err)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package certs makes and loads a cluster's certificates. They live in one
-// folder: ca.crt, and ROLE.crt with ROLE.key for each role. Only Generate needs
+// folder: ca.crt, and ROLE.crt with ROLE.key for each role. Only the commands need
 // ca.key. A certificate's role is its organizational unit. revoked.crt, if it is there,
 // lists the certificates that are no longer trusted.
 package certs
@@ -16,10 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
-	"path/filepath"
-	"slices"
 	"time"
 )
 
@@ -49,20 +46,27 @@ const (
 // there is one, so running it again renews certificates or adds hosts.
 // A certificate that it replaces is kept, as ROLE.oldN.crt.
 func Generate(dir string, hosts []string) error {
+	node := templateOf(Grant{Role: Node, Name: "seam node"})
+	node.ExtKeyUsage = append(node.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	if err := addHosts(node, hosts); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
+	unlock, err := lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	ca, err := ensureAuthority(dir)
 	if err != nil {
 		return err
 	}
 	for _, role := range []Role{Node, Admin, Client} {
-		template := templateOf(Grant{Role: role, Name: "seam " + string(role)})
-		if role == Node {
-			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-			for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
-				addHost(template, host)
-			}
+		template := node
+		if role != Node {
+			template = templateOf(Grant{Role: role, Name: "seam " + string(role)})
 		}
 		if err := keepOld(dir, string(role)); err != nil {
 			return err
@@ -98,25 +102,32 @@ func keepOld(dir, name string) error {
 
 // Issue makes one more certificate with the authority in dir. It fills the folder out with all that its holder needs.
 func Issue(dir, out string, g Grant) error {
-	authorities, err := os.ReadFile(certPath(dir, authority))
+	ca, authorities, err := loadAuthority(dir)
 	if err != nil {
 		return err
 	}
-	ca, err := ensureAuthority(dir)
+	if err := os.MkdirAll(out, 0o700); err != nil {
+		return err
+	}
+	unlock, err := lock(out)
 	if err != nil {
 		return err
+	}
+	defer unlock()
+	// Another role's key would go to the holder too, and a certificate that was replaced could not be revoked.
+	if path := firstPresent(out, string(Client), string(Admin), string(Node)); path != "" {
+		return fmt.Errorf("%s is there already: revoke that certificate and delete its folder, or use another folder", path)
+	} else if _, err := os.Lstat(keyPath(out, authority)); err == nil {
+		return fmt.Errorf("%s is an authority's folder, and not one to hand out", out)
 	}
 	name := string(Client)
 	if g.Role == Admin {
 		name = string(Admin)
 	}
-	if _, err := os.Stat(keyPath(out, name)); err == nil {
-		return fmt.Errorf("%s is there already, and could not be revoked once it was replaced", certPath(out, name))
-	}
-	if err := os.MkdirAll(out, 0o700); err != nil {
+	if err := replaceFile(certPath(out, authority), encode(authorities), 0o644); err != nil {
 		return err
 	}
-	return errors.Join(replaceFile(certPath(out, authority), authorities, 0o644), issue(out, name, templateOf(g), ca))
+	return issue(out, name, templateOf(g), ca)
 }
 
 func templateOf(g Grant) *x509.Certificate {
@@ -129,19 +140,9 @@ func templateOf(g Grant) *x509.Certificate {
 	}
 }
 
-func addHost(template *x509.Certificate, host string) {
-	if bare, _, err := net.SplitHostPort(host); err == nil {
-		host = bare
-	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = append(template.IPAddresses, ip)
-	} else if !slices.Contains(template.DNSNames, host) {
-		template.DNSNames = append(template.DNSNames, host)
-	}
-}
-
+// ensureAuthority makes an authority only where it replaces nothing.
 func ensureAuthority(dir string) (*tls.Certificate, error) {
-	if _, err := os.Stat(certPath(dir, authority)); errors.Is(err, fs.ErrNotExist) {
+	if firstPresent(dir, authority, string(Node), string(Admin), string(Client)) == "" {
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "seam authority " + rand.Text()[:8]},
 			KeyUsage: x509.KeyUsageCertSign,
@@ -152,11 +153,22 @@ func ensureAuthority(dir string) (*tls.Certificate, error) {
 			return nil, err
 		}
 	}
-	ca, err := tls.LoadX509KeyPair(certPath(dir, authority), keyPath(dir, authority))
-	if err != nil {
-		return nil, fmt.Errorf("cannot sign with the authority in %s: %w", dir, err)
+	ca, _, err := loadAuthority(dir)
+	return ca, err
+}
+
+// loadAuthority returns the authority whose key is in dir, and all that are trusted there. They are several while one is replaced.
+func loadAuthority(dir string) (ca *tls.Certificate, trusted []*x509.Certificate, err error) {
+	trusted, err = readFile(certPath(dir, authority)).certificates()
+	if err == nil {
+		key := readFile(keyPath(dir, authority))
+		for i := range trusted {
+			if ca, err = withKey(trusted[i:i+1], key); err == nil {
+				return ca, trusted, nil
+			}
+		}
 	}
-	return &ca, nil
+	return nil, nil, fmt.Errorf("%s is not the folder of an authority, with its ca.crt and ca.key: %w", dir, err)
 }
 
 // issue writes a new key and its certificate, signed by ca or else by itself.
@@ -187,14 +199,3 @@ func issue(dir, name string, template *x509.Certificate, ca *tls.Certificate) er
 func writePEM(path, kind string, der []byte, mode os.FileMode) error {
 	return replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
 }
-
-// replaceFile does so in one step, as a running node may be reading it.
-func replaceFile(path string, data []byte, mode os.FileMode) error {
-	if err := os.WriteFile(path+".new", data, mode); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
-
-func certPath(dir, name string) string { return filepath.Join(dir, name+".crt") }
-func keyPath(dir, name string) string  { return filepath.Join(dir, name+".key") }

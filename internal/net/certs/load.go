@@ -1,10 +1,10 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -14,14 +14,15 @@ import (
 )
 
 // Source is one role's certificate, the authority and the revocations, as they are on disk at
-// each handshake. While the files do not fit together, as in the middle of a
-// renewal, it keeps the last that did.
+// each handshake. While the certificate and its key do not fit, as in the middle of a
+// renewal, it keeps the last that did. That holds up no change of trust.
 type Source struct {
 	dir  string
 	role Role
 
 	mu       sync.Mutex
-	files    [4]string // the contents that cert and trust came from
+	files    [4]pemFile // as they were last read
+	err      error      // what was wrong with them
 	cert     *tls.Certificate
 	trust    *trust
 	watchers map[*watcher]bool
@@ -33,7 +34,7 @@ type Source struct {
 
 // Load reads the files of a role.
 func Load(dir string, role Role) (*Source, error) {
-	s := &Source{dir: dir, role: role, watchers: map[*watcher]bool{}}
+	s := &Source{dir: dir, role: role, trust: new(trust), watchers: map[*watcher]bool{}}
 	if err := s.reload(); err != nil {
 		return nil, fmt.Errorf("loading the %s certificate: %w", role, err)
 	}
@@ -41,49 +42,37 @@ func Load(dir string, role Role) (*Source, error) {
 }
 
 func (s *Source) reload() error {
-	list, err := readRevoked(s.dir)
-	if err != nil {
-		return err
-	}
-	files := [4]string{3: string(list)}
 	name := string(s.role)
-	for i, path := range []string{certPath(s.dir, authority), certPath(s.dir, name), keyPath(s.dir, name)} {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		files[i] = string(data)
+	files := [...]pemFile{readFile(certPath(s.dir, authority)), readFile(certPath(s.dir, revoked)), readFile(certPath(s.dir, name)), readFile(keyPath(s.dir, name))}
+	same := func(from, to int) bool {
+		return slices.EqualFunc(files[from:to], s.files[from:to], func(a, b pemFile) bool {
+			return a.path == b.path && a.data == b.data && fmt.Sprint(a.err) == fmt.Sprint(b.err)
+		})
 	}
-	if s.cert != nil && files == s.files {
-		return nil
+	if same(0, len(files)) {
+		return s.err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM([]byte(files[0])) {
-		return fmt.Errorf("%s holds no certificate", certPath(s.dir, authority))
+	t, errTrust := s.trust.next(files[0], files[1])
+	cert, errCert := keyPair(files[2], files[3])
+	if errCert == nil {
+		s.cert = cert
 	}
-	cert, err := tls.X509KeyPair([]byte(files[1]), []byte(files[2]))
-	if err != nil {
-		return err
-	}
-	t := &trust{roots: roots}
-	if t.revoked, err = parseAll(list); err != nil {
-		return fmt.Errorf("%s: %w", certPath(s.dir, revoked), err)
-	}
-	changed := files[0] != s.files[0] || files[3] != s.files[3]
-	if s.files, s.cert, s.trust, s.expiry = files, &cert, t, cert.Leaf.NotAfter; changed {
+	if s.trust = t; !same(0, 2) {
 		s.dropDistrusted()
 	}
-	if issuer := issuerOf(cert.Leaf, []byte(files[0])); issuer != nil && issuer.NotAfter.Before(s.expiry) {
-		s.expiry = issuer.NotAfter
+	if s.files, s.err = files, cmp.Or(errTrust, errCert); s.cert != nil {
+		s.expiry = s.cert.Leaf.NotAfter
+		if issuer := issuerOf(s.cert.Leaf, t.authorities); issuer != nil && issuer.NotAfter.Before(s.expiry) {
+			s.expiry = issuer.NotAfter
+		}
 	}
-	return nil
+	return s.err
 }
 
-// issuerOf returns the authority in a PEM file that signed leaf and lasts longest, or nil.
-func issuerOf(leaf *x509.Certificate, authorities []byte) (issuer *x509.Certificate) {
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
-		ca, err := x509.ParseCertificate(block.Bytes)
-		if err == nil && leaf.CheckSignatureFrom(ca) == nil && (issuer == nil || ca.NotAfter.After(issuer.NotAfter)) {
+// issuerOf returns the authority that signed leaf and lasts longest, or nil.
+func issuerOf(leaf *x509.Certificate, authorities []*x509.Certificate) (issuer *x509.Certificate) {
+	for _, ca := range authorities {
+		if leaf.CheckSignatureFrom(ca) == nil && (issuer == nil || ca.NotAfter.After(issuer.NotAfter)) {
 			issuer = ca
 		}
 	}
@@ -110,11 +99,9 @@ func (s *Source) current() (*tls.Certificate, *trust) {
 func (s *Source) Authorities() (sums [][]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for block, rest := pem.Decode([]byte(s.files[0])); block != nil; block, rest = pem.Decode(rest) {
-		if ca, err := x509.ParseCertificate(block.Bytes); err == nil {
-			sum := sha256.Sum256(ca.RawSubjectPublicKeyInfo)
-			sums = append(sums, sum[:])
-		}
+	for _, ca := range s.trust.authorities {
+		sum := sha256.Sum256(ca.RawSubjectPublicKeyInfo)
+		sums = append(sums, sum[:])
 	}
 	return sums
 }

@@ -1,13 +1,12 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 )
@@ -18,52 +17,91 @@ const revoked = "revoked"
 
 var errRevoked = errors.New("the certificate was revoked")
 
-// Revoke adds the certificate in a file to the folder's list, and returns its name.
-func Revoke(dir, path string) (name string, _ error) {
-	data, err := os.ReadFile(path)
+// Revoke adds the certificates in a file to the list in their authority's folder, and returns their names.
+// It works in no other folder, as a second list would take the place of the first on the nodes.
+func Revoke(dir, path string) (names []string, _ error) {
+	_, authorities, err := loadAuthority(dir)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	certs, err := parseAll(data)
-	if err != nil || len(certs) == 0 {
-		return "", fmt.Errorf("%s holds no certificate", path)
-	}
-	list, err := readRevoked(dir)
+	given, err := readFile(path).certificates()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	list = append(list, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certs[0].Raw})...)
-	return certs[0].Subject.CommonName, replaceFile(certPath(dir, revoked), list, 0o644)
-}
-
-func readRevoked(dir string) ([]byte, error) {
-	data, err := os.ReadFile(certPath(dir, revoked))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+	unlock, err := lock(dir)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
-}
-
-// parseAll fails on a file that was cut short, which would otherwise revoke too little.
-func parseAll(data []byte) (certs []*x509.Certificate, _ error) {
-	block, rest := pem.Decode(data)
-	for ; block != nil; block, rest = pem.Decode(rest) {
-		cert, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, err
+	defer unlock()
+	list, err := revokedIn(readFile(certPath(dir, revoked)))
+	if err != nil {
+		return nil, err
+	}
+	nodes, _ := readFile(certPath(dir, string(Node))).certificates()
+	for _, cert := range given {
+		name := cert.Subject.CommonName
+		switch {
+		case cert.IsCA && slices.ContainsFunc(given, func(c *x509.Certificate) bool { return !c.IsCA }):
+			continue // it is there as part of a chain
+		case sharesKey(authorities, cert):
+			return nil, fmt.Errorf("%s is the authority, and revoking it would shut everyone out: replace the authority instead", path)
+		case sharesKey(nodes, cert):
+			return nil, fmt.Errorf(`%q is the certificate in %s, and revoking it would stop the nodes that share it: first make another with "seam certs", and install that`,
+				name, certPath(dir, string(Node)))
+		case issuerOf(cert, slices.Concat(authorities, given)) == nil:
+			return nil, fmt.Errorf("%q was not issued by the authority in %s: give its authority's folder as --dir", name, dir)
+		case !sharesKey(list, cert):
+			list = append(list, cert)
 		}
-		certs = append(certs, cert)
+		names = append(names, name)
 	}
-	if slices.Contains(rest, '-') {
-		return nil, errors.New("a certificate is incomplete")
+	return names, replaceFile(certPath(dir, revoked), encode(list), 0o644)
+}
+
+// revokedIn returns what it can of a list even with an error. No file is no list, but an empty one is a copy that failed.
+func revokedIn(f pemFile) ([]*x509.Certificate, error) {
+	if errors.Is(f.err, fs.ErrNotExist) {
+		return nil, nil
+	} else if f.err == nil && f.data == "" {
+		return nil, fmt.Errorf("%s is empty: copy it again, or delete it if no certificate was ever revoked", f.path)
 	}
-	return certs, nil
+	return f.certificates()
+}
+
+// sharesKey goes by the key, since a holder can alter a signature and keep it valid.
+func sharesKey(list []*x509.Certificate, cert *x509.Certificate) bool {
+	return slices.ContainsFunc(list, func(c *x509.Certificate) bool {
+		return slices.Equal(c.RawSubjectPublicKeyInfo, cert.RawSubjectPublicKeyInfo)
+	})
 }
 
 // trust is whose certificates are accepted.
 type trust struct {
-	roots   *x509.CertPool
-	revoked []*x509.Certificate
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+	revoked     []*x509.Certificate
+}
+
+// next is the trust after new files. Revocations only grow, so that a list which is damaged, half copied, old or gone lets nobody back in.
+func (t trust) next(authorities, list pemFile) (*trust, error) {
+	trusted, errTrusted := authorities.certificates()
+	if errTrusted == nil {
+		t.authorities, t.roots = trusted, x509.NewCertPool()
+		for _, ca := range trusted {
+			t.roots.AddCert(ca)
+		}
+	}
+	listed, errList := revokedIn(list)
+	for _, cert := range t.revoked {
+		if sharesKey(listed, cert) {
+			continue
+		}
+		if listed = append(listed, cert); errList == nil && issuerOf(cert, t.authorities) != nil {
+			errList = fmt.Errorf("%s no longer has %q, which stays revoked only until a restart", list.path, cert.Subject.CommonName)
+		}
+	}
+	t.revoked = listed
+	return &t, cmp.Or(errList, errTrusted)
 }
 
 // longestChain is how many certificates a peer may present.
@@ -106,12 +144,7 @@ func timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
 	}
 }
 
-// isRevoked goes by the key, since a holder can alter a signature and keep it valid.
-func (t *trust) isRevoked(cert *x509.Certificate) bool {
-	return slices.ContainsFunc(t.revoked, func(r *x509.Certificate) bool {
-		return slices.Equal(r.RawSubjectPublicKeyInfo, cert.RawSubjectPublicKeyInfo)
-	})
-}
+func (t *trust) isRevoked(cert *x509.Certificate) bool { return sharesKey(t.revoked, cert) }
 
 func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
 	const together = 100 * time.Millisecond // a client's open connections share one reading of the files

@@ -97,7 +97,7 @@ func openS3(name string) (*s3Bucket, error) {
 	}
 	creds := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	if found, err := creds.GetWithContext(nil); err != nil || found.SignerType.IsAnonymous() {
-		return nil, errors.New("there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+		return nil, noCredentials()
 	}
 	shared, err := transport()
 	if err != nil {
@@ -111,6 +111,16 @@ func openS3(name string) (*s3Bucket, error) {
 		return nil, err
 	}
 	return &s3Bucket{a, *client}, nil
+}
+
+func noCredentials() error {
+	file := os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	if file == "" {
+		return errors.New("there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+	}
+	_, err := os.ReadFile(file)
+	return fmt.Errorf("there are no credentials for S3 in %s: %w", file, cmp.Or(err, fmt.Errorf(
+		"it must be UTF-8 text, with aws_access_key_id and aws_secret_access_key in lower case under [%s]", cmp.Or(os.Getenv("AWS_PROFILE"), "default"))))
 }
 
 func (b *s3Bucket) key(name string) string { return strings.TrimPrefix(b.prefix+"/"+name, "/") }
