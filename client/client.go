@@ -124,7 +124,7 @@ func (c *Client) Now() int64 {
 	return (*impl.Client)(c).Now()
 }
 
-// Why an add in a transaction can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
+// Why an add can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
 var (
 	// ErrOverflow means that the total would not fit in 64 bits.
 	ErrOverflow = impl.ErrOverflow
@@ -415,7 +415,7 @@ func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption)
 }
 
 // Add adds delta to a counter, which is decimal text and 0 if absent. The new
-// value is [Result.Total].
+// value is [Result.Total]. It may be declined with [ErrBelowFloor], [ErrAbsent], [ErrOverflow] or [ErrNotCounter].
 func (c *Client) Add(ctx context.Context, key []byte, delta int64, options ...WriteOption) (Result, error) {
 	return (*impl.Client)(c).Add(ctx, key, delta, options...)
 }
@@ -455,7 +455,7 @@ func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
 }
 
 // A ReadOption changes a read, which by default is current: linearizable, and
-// answered by the leader.
+// answered by the leader. A call that cannot honor one fails with [ErrInvalid].
 type ReadOption = impl.ReadOption
 
 // At reads exactly the committed state at a timestamp, from a follower if one
@@ -545,13 +545,14 @@ func ForPaging() ReadOption {
 	return impl.ForPaging()
 }
 
-// A WriteOption changes a write.
+// A WriteOption changes a write. A call that cannot honor one fails with [ErrInvalid]. The zero option asks for nothing.
 type WriteOption = impl.WriteOption
 
 // RequestID names a write. Made again with the same name and key, by any
 // client, it changes nothing and returns the first result. Names are kept for
 // the cluster's request.keep setting; using one for a different write to the
-// same key is [ErrInvalid]. An empty id names nothing.
+// same key is [ErrRequestIDReused]. An empty id is [ErrInvalid], so that a variable
+// that was never set cannot let a write apply twice.
 //
 // A key that holds request.max-bytes of names, by default over two million, has new ones kept
 // elsewhere. Each such write then costs about as much as a transaction.
@@ -566,6 +567,7 @@ func RequestID(id string) WriteOption {
 // DatedRequestID is [RequestID] with a date: [Client.Now] from before the name's first use.
 // The date is no part of the name, so a repeat may leave it out. One that gives it never
 // applies twice, however late it comes: after request.keep it fails with [ErrUnknownOutcome].
+// A date that is not in Unix nanoseconds, or is more than a minute ahead of the cluster's clock, is [ErrInvalid].
 func DatedRequestID(id string, date int64) WriteOption {
 	return impl.DatedRequestID(id, date)
 }
@@ -589,7 +591,7 @@ func WithTotal() WriteOption {
 	return impl.WithTotal()
 }
 
-// MustExist makes an add in a [Txn] fail with [ErrAbsent] if its key has no value. A [Txn.Transfer] applies it to both.
+// MustExist makes an add fail with [ErrAbsent] if its key has no value. A [Txn.Transfer] applies it to both.
 //
 // It is off by default, so that a counter needs no opening. Use it where a mistyped account must not be created. No cost was measured.
 func MustExist() WriteOption {
@@ -732,12 +734,16 @@ type RequestState = impl.RequestState
 
 // The states of a request ID.
 const (
-	// RequestAbsent means that no request with the ID was decided within request.keep. One may still be on its way.
+	// RequestAbsent means that no write to the key, or without a key no transaction, was decided under
+	// the ID within request.keep. One may still be on its way.
 	RequestAbsent = impl.RequestAbsent
-	// RequestApplied means that the request did what it asked for.
+	// RequestApplied means that the request did what it asked for. Of a chain, some mutation ran.
 	RequestApplied = impl.RequestApplied
-	// RequestDeclined means that a condition failed, or that an add could not be done.
+	// RequestDeclined means that a condition failed, or that an add could not be done. Nothing
+	// has changed, but for the legs of a [Txn.Else] after a failed condition.
 	RequestDeclined = impl.RequestDeclined
+	// RequestPartial means that a span delete has deleted only a part of its span so far. A repeat finishes it.
+	RequestPartial = impl.RequestPartial
 	// RequestUnknown means that the ID's record may have been forgotten or lost.
 	RequestUnknown = impl.RequestUnknown
 )
@@ -746,15 +752,17 @@ const (
 //
 //	struct {
 //		State RequestState
-//		// Timestamp is when the request was applied or declined.
+//		// Timestamp is when the request was applied or declined, or when the latest piece of a span was deleted.
 //		Timestamp int64
 //	}
 type RequestStatus = impl.RequestStatus
 
 // RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
-// The key is that of a single write, or empty for a transaction.
-func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
-	return (*impl.Client)(c).RequestStatus(ctx, key, id)
+//
+// The key is that of a single write, the start of a span delete, or empty for a transaction. For a span delete with
+// an empty start, add [FromStart]. If the key has no such ID, but a transaction has, the question is [ErrInvalid].
+func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption, options ...WriteOption) (RequestStatus, error) {
+	return (*impl.Client)(c).RequestStatus(ctx, key, id, options...)
 }
 
 // Page is the result of a scan: the state of its keys at one timestamp.
@@ -824,7 +832,7 @@ func LoadTLS(dir string) (*tls.Config, error) {
 // MaxLegs is how many different keys and spans a transaction may name.
 const MaxLegs = impl.MaxLegs
 
-// ErrRequestIDReused means that the request ID names a different transaction. It
+// ErrRequestIDReused means that the request ID names a different request. It
 // is also an ErrInvalid.
 var ErrRequestIDReused = impl.ErrRequestIDReused
 

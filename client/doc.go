@@ -15,8 +15,9 @@
 //
 // Test errors with [errors.Is]. A write that fails with [ErrUnknownOutcome] may
 // have been applied, or may yet be. One that fails in any other way changed
-// nothing. To be able to retry in either case, even from another process, name
-// the write with [RequestID].
+// nothing, with two exceptions: the legs after [Txn.Else] run when a condition
+// fails, and [ErrReadsLost] follows a transaction that was decided. To be able
+// to retry in any case, even from another process, name the write with [RequestID].
 package client
 
 //go:generate go run ../scripts/genclient -o client.go

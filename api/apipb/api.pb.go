@@ -84,11 +84,13 @@ type RequestStatusResponse_State int32
 const (
 	// The cluster may have forgotten the ID.
 	RequestStatusResponse_UNKNOWN RequestStatusResponse_State = 0
-	// No request with the ID has been decided, within the time that IDs are kept. One may still be on its way.
+	// No write to the key, or without a key no transaction, has been decided under the ID, within the time that IDs are kept. One may still be on its way.
 	RequestStatusResponse_ABSENT  RequestStatusResponse_State = 1
 	RequestStatusResponse_APPLIED RequestStatusResponse_State = 2
 	// A condition failed, or an add could not be done. After a failed condition, the operations of otherwise may have run.
 	RequestStatusResponse_DECLINED RequestStatusResponse_State = 3
+	// A span delete of the command line or the Go client has deleted only a part of its span. A repeat finishes it.
+	RequestStatusResponse_PARTIAL RequestStatusResponse_State = 4
 )
 
 // Enum value maps for RequestStatusResponse_State.
@@ -98,12 +100,14 @@ var (
 		1: "ABSENT",
 		2: "APPLIED",
 		3: "DECLINED",
+		4: "PARTIAL",
 	}
 	RequestStatusResponse_State_value = map[string]int32{
 		"UNKNOWN":  0,
 		"ABSENT":   1,
 		"APPLIED":  2,
 		"DECLINED": 3,
+		"PARTIAL":  4,
 	}
 )
 
@@ -2216,7 +2220,7 @@ type RequestStatusRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestId   string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	RequestDate int64                  `protobuf:"varint,2,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
-	// The key of a put, an add or a delete. Leave it out for a transfer or a transaction.
+	// The key of a put, an add or a delete. Leave it out for a transfer or a transaction, or the answer is INVALID.
 	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes      []byte `protobuf:"bytes,4,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3111,16 +3115,17 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\frequest_date\x18\x02 \x01(\x03R\vrequestDate\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x04 \x01(\fR\bkeyBytes\"\xb2\x01\n" +
+	"\tkey_bytes\x18\x04 \x01(\fR\bkeyBytes\"\xbf\x01\n" +
 	"\x15RequestStatusResponse\x12>\n" +
 	"\x05state\x18\x01 \x01(\x0e2(.seam.api.v1.RequestStatusResponse.StateR\x05state\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\";\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"H\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\f\n" +
-	"\bDECLINED\x10\x03\"\xb5\x04\n" +
+	"\bDECLINED\x10\x03\x12\v\n" +
+	"\aPARTIAL\x10\x04\"\xb5\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +

@@ -344,10 +344,12 @@ const (
 	// It has not applied within request.keep. A call that is still under way may yet apply it.
 	RequestStatus_ABSENT  RequestStatus_State = 0
 	RequestStatus_APPLIED RequestStatus_State = 1
-	// It was answered, and did not do what it asked for first: a condition failed, or an add could not be done.
+	// It was answered with a decline: no mutation's conditions held, a transaction's did not, or an add could not be done.
 	RequestStatus_DECLINED RequestStatus_State = 2
 	// Its record may have been lost or forgotten.
 	RequestStatus_UNKNOWN RequestStatus_State = 3
+	// It is a span delete that ended with its range. The next piece has a request ID of its own.
+	RequestStatus_PARTIAL RequestStatus_State = 4
 )
 
 // Enum value maps for RequestStatus_State.
@@ -357,12 +359,14 @@ var (
 		1: "APPLIED",
 		2: "DECLINED",
 		3: "UNKNOWN",
+		4: "PARTIAL",
 	}
 	RequestStatus_State_value = map[string]int32{
 		"ABSENT":   0,
 		"APPLIED":  1,
 		"DECLINED": 2,
 		"UNKNOWN":  3,
+		"PARTIAL":  4,
 	}
 )
 
@@ -1693,11 +1697,13 @@ type Response struct {
 	// equals the chain's length if none ran.
 	Skipped uint32 `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// The counter after an ADD, or unchanged if below_floor.
-	Total      int64   `protobuf:"zigzag64,6,opt,name=total,proto3" json:"total,omitempty"`
-	BelowFloor bool    `protobuf:"varint,7,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
-	Items      []*Item `protobuf:"bytes,8,rep,name=items,proto3" json:"items,omitempty"`
-	Count      uint64  `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
-	Digest     uint64  `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	Total      int64 `protobuf:"zigzag64,6,opt,name=total,proto3" json:"total,omitempty"`
+	BelowFloor bool  `protobuf:"varint,7,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	// A mutation ran after others were passed over. A record from before version.Strict does not say.
+	RanOtherwise bool    `protobuf:"varint,102,opt,name=ran_otherwise,json=ranOtherwise,proto3" json:"ran_otherwise,omitempty"`
+	Items        []*Item `protobuf:"bytes,8,rep,name=items,proto3" json:"items,omitempty"`
+	Count        uint64  `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	Digest       uint64  `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Where a span operation must go on; empty if it reached its end. After a
 	// limit it is the next live key, and otherwise the range's end.
 	Resume []byte `protobuf:"bytes,11,opt,name=resume,proto3" json:"resume,omitempty"`
@@ -1814,6 +1820,13 @@ func (x *Response) GetTotal() int64 {
 func (x *Response) GetBelowFloor() bool {
 	if x != nil {
 		return x.BelowFloor
+	}
+	return false
+}
+
+func (x *Response) GetRanOtherwise() bool {
+	if x != nil {
+		return x.RanOtherwise
 	}
 	return false
 }
@@ -1969,8 +1982,10 @@ func (x *Response) GetChanges() *Changes {
 type RequestStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State RequestStatus_State    `protobuf:"varint,1,opt,name=state,proto3,enum=seam.v1.RequestStatus_State" json:"state,omitempty"`
-	// When it was applied or declined. It is 0 for a write that was invalid for its key's value.
-	Timestamp     int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// When it was applied or declined. Before version.Strict, it is 0 for a write that its key's value did not allow.
+	Timestamp int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// With PARTIAL: where the next piece starts.
+	Resume        []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2019,6 +2034,13 @@ func (x *RequestStatus) GetTimestamp() int64 {
 	return 0
 }
 
+func (x *RequestStatus) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 // Error ends one attempt. With any code but UNKNOWN_OUTCOME, that attempt
 // changed nothing.
 type Error struct {
@@ -2031,8 +2053,10 @@ type Error struct {
 	// ran ahead have left it in the future. A write not in doubt may be born again.
 	// With a transaction's FORGOTTEN: the range's time, if a slow clock may explain the refusal.
 	GoodBirth int64 `protobuf:"fixed64,4,opt,name=good_birth,json=goodBirth,proto3" json:"good_birth,omitempty"`
-	// With INVALID_ARGUMENT: the request ID names a different transaction.
+	// With INVALID_ARGUMENT: the request ID names a different request.
 	Reused bool `protobuf:"varint,150,opt,name=reused,proto3" json:"reused,omitempty"`
+	// With INVALID_ARGUMENT: the key's value did not allow the write. That is an answer, which has its timestamp.
+	Declined Decline_Reason `protobuf:"varint,152,opt,name=declined,proto3,enum=seam.v1.Decline_Reason" json:"declined,omitempty"`
 	// With UNAVAILABLE: the transaction should wait until the range of this key answers.
 	WaitsFor []byte `protobuf:"bytes,151,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	// The node does not coordinate transactions for now. Another may.
@@ -2104,6 +2128,13 @@ func (x *Error) GetReused() bool {
 		return x.Reused
 	}
 	return false
+}
+
+func (x *Error) GetDeclined() Decline_Reason {
+	if x != nil {
+		return x.Declined
+	}
+	return Decline_UNSPECIFIED
 }
 
 func (x *Error) GetWaitsFor() []byte {
@@ -3383,7 +3414,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aRESTORE\x10\x82\x01\x12\x10\n" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\xa5\a\n" +
+	"\x04KEEP\x10\x05\"\xca\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3393,6 +3424,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05total\x18\x06 \x01(\x12R\x05total\x12\x1f\n" +
 	"\vbelow_floor\x18\a \x01(\bR\n" +
 	"belowFloor\x12#\n" +
+	"\rran_otherwise\x18f \x01(\bR\franOtherwise\x12#\n" +
 	"\x05items\x18\b \x03(\v2\r.seam.v1.ItemR\x05items\x12\x14\n" +
 	"\x05count\x18\t \x01(\x04R\x05count\x12\x16\n" +
 	"\x06digest\x18\n" +
@@ -3415,23 +3447,26 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
-	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\x9e\x01\n" +
+	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\xc3\x01\n" +
 	"\rRequestStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\";\n" +
+	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\"H\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ABSENT\x10\x00\x12\v\n" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
-	"\aUNKNOWN\x10\x03\"\x9c\x03\n" +
+	"\aUNKNOWN\x10\x03\x12\v\n" +
+	"\aPARTIAL\x10\x04\"\xd2\x03\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x05route\x18\x03 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\x12\x17\n" +
-	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x12\x1c\n" +
+	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x124\n" +
+	"\bdeclined\x18\x98\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\bdeclined\x12\x1c\n" +
 	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\x12\x15\n" +
 	"\x05unfit\x18\xd4\x02 \x01(\bR\x05unfit\"\xbc\x01\n" +
 	"\x04Code\x12\x0f\n" +
@@ -3629,7 +3664,8 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Lock)(nil),             // 47: seam.v1.Lock
 	(*TxnResult)(nil),        // 48: seam.v1.TxnResult
 	(*Changes)(nil),          // 49: seam.v1.Changes
-	(*Feed)(nil),             // 50: seam.v1.Feed
+	(Decline_Reason)(0),      // 50: seam.v1.Decline.Reason
+	(*Feed)(nil),             // 51: seam.v1.Feed
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3674,27 +3710,28 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	5,  // 39: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
 	6,  // 40: seam.v1.Error.code:type_name -> seam.v1.Error.Code
 	24, // 41: seam.v1.Error.route:type_name -> seam.v1.Route
-	23, // 42: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 43: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 44: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 45: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	50, // 46: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
-	24, // 47: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 48: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 49: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 50: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 51: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 52: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 53: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 54: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 55: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 56: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 57: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	56, // [56:58] is the sub-list for method output_type
-	54, // [54:56] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	50, // 42: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
+	23, // 43: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	22, // 44: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	24, // 45: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	27, // 46: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	51, // 47: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
+	24, // 48: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 49: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 50: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 51: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 52: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 53: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 54: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 55: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 56: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 57: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 58: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	57, // [57:59] is the sub-list for method output_type
+	55, // [55:57] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }

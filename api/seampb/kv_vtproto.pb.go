@@ -386,6 +386,7 @@ func (m *Response) CloneVT() *Response {
 	r.Skipped = m.Skipped
 	r.Total = m.Total
 	r.BelowFloor = m.BelowFloor
+	r.RanOtherwise = m.RanOtherwise
 	r.Count = m.Count
 	r.Digest = m.Digest
 	r.More = m.More
@@ -447,6 +448,11 @@ func (m *RequestStatus) CloneVT() *RequestStatus {
 	r := new(RequestStatus)
 	r.State = m.State
 	r.Timestamp = m.Timestamp
+	if rhs := m.Resume; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Resume = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -468,6 +474,7 @@ func (m *Error) CloneVT() *Error {
 	r.Route = m.Route.CloneVT()
 	r.GoodBirth = m.GoodBirth
 	r.Reused = m.Reused
+	r.Declined = m.Declined
 	r.Unfit = m.Unfit
 	if rhs := m.WaitsFor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1430,6 +1437,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if !this.Request.EqualVT(that.Request) {
 		return false
 	}
+	if this.RanOtherwise != that.RanOtherwise {
+		return false
+	}
 	if !this.Restore.EqualVT(that.Restore) {
 		return false
 	}
@@ -1501,6 +1511,9 @@ func (this *RequestStatus) EqualVT(that *RequestStatus) bool {
 	if this.Timestamp != that.Timestamp {
 		return false
 	}
+	if string(this.Resume) != string(that.Resume) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1533,6 +1546,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if string(this.WaitsFor) != string(that.WaitsFor) {
+		return false
+	}
+	if this.Declined != that.Declined {
 		return false
 	}
 	if this.Unfit != that.Unfit {
@@ -3323,6 +3339,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.RanOtherwise {
+		i--
+		if m.RanOtherwise {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Request != nil {
 		size, err := m.Request.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3538,6 +3566,13 @@ func (m *RequestStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Resume) > 0 {
+		i -= len(m.Resume)
+		copy(dAtA[i:], m.Resume)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Resume)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Timestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
@@ -3593,6 +3628,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Declined != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Declined))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.WaitsFor) > 0 {
 		i -= len(m.WaitsFor)
@@ -5251,6 +5293,9 @@ func (m *Response) SizeVT() (n int) {
 		l = m.Request.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RanOtherwise {
+		n += 3
+	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5298,6 +5343,10 @@ func (m *RequestStatus) SizeVT() (n int) {
 	if m.Timestamp != 0 {
 		n += 9
 	}
+	l = len(m.Resume)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5328,6 +5377,9 @@ func (m *Error) SizeVT() (n int) {
 	l = len(m.WaitsFor)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Declined != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Declined))
 	}
 	if m.Unfit {
 		n += 3
@@ -8973,6 +9025,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanOtherwise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RanOtherwise = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -9285,6 +9357,40 @@ func (m *RequestStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resume", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resume = append(m.Resume[:0], dAtA[iNdEx:postIndex]...)
+			if m.Resume == nil {
+				m.Resume = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9487,6 +9593,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				m.WaitsFor = []byte{}
 			}
 			iNdEx = postIndex
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			m.Declined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Declined |= Decline_Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfit", wireType)
@@ -15548,6 +15673,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanOtherwise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RanOtherwise = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -15860,6 +16005,37 @@ func (m *RequestStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resume", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resume = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16063,6 +16239,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WaitsFor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			m.Declined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Declined |= Decline_Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfit", wireType)

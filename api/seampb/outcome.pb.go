@@ -35,7 +35,9 @@ type Outcome struct {
 	// The sightings came to more than MaxSeen, and were dropped. That declines the transaction.
 	SawTooMuch bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
 	// That of the Txn.
-	Call          uint64 `protobuf:"fixed64,100,opt,name=call,proto3" json:"call,omitempty"`
+	Call uint64 `protobuf:"fixed64,100,opt,name=call,proto3" json:"call,omitempty"`
+	// It came to a nested transaction whose checks all held. For a write that has spilled, a later mutation of its chain ran.
+	NestedHeld    bool `protobuf:"varint,101,opt,name=nested_held,json=nestedHeld,proto3" json:"nested_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Outcome) GetCall() uint64 {
 		return x.Call
 	}
 	return 0
+}
+
+func (x *Outcome) GetNestedHeld() bool {
+	if x != nil {
+		return x.NestedHeld
+	}
+	return false
 }
 
 // CheckID names a check. A Txn and those nested in it are its blocks, numbered from 1, depth first.
@@ -311,7 +320,7 @@ var File_api_seampb_outcome_proto protoreflect.FileDescriptor
 
 const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xf5\x01\n" +
+	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\x96\x02\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -319,7 +328,9 @@ const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\tsightings\x18\x04 \x03(\v2\x11.seam.v1.SightingR\tsightings\x12 \n" +
 	"\fsaw_too_much\x18\x14 \x01(\bR\n" +
 	"sawTooMuch\x12\x12\n" +
-	"\x04call\x18d \x01(\x06R\x04callJ\x04\b\x05\x10\x06J\x04\b\x15\x10\x1a\"5\n" +
+	"\x04call\x18d \x01(\x06R\x04call\x12\x1f\n" +
+	"\vnested_held\x18e \x01(\bR\n" +
+	"nestedHeldJ\x04\b\x05\x10\x06J\x04\b\x15\x10\x1a\"5\n" +
 	"\aCheckID\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x7f\n" +

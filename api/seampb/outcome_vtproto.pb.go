@@ -28,6 +28,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Timestamp = m.Timestamp
 	r.SawTooMuch = m.SawTooMuch
 	r.Call = m.Call
+	r.NestedHeld = m.NestedHeld
 	if rhs := m.Failed; rhs != nil {
 		tmpContainer := make([]*CheckID, len(rhs))
 		for k, v := range rhs {
@@ -188,6 +189,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	if this.Call != that.Call {
 		return false
 	}
+	if this.NestedHeld != that.NestedHeld {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -311,6 +315,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NestedHeld {
+		i--
+		if m.NestedHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Call != 0 {
 		i -= 8
@@ -585,6 +601,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.Call != 0 {
 		n += 10
 	}
+	if m.NestedHeld {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -825,6 +844,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NestedHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NestedHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1442,6 +1481,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NestedHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NestedHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

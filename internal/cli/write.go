@@ -30,10 +30,13 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 		return err
 	})
 	return func() client.WriteOption {
-		if cmd.Flags().Changed("request-date") {
+		switch {
+		case cmd.Flags().Changed("request-date"):
 			return client.DatedRequestID(*id, *date)
+		case cmd.Flags().Changed("request-id"):
+			return client.RequestID(*id)
 		}
-		return client.RequestID(*id)
+		return client.WriteOption{}
 	}
 }
 

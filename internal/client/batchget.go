@@ -22,7 +22,10 @@ func (c *Client) BatchGet(ctx context.Context, keys [][]byte, options ...ReadOpt
 
 // BatchGetWithin is BatchGet that also returns the timestamp. admit may refuse each item as it arrives, on any goroutine.
 func (c *Client) BatchGetWithin(ctx context.Context, list [][]byte, admit func(Item) error, options ...ReadOption) (_ []Result, at int64, err error) {
-	if o := readOptionsOf(options); o.mode == seampb.Read_AT {
+	o := readOptionsOf(options)
+	if err := o.check(aBatchGet); err != nil {
+		return nil, 0, err
+	} else if o.mode == seampb.Read_AT {
 		at = o.timestamp
 	} else if at, err = c.timeToGet(ctx, list, o); err != nil {
 		return nil, 0, err
@@ -61,7 +64,7 @@ func (c *Client) timeToGet(ctx context.Context, list [][]byte, o readOptions) (i
 	}
 	spans := make([]Span, len(list))
 	for i, key := range list {
-		if err := (&Op{key: key}).validate(); err != nil {
+		if err := (&Op{key: key, isRead: true}).validate(); err != nil {
 			return 0, err
 		}
 		spans[i] = Span(keys.Only(key))

@@ -59,6 +59,7 @@ type callState struct {
 	read        seampb.Read
 	incarnation uint64
 	branches    int
+	mustExist   bool
 	target      target
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
 	// uncovered is set once a round has failed to bring enough of them.
@@ -131,8 +132,8 @@ func (k *call) setRead(key []byte, shape seampb.Read_Shape, o readOptions) {
 
 func (k *call) setWrite(key []byte, chain *seampb.Mutation, o WriteOption) {
 	w := &k.write
-	w.Key, w.Mutation, w.WantPrevious, w.Nonce = key, chain, o.wantPrevious, max(rand.Uint64(), 1)
-	if o.requestID != "" || o.date != 0 {
+	w.Key, w.Mutation, w.WantPrevious, w.Nonce = key, chain, o.given.has(optValue), max(rand.Uint64(), 1)
+	if k.mustExist = o.given.has(optMustExist); o.requestID != "" {
 		w.RequestId, w.Date = append(k.requestID[:0], o.requestID...), o.date
 	}
 	for m := chain; m != nil; m = m.Otherwise {
@@ -240,7 +241,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	}
 	var result Result
 	if k.isOp {
-		if result, err = resultOf(k.req.Key(), k.branches, resp, err); resp != nil && k.remote {
+		if result, err = k.resultOf(resp, err); resp != nil && k.remote {
 			recycleResponse(resp)
 		}
 		resp = nil

@@ -1,13 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// Why an add in a transaction can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
+// Why an add can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
 var (
 	// ErrOverflow means that the total would not fit in 64 bits.
 	ErrOverflow = fmt.Errorf("%w: the total would overflow 64 bits", ErrInvalid)
@@ -88,12 +89,8 @@ func (c *Client) Commit(ctx context.Context, txn *Txn, options ...WriteOption) (
 // GoCommit is to [Client.Commit] what [Client.Go] is to [Client.Do].
 func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, error), options ...WriteOption) {
 	o := mergeWriteOptions(options)
-	switch {
-	case txn.err != nil:
-		done(TxnResult{}, txn.err)
-		return
-	case o.hasFloor || o.mustExist || o.wantPrevious || len(o.conditions) > 0:
-		done(TxnResult{}, invalid("Commit takes only a request ID: other options belong to a leg"))
+	if err := cmp.Or(txn.err, o.check(aCommit)); err != nil {
+		done(TxnResult{}, err)
 		return
 	}
 	request := &seampb.Txn{Checks: txn.checks, RequestId: []byte(o.requestID), Date: o.date, Whole: txn.whole}

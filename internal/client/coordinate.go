@@ -4,8 +4,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"strings"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -97,27 +95,4 @@ func (c *Client) CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor
 		c.searchSoon(key)
 	}
 	return route.GetRange()
-}
-
-// wireCodes has the errors of a request, each ahead of any that it also is.
-var wireCodes = []struct {
-	kind error
-	code seampb.Error_Code
-}{
-	{ErrUnknownOutcome, seampb.Error_UNKNOWN_OUTCOME},
-	{ErrInvalid, seampb.Error_INVALID_ARGUMENT},
-	{ErrRefused, seampb.Error_REFUSED},
-	{ErrOverloaded, seampb.Error_OVERLOADED},
-	{errRestoring, seampb.Error_CLOSED},
-	{ErrUnavailable, seampb.Error_UNAVAILABLE},
-}
-
-// wireError is the reverse of errorOf.
-func wireError(err error) *seampb.Error {
-	for _, w := range wireCodes {
-		if errors.Is(err, w.kind) {
-			return &seampb.Error{Code: w.code, Message: strings.TrimLeft(strings.TrimPrefix(err.Error(), w.kind.Error()), ": ")}
-		}
-	}
-	return &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: err.Error()}
 }

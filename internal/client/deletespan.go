@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -35,18 +36,14 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 	span, err := spanOf(start, end)
 	d := &spanDelete{c: c, asked: c.mono(), options: mergeWriteOptions(options)}
 	d.whole = &seampb.SpanDelete{Id: rand.Uint64(), Start: span.Start, End: span.End}
-	switch {
+	switch err = cmp.Or(err, d.options.check(aSpanDelete), d.options.checkBounds(start, end)); {
 	case err != nil:
 		return 0, err
-	case len(d.options.conditions) > 0 || d.options.hasFloor || d.options.wantPrevious:
-		return 0, invalid("a span delete takes no condition or floor, and returns no values")
-	case len(start) == 0 && !d.options.fromStart, len(end) == 0 && !d.options.toEnd:
-		return 0, invalid("a bound of the span is empty; an open end must be asked for, with FromStart or ToEnd")
+	case d.options.requestID != "":
+		err = d.inSequence(ctx, span)
 	case span.Empty():
 		page, err := c.Scan(ctx, start, end)
 		return page.Timestamp, err
-	case d.options.requestID != "":
-		err = d.inSequence(ctx, span)
 	default:
 		w := walk{c: c, width: maxWidth, ask: d.deletePiece, take: d.take}
 		err = w.run(ctx, span)
@@ -65,6 +62,14 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 		return 0, fmt.Errorf("%w: a part of the span may be deleted: %v", ErrUnknownOutcome, err)
 	}
 	return 0, err
+}
+
+// checkBounds refuses to delete a span with an open side that was not asked for.
+func (o *WriteOption) checkBounds(start, end []byte) error {
+	if len(start) == 0 && !o.given.has(optFromStart) || len(end) == 0 && !o.given.has(optToEnd) {
+		return invalid("a bound of the span is empty; an open end must be asked for, with FromStart or ToEnd")
+	}
+	return nil
 }
 
 // stopped is added to spanDelete.effective to keep more pieces from starting.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/scan"
@@ -65,26 +66,56 @@ func errorOf(e *seampb.Error) error {
 	if e.GetReused() {
 		return ErrRequestIDReused
 	}
+	if why, ok := declines[e.GetDeclined()]; ok {
+		return declinedWrite{e.Message, why}
+	}
 	kind := ErrUnavailable
-	switch e.GetCode() {
-	case seampb.Error_OVERLOADED:
-		kind = ErrOverloaded
-	case seampb.Error_INVALID_ARGUMENT:
-		kind = ErrInvalid
-	case seampb.Error_TOO_OLD:
-		kind = ErrTooOld
-	case seampb.Error_FUTURE:
-		kind = ErrFuture
-	case seampb.Error_CLOSED:
-		kind = errRestoring
-	case seampb.Error_REFUSED:
-		kind = ErrRefused
+	for _, w := range wireCodes {
+		if w.code == e.GetCode() && !errors.Is(w.kind, ErrUnknownOutcome) {
+			kind = w.kind
+		}
 	}
 	if e.GetMessage() == "" {
 		return kind
 	}
 	return fmt.Errorf("%w: %s", kind, e.Message)
 }
+
+// wireCodes has the errors of a request, each ahead of any that it also is.
+var wireCodes = []struct {
+	kind error
+	code seampb.Error_Code
+}{
+	{ErrForgotten, seampb.Error_FORGOTTEN},
+	{ErrUnknownOutcome, seampb.Error_UNKNOWN_OUTCOME},
+	{ErrInvalid, seampb.Error_INVALID_ARGUMENT},
+	{ErrTooOld, seampb.Error_TOO_OLD},
+	{ErrFuture, seampb.Error_FUTURE},
+	{ErrRefused, seampb.Error_REFUSED},
+	{ErrOverloaded, seampb.Error_OVERLOADED},
+	{errRestoring, seampb.Error_CLOSED},
+	{ErrUnavailable, seampb.Error_UNAVAILABLE},
+}
+
+// wireError is the reverse of a call's verdict. An error that it does not know promises nothing.
+func wireError(err error) *seampb.Error {
+	for _, w := range wireCodes {
+		if errors.Is(err, w.kind) {
+			message := strings.TrimLeft(strings.TrimPrefix(err.Error(), w.kind.Error()), ": ")
+			return &seampb.Error{Code: w.code, Message: message, Reused: errors.Is(err, ErrRequestIDReused)}
+		}
+	}
+	return &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: err.Error()}
+}
+
+// A declinedWrite is one that its key's value did not allow. It is an ErrInvalid, and what a transaction's leg would have met.
+type declinedWrite struct {
+	message string
+	why     error
+}
+
+func (d declinedWrite) Error() string   { return ErrInvalid.Error() + ": " + d.message }
+func (d declinedWrite) Unwrap() []error { return []error{d.why, ErrInvalid} }
 
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))

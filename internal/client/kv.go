@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 // Item is one version of a key.
@@ -62,6 +63,7 @@ const (
 	needsNothing need = iota
 	needsOld
 	needsAbsence
+	needsValue
 )
 
 // OpGet is [Client.Get] as an Op.
@@ -81,7 +83,11 @@ func OpDelete(key []byte, options ...WriteOption) Op {
 
 // OpAdd is [Client.Add] as an Op.
 func OpAdd(key []byte, delta int64, options ...WriteOption) Op {
-	return Op{key: key, kind: seampb.Mutation_ADD, delta: delta, write: mergeWriteOptions(options)}
+	op := Op{key: key, kind: seampb.Mutation_ADD, delta: delta, write: mergeWriteOptions(options)}
+	if op.write.given.has(optMustExist) {
+		op.needs = needsValue
+	}
+	return op
 }
 
 // OpCompareAndSwap is [Client.CompareAndSwap] as an Op.
@@ -122,7 +128,7 @@ func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption)
 }
 
 // Add adds delta to a counter, which is decimal text and 0 if absent. The new
-// value is [Result.Total].
+// value is [Result.Total]. It may be declined with [ErrBelowFloor], [ErrAbsent], [ErrOverflow] or [ErrNotCounter].
 func (c *Client) Add(ctx context.Context, key []byte, delta int64, options ...WriteOption) (Result, error) {
 	return c.Do(ctx, OpAdd(key, delta, options...))
 }
@@ -187,26 +193,43 @@ func (op *Op) validate() error {
 		return invalid("the key has %d bytes, and the limit is %d", len(op.key), MaxKeySize)
 	case len(op.value) > MaxValueSize:
 		return invalid("the value has %d bytes, and the limit is %d", len(op.value), MaxValueSize)
-	case op.write.hasFloor && op.kind != seampb.Mutation_ADD:
-		return invalid("only an add takes a floor")
-	case op.chain != nil && len(op.write.conditions) > 0:
-		return invalid("a chain carries its own conditions")
-	case op.chain.GetKind() == seampb.Mutation_DELETE_SPAN:
-		return invalid("a span is deleted by DeleteSpan")
-	case op.lacksCondition():
-		return invalid("a condition is nil")
+	case op.isRead:
+		return op.read.check(aGet)
+	case op.chain != nil:
+		return op.validateChain(op.chain, aChain)
 	}
-	return nil
+	kind := aPutOrDelete
+	if op.kind == seampb.Mutation_ADD {
+		kind = anAdd
+	}
+	if len(op.write.conditions) == 0 {
+		return op.write.check(kind)
+	}
+	m := &seampb.Mutation{Kind: op.kind, Value: op.value, Conditions: op.write.conditions}
+	if op.needs != needsNothing {
+		m.Conditions = append(slices.Clip(m.Conditions), ValueIs(op.old))
+	}
+	return op.validateChain(m, kind)
 }
 
-// lacksCondition reports whether a condition is nil. A node would receive it as "the value is empty".
-func (op *Op) lacksCondition() bool {
-	for m := op.chain; m != nil; m = m.Otherwise {
-		if slices.Contains(m.Conditions, nil) {
-			return true
+// validateChain refuses what a range would pass over, or would take only until its key spills.
+func (op *Op) validateChain(chain *seampb.Mutation, kind *callKind) error {
+	for m, length := chain, 1; m != nil; m, length = m.Otherwise, length+1 {
+		switch {
+		case length > seampb.MaxChain:
+			return invalid("the write has more than %d alternatives", seampb.MaxChain)
+		case m.Kind == seampb.Mutation_DELETE_SPAN:
+			return invalid("a span is deleted by DeleteSpan")
+		case slices.Contains(m.Conditions, nil): // a node would receive it as "the value is empty"
+			return invalid("a condition is nil")
+		case (m.Floor != nil || m.Delta != 0) && m.Kind != seampb.Mutation_ADD, len(m.Value) > 0 && m.Kind != seampb.Mutation_PUT:
+			return invalid("only an add takes a delta or a floor, and only a put a value")
 		}
 	}
-	return slices.Contains(op.write.conditions, nil)
+	if err := op.write.check(kind); err != nil || op.write.requestID == "" {
+		return err
+	}
+	return txn.CheckSpill(&seampb.Write{Key: op.key, Mutation: chain, WantPrevious: op.write.given.has(optValue)})
 }
 
 // fill makes the operation k's request.
@@ -219,12 +242,15 @@ func (op *Op) fill(k *call) {
 	if chain == nil {
 		chain = &k.mutation
 		chain.Kind, chain.Value, chain.Delta, chain.Conditions = op.kind, op.value, op.delta, op.write.conditions
-		if op.write.hasFloor {
+		if op.write.given.has(optFloor) {
 			k.floor, chain.Floor = op.write.floor, &k.floor
 		}
 		if op.needs != needsNothing {
-			if k.condition.Value = op.old; op.needs == needsAbsence {
+			if k.condition.Value = op.old; op.needs != needsOld {
 				k.condition.Target = seampb.Condition_VERSION
+			}
+			if op.needs == needsValue {
+				k.condition.Relation = seampb.Condition_GREATER
 			}
 			chain.Conditions = append(append(k.conditions[:0], op.write.conditions...), &k.condition)
 		}
@@ -232,20 +258,21 @@ func (op *Op) fill(k *call) {
 	k.setWrite(op.key, chain, op.write)
 }
 
-// resultOf interprets the response to a read, or to a write whose chain has
-// that many branches.
-func resultOf(key []byte, branches int, resp *seampb.Response, err error) (Result, error) {
+// resultOf interprets the response to an Op.
+func (k *call) resultOf(resp *seampb.Response, err error) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
 	r := Result{Timestamp: resp.Timestamp, Total: resp.Total, Skipped: int(resp.Skipped), ByFollower: resp.ByFollower}
 	if resp.Item != nil {
-		r.Item, r.Found = itemOf(key, resp.Item), true
+		r.Item, r.Found = itemOf(k.req.Key(), resp.Item), true
 	}
 	switch {
 	case resp.BelowFloor:
 		err = ErrBelowFloor
-	case branches > 0 && r.Skipped >= branches:
+	case k.mustExist && !r.Found:
+		err = ErrAbsent
+	case k.branches > 0 && r.Skipped >= k.branches:
 		err = ErrConditionFailed
 	}
 	return r, err

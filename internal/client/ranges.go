@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -140,11 +141,12 @@ type Digest struct {
 // the span, as after a split, the error is [ErrNoReplica].
 func (c *Client) Digest(ctx context.Context, start, end []byte, options ...ReadOption) (Digest, error) {
 	span, err := spanOf(start, end)
-	if err != nil {
+	o := readOptionsOf(options)
+	if err := cmp.Or(err, o.check(aDigest)); err != nil {
 		return Digest{}, err
 	}
 	k := c.newCall(ctx)
-	k.setRead(span.Start, seampb.Read_DIGEST, readOptionsOf(options))
+	k.setRead(span.Start, seampb.Read_DIGEST, o)
 	k.read.End = span.End
 	resp, err := k.wait()
 	if err != nil {

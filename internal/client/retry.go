@@ -24,6 +24,8 @@ const (
 	pastDeadline = 5 * time.Millisecond
 	// A read that any replica can answer tries this many without a pause.
 	eagerReplicas = 3
+	// A request whose date is ahead of the cluster's clock waits for it, unless the date is further ahead than this.
+	maxDateAhead = time.Minute
 )
 
 // backoff returns the pause after a number of failures in a row.
@@ -157,6 +159,11 @@ func (k *call) verdict(e *seampb.Error) error {
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, e.Message)
 	}
 	switch e.Code {
+	case seampb.Error_BAD_BIRTH:
+		t, now := k.req.Txn.GetTxn(), max(k.c.estimate(), k.c.clock.floor.Load())
+		if ahead := time.Duration(max(k.req.Write.GetDate(), t.GetDate()) - now); ahead > maxDateAhead && !t.GetGenerated() && !k.retry.InDoubt() {
+			return invalid("the request ID's date is ahead of the cluster's clock by %v", ahead.Round(time.Second))
+		}
 	case seampb.Error_OVERLOADED:
 		if limit := k.c.config.OverloadTimeout; limit > 0 && k.sent-k.began > limit && !k.retry.InDoubt() {
 			return errorOf(e)

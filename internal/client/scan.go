@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -30,7 +31,7 @@ type Page struct {
 // Without a [Limit] the whole span is held in memory; see [Client.Iterate].
 func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOption) (Page, error) {
 	var page Page
-	s, o, err := c.newScan(ctx, start, end, options)
+	s, o, err := c.newScan(ctx, aScan, start, end, options)
 	if err != nil {
 		return page, err
 	}
@@ -61,7 +62,7 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOpt
 // Count returns the number of keys in a span, and the timestamp at which it had
 // that many.
 func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOption) (count, timestamp int64, err error) {
-	s, _, err := c.newScan(ctx, start, end, options)
+	s, _, err := c.newScan(ctx, aCount, start, end, options)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -83,7 +84,7 @@ func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOp
 // yielded. It is [ErrTooOld] if the loop outlasts the kept history.
 func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		s, o, err := c.newScan(ctx, start, end, options)
+		s, o, err := c.newScan(ctx, aScan, start, end, options)
 		if err != nil {
 			yield(Page{}, err)
 			return
@@ -137,7 +138,7 @@ func itemsOf(parts ...[]*seampb.Item) (items []Item) {
 	return items
 }
 
-func (c *Client) newScan(ctx context.Context, start, end []byte, options []ReadOption) (*scan.Scan, readOptions, error) {
+func (c *Client) newScan(ctx context.Context, kind *callKind, start, end []byte, options []ReadOption) (*scan.Scan, readOptions, error) {
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
 	s := &scan.Scan{
@@ -147,10 +148,7 @@ func (c *Client) newScan(ctx context.Context, start, end []byte, options []ReadO
 	if o.keysOnly {
 		s.Shape = seampb.Read_KEYS
 	}
-	if o.limit < 0 {
-		err = invalid("the limit is negative")
-	}
-	return s, o, err
+	return s, o, cmp.Or(err, o.check(kind))
 }
 
 // Span is the keys from Start up to End. An empty End is the end of the keyspace.

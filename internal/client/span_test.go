@@ -130,7 +130,7 @@ func TestScansAreSnapshotsWhileRangesChange(t *testing.T) {
 					page.Items, page.Timestamp, err = append(page.Items, p.Items...), p.Timestamp, pageErr
 				}
 			case 3:
-				count, at, err := c.Count(ctx, span.Start, span.End, options...)
+				count, at, err := c.Count(ctx, span.Start, span.End, options[1:]...)
 				f.locked(func() {
 					if want := len(f.keysIn(span, at)); err != nil || int(count) != want {
 						t.Fatalf("%v: counted %d, want %d: %v", span, count, want, err)
@@ -254,10 +254,11 @@ func TestDeleteSpanTilesWhileRangesChange(t *testing.T) {
 		for seed := range uint64(20) {
 			f, rnd := filled(t, 3), rand.New(rand.NewPCG(seed, 0))
 			span, id := randomSpan(rnd), []string{"", "archive"}[seed%2]
+			named := []WriteOption{{}, RequestID(id)}[seed%2]
 			f.churn(rnd, false)
 			var mu sync.Mutex
 			var pieces []Piece
-			at, err := f.client(Config{}).DeleteSpan(testContext(t), span.Start, span.End, FromStart(), ToEnd(), RequestID(id), EachPiece(func(p Piece) error {
+			at, err := f.client(Config{}).DeleteSpan(testContext(t), span.Start, span.End, FromStart(), ToEnd(), named, EachPiece(func(p Piece) error {
 				mu.Lock()
 				defer mu.Unlock()
 				pieces = append(pieces, p)

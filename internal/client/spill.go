@@ -33,8 +33,10 @@ func (k *call) spill() {
 	k.c.transact(ctx, txn.Spill(w), k.asked, func(result *seampb.TxnResult, err error) {
 		if cancel(); err != nil {
 			k.finish(nil, err)
+		} else if resp := txn.SpillResponse(w, result); resp.Error != nil {
+			k.finish(nil, errorOf(resp.Error))
 		} else {
-			k.finish(txn.SpillResponse(w, result))
+			k.finish(resp, nil)
 		}
 	})
 }

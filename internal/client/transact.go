@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,7 +24,7 @@ const (
 	answerTime = 200 * time.Millisecond
 )
 
-// ErrRequestIDReused means that the request ID names a different transaction. It
+// ErrRequestIDReused means that the request ID names a different request. It
 // is also an ErrInvalid.
 var ErrRequestIDReused = txn.ErrRequestIDReused
 
@@ -49,7 +50,7 @@ func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duratio
 	if t == nil {
 		done(nil, invalid("the transaction is missing"))
 		return
-	} else if err := txn.CheckIfLarge(t); err != nil {
+	} else if err := cmp.Or(checkDate(t.Date), txn.CheckIfLarge(t)); err != nil {
 		done(nil, err)
 		return
 	}

@@ -2,7 +2,7 @@ package client
 
 import (
 	"bytes"
-	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -43,18 +43,18 @@ func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *T
 		t.refuse("the transfer is from a counter to itself, which would be written twice")
 	}
 	o := mergeWriteOptions(options)
-	return t.Add(from, -amount, o).Add(to, amount, WriteOption{wantPrevious: o.wantPrevious, mustExist: o.mustExist})
+	return t.Add(from, -amount, o).Add(to, amount, WriteOption{given: o.given & (optValue | optMustExist)})
 }
 
 // Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor],
 // the whole transaction is declined. Several adds to one key run in turn, each with its own floor.
 func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
-	return t.write(&seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: delta}, options)
+	return t.write(aLegThatAdds, &seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: delta}, options)
 }
 
 // Put sets a key's value. Like Add and Delete, it takes [If] and [WithPrevious].
 func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
-	return t.write(&seampb.Step{Kind: seampb.Step_PUT, Key: key, Value: value}, options)
+	return t.write(aLeg, &seampb.Step{Kind: seampb.Step_PUT, Key: key, Value: value}, options)
 }
 
 // A Field is one piece of the value of a [Txn.PutEntry].
@@ -91,7 +91,7 @@ func (t *Txn) PutEntry(key []byte, fields []Field, options ...WriteOption) *Txn 
 			s.Placeholders = append(s.Placeholders, &seampb.Placeholder{Kind: f.number.Kind, Key: f.number.Key, Offset: uint32(len(s.Value))})
 		}
 	}
-	return t.write(s, options)
+	return t.write(aLeg, s, options)
 }
 
 // PutIfAbsent creates a key, on the condition that it does not exist.
@@ -101,17 +101,16 @@ func (t *Txn) PutIfAbsent(key, value []byte, options ...WriteOption) *Txn {
 
 // Delete removes a key.
 func (t *Txn) Delete(key []byte, options ...WriteOption) *Txn {
-	return t.write(&seampb.Step{Kind: seampb.Step_DELETE, Key: key}, options)
+	return t.write(aLeg, &seampb.Step{Kind: seampb.Step_DELETE, Key: key}, options)
 }
 
 // DeleteSpan removes the keys from start up to end. An open side must be asked for, with
 // [FromStart] or [ToEnd]. [WithPrevious] returns them as [LegResult.Items].
 func (t *Txn) DeleteSpan(start, end []byte, options ...WriteOption) *Txn {
-	if o := mergeWriteOptions(options); len(start) == 0 && !o.fromStart || len(end) == 0 && !o.toEnd {
-		t.refuse("an open side of a span that is deleted needs FromStart or ToEnd")
-	}
+	o := mergeWriteOptions(options)
+	t.note(o.checkBounds(start, end))
 	start, end = bounds(start, end)
-	return t.write(&seampb.Step{Kind: seampb.Step_DELETE, Key: start, End: end}, options)
+	return t.write(aLegOverASpan, &seampb.Step{Kind: seampb.Step_DELETE, Key: start, End: end}, options)
 }
 
 // Get reads a key.
@@ -169,17 +168,12 @@ func bounds(start, end []byte) (_, _ []byte) {
 	return start, end
 }
 
-func (t *Txn) write(s *seampb.Step, options []WriteOption) *Txn {
+func (t *Txn) write(kind *callKind, s *seampb.Step, options []WriteOption) *Txn {
 	o := mergeWriteOptions(options)
-	switch {
-	case o.requestID != "" || o.date != 0:
-		t.refuse("a request ID names the whole transaction: give it to Commit")
-	case o.hasFloor && s.Kind != seampb.Step_ADD:
-		t.refuse("only an add takes a floor")
-	case o.hasFloor:
+	if t.note(o.check(kind)); o.given.has(optFloor) {
 		s.Floor = new(o.floor)
 	}
-	s.WantValue, s.MustExist = o.wantPrevious, o.mustExist
+	s.WantValue, s.MustExist = o.given.has(optValue), o.given.has(optMustExist)
 	t.check(s.Key, s.End, o.conditions)
 	return t.step(s)
 }
@@ -199,8 +193,14 @@ func (t *Txn) step(s *seampb.Step) *Txn {
 	return t
 }
 
-// refuse notes the first mistake, which Commit reports.
-func (t *Txn) refuse(why string) { t.err = cmp.Or(t.err, invalid("leg %d: %s", t.legs, why)) }
+// note keeps the first mistake, which Commit reports.
+func (t *Txn) note(err error) {
+	if err != nil && t.err == nil {
+		t.err = fmt.Errorf("%w (leg %d)", err, t.legs)
+	}
+}
+
+func (t *Txn) refuse(why string) { t.note(invalid("%s", why)) }
 
 // branch returns the steps that run if the conditions hold, or if they do not, and their legs.
 func (t *Txn) branch(succeeded bool) ([]*seampb.Step, []int) {

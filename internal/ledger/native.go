@@ -25,7 +25,10 @@ type batch struct{ *client.Batch }
 // Send implements Sender.
 func (b batch) Send(req *Request, done func(Result)) {
 	var op client.Op
-	id := client.RequestID(req.ID)
+	var id client.WriteOption
+	if req.ID != "" {
+		id = client.RequestID(req.ID)
+	}
 	switch {
 	case req.Kind == Get && req.At == 0:
 		op = client.OpGet(req.Key)

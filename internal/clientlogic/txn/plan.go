@@ -18,18 +18,16 @@ var (
 	ErrRefused         = errors.New("refused")
 	ErrUnknownOutcome  = errors.New("outcome unknown")
 	ErrForgotten       = fmt.Errorf("%w", ErrUnknownOutcome)
-	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction", ErrInvalid)
+	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different request", ErrInvalid)
 )
 
 const (
 	// MaxLegs is how many different keys and spans a transaction may name.
 	MaxLegs = 128
-	// maxParts bounds its steps, and likewise its checks and its placeholders.
+	// maxParts bounds its steps, and likewise its placeholders.
 	maxParts = 1024
-	maxDepth = 32
 	// maxBytes is enough to swap the largest value for another.
-	maxBytes         = 2*keys.MaxValueSize + 64<<10
-	maxRequestIDSize = 256
+	maxBytes = 2*keys.MaxValueSize + 64<<10
 	// maxCommitBytes bounds it together with what it saw, so that its writes and its record fit in a request.
 	maxCommitBytes = maxBytes + 576<<10
 	// maxDigits is the most that a number takes as text.
@@ -43,6 +41,8 @@ type Plan struct {
 	Txn *seampb.Txn
 	// Size is about what its writes take.
 	Size int
+	// idle is the part of that which no commit carries: the values that it compares, and those of each lesser branch.
+	idle int
 	// Legs are in the order in which they were first named. Records refer to them so.
 	Legs []Leg
 	// Name is the leg that is spelled like the request ID, or negative. Fingerprint is of a transaction that has one.
@@ -90,6 +90,8 @@ type check struct {
 type step struct {
 	*seampb.Step
 	leg int
+	// block is the one that it nests, if any.
+	block uint32
 	// It runs if every block listed here succeeds, and every one that is listed negated fails.
 	guard []int32
 }
@@ -123,8 +125,8 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	switch p.Size = t.SizeVT(); {
 	case p.Size > maxBytes:
 		return invalid("the transaction has %d bytes, and the limit is %d", p.Size, maxBytes)
-	case len(t.GetRequestId()) > maxRequestIDSize:
-		return invalid("the request ID has %d bytes, and the limit is %d", len(t.RequestId), maxRequestIDSize)
+	case len(t.GetRequestId()) > seampb.MaxRequestIDSize:
+		return invalid("the request ID has %d bytes, and the limit is %d", len(t.RequestId), seampb.MaxRequestIDSize)
 	case t.GetDate() < 0, t.GetDate() != 0 && len(t.RequestId) == 0:
 		return invalid("a date must be a timestamp, and needs a request ID")
 	case t.GetGenerated() && t.Date == 0:
@@ -136,6 +138,8 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	if err := p.checkWrittenOnce(); err != nil {
 		return err
 	}
+	all, most := valueBytes(t)
+	p.idle = all - most
 	if p.Size += int(p.placeholders) * maxDigits; len(t.RequestId) > 0 {
 		p.Name = p.legOf(t.RequestId, nil)
 		p.Fingerprint = p.fingerprint()
@@ -144,6 +148,28 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	}
 	return nil
 }
+
+// valueBytes returns the size of all the values in a transaction, and the most that the steps which run may put.
+func valueBytes(t *seampb.Txn) (all, most int) {
+	for _, c := range t.Checks {
+		all += len(c.Condition.Value)
+	}
+	for _, steps := range [...][]*seampb.Step{t.Then, t.Otherwise} {
+		branch := 0
+		for _, s := range steps {
+			has, puts := len(s.Value), len(s.Value)
+			if s.Kind == seampb.Step_NESTED {
+				has, puts = valueBytes(s.Nested)
+			}
+			all, branch = all+has, branch+puts
+		}
+		most = max(most, branch)
+	}
+	return all, most
+}
+
+// roomToRead is how much its commit can carry of the values that it finds.
+func (p *Plan) roomToRead() int { return maxCommitBytes - p.Size + p.idle }
 
 // Steps yields those of all its branches.
 func (p *Plan) Steps(yield func(*seampb.Step) bool) {
@@ -171,10 +197,10 @@ func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 	switch {
 	case t == nil:
 		return invalid("the transaction is missing")
-	case depth > maxDepth:
-		return invalid("transactions are nested more than %d deep", maxDepth)
-	case p.checks > maxParts:
-		return invalid("the transaction has more than %d checks", maxParts)
+	case depth > seampb.MaxChain:
+		return invalid("transactions are nested more than %d deep", seampb.MaxChain)
+	case p.checks > seampb.MaxConditions:
+		return invalid("the transaction has more than %d checks", seampb.MaxConditions)
 	case depth > 0 && (len(t.RequestId) > 0 || t.Date != 0):
 		return invalid("a nested transaction has no request ID")
 	}
@@ -204,10 +230,11 @@ func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 	for _, s := range steps {
 		number := len(p.steps)
-		if p.steps = append(p.steps, step{s, noLeg, guard}); number >= maxParts {
+		if p.steps = append(p.steps, step{Step: s, leg: noLeg, guard: guard}); number >= maxParts {
 			return invalid("the transaction has more than %d steps", maxParts)
 		}
 		if s.GetKind() == seampb.Step_NESTED {
+			p.steps[number].block = p.blocks + 1
 			if err := p.addBlock(s.Nested, guard, depth+1); err != nil {
 				return err
 			}
@@ -243,6 +270,8 @@ func checkStep(s *seampb.Step) error {
 		return invalid("only a read or a delete can be of a span")
 	case s.Floor != nil && s.Kind != seampb.Step_ADD:
 		return invalid("only an add takes a floor")
+	case s.Delta != 0 && s.Kind != seampb.Step_ADD, len(s.Value) > 0 && s.Kind != seampb.Step_PUT:
+		return invalid("only an add takes a delta, and only a put a value")
 	case s.MustExist && s.Kind != seampb.Step_ADD:
 		return invalid("only an add can require that its key exists")
 	case len(s.Placeholders) > 0 && s.Kind != seampb.Step_PUT:
@@ -331,10 +360,20 @@ func (p *Plan) checkWrittenOnce() error {
 				key, other = b, a
 			}
 			meet := a.leg == b.leg || other.End != nil && p.Legs[other.leg].Covers(key.Key)
-			if meet && !slices.ContainsFunc(a.guard, func(block int32) bool { return slices.Contains(b.guard, -block) }) {
+			if meet && !exclusive(a.guard, b.guard) {
 				return invalid("the key %q is written twice", key.Key)
 			}
 		}
 	}
 	return nil
+}
+
+// exclusive reports whether two guards part at the two branches of one block.
+func exclusive(a, b []int32) bool {
+	for i := range min(len(a), len(b)) {
+		if a[i] != b[i] {
+			return a[i] == -b[i]
+		}
+	}
+	return false
 }

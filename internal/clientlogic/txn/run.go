@@ -54,8 +54,8 @@ type Run struct {
 	plan    *Plan
 	legs    []legRun
 	few     [usualLegs]legRun
-	// seen is the weight of the sightings, and of the values that it touches.
-	seen int
+	// seen is the weight of the sightings, and touched that of the values that it writes again.
+	seen, touched int
 }
 
 type legRun struct {
@@ -117,7 +117,7 @@ func (r *Run) See(leg int, key []byte, c *Cell) {
 		found.total, found.notCounter = counter, !ok
 	}
 	if l.touches {
-		r.count(len(c.Value))
+		r.count(0, len(c.Value))
 	}
 	if l.report == reportNothing || !c.Live() || r.Outcome.SawTooMuch {
 		return
@@ -133,17 +133,20 @@ func (r *Run) See(leg int, key []byte, c *Cell) {
 	}
 	r.Outcome.Sightings = append(r.Outcome.Sightings, seen)
 	found.weight += seen.Weight()
-	r.count(seen.Weight())
+	r.count(seen.Weight(), 0)
 }
 
 // count takes bytes that the transaction has read, and that its batch will carry. Too many decline it.
-func (r *Run) count(bytes int) {
-	if r.seen += bytes; r.Outcome.SawTooMuch || r.seen > min(seampb.MaxSeen, maxCommitBytes-r.plan.Size) {
+func (r *Run) count(seen, touched int) {
+	r.seen, r.touched = r.seen+seen, r.touched+touched
+	if r.Outcome.SawTooMuch || max(r.seen, r.touched) > seampb.MaxSeen || r.Seen() > r.plan.roomToRead() {
 		r.seeTooMuch()
 	}
 }
 
-func (r *Run) seeTooMuch() { r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen = nil, true, 0 }
+func (r *Run) seeTooMuch() {
+	r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen, r.touched = nil, true, 0, 0
+}
 
 // retold returns what a step that runs adds to the answer by returning whole what another already has.
 func (r *Run) retold(s step) (weight int) {
@@ -159,7 +162,7 @@ func (r *Run) retold(s step) (weight int) {
 }
 
 // Seen is about what the outcome takes.
-func (r *Run) Seen() int { return r.seen }
+func (r *Run) Seen() int { return r.seen + r.touched }
 
 func (r *Run) try(checks []check, c *Cell) {
 	for _, k := range checks {
@@ -182,6 +185,9 @@ func (r *Run) Decide() bool {
 	for number, s := range p.steps {
 		if !o.Takes(s.guard) {
 			continue
+		}
+		if s.Kind == seampb.Step_NESTED && o.FirstFailed(s.block) == nil {
+			o.NestedHeld = true
 		}
 		if again += r.retold(s); again > seampb.MaxSeen {
 			r.seeTooMuch()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // A key that has no room for more request IDs answers a write with Error_SPILL. Its caller then makes the
@@ -13,7 +14,7 @@ import (
 const hashSize = 16
 
 // MaxPrefix is how much of a key is sure to begin a request ID that a client makes up for it. A certificate's longer prefix would not cover that.
-const MaxPrefix = maxRequestIDSize - 1 - 2*hashSize
+const MaxPrefix = seampb.MaxRequestIDSize - 1 - 2*hashSize
 
 // SpillID returns the request ID of the transaction that stands for a write. It is stored, so it must never change.
 func SpillID(key, requestID []byte) []byte {
@@ -53,29 +54,52 @@ func blockOf(w *seampb.Write, m *seampb.Mutation) *seampb.Txn {
 	return t
 }
 
-// SpillResponse returns what the write would have been answered, given the result of its transaction.
-func SpillResponse(w *seampb.Write, result *seampb.TxnResult) (*seampb.Response, error) {
+// CheckSpill refuses a write that is too large for a transaction, whatever its key may hold. So one that is
+// taken before its key spills is also taken afterwards.
+func CheckSpill(w *seampb.Write) error {
+	const small, partBytes = 512 << 10, 64
+	size, parts, returned, touched := w.SizeVT(), 1, w.WantPrevious, false
+	for m := w.Mutation; m != nil; m = m.Otherwise {
+		if parts += 1 + len(m.Conditions); parts > maxParts+seampb.MaxChain+1 {
+			return nil // its range will say why it is invalid
+		}
+		returned, touched = returned || m.Kind == seampb.Mutation_ADD, touched || m.Kind == seampb.Mutation_TOUCH
+	}
+	if size+parts*(len(w.Key)+partBytes) <= small {
+		return nil
+	}
+	var p Plan
+	err := p.Make(Spill(w))
+	if most := int(flag(returned)+flag(touched)) * (keys.MaxValueSize + 4*seampb.PartBytes); err == nil && most > p.roomToRead() {
+		err = invalid("it may have to keep %d bytes of its key's value, and has room for %d", most, p.roomToRead())
+	}
+	if err != nil {
+		return fmt.Errorf("a write with a request ID must fit in a transaction: %w", err)
+	}
+	return nil
+}
+
+// SpillResponse returns what the write's range would have answered, given the result of its transaction.
+func SpillResponse(w *seampb.Write, result *seampb.TxnResult) *seampb.Response {
 	resp := &seampb.Response{Timestamp: result.Timestamp}
-	switch d := result.Decline; d.GetReason() {
-	case seampb.Decline_UNSPECIFIED:
+	if d := result.Decline; d == nil {
 		for b := result.Branch; b != nil; b = b.Steps[0].Nested {
 			if resp.Item, resp.Total = b.Steps[0].Before, b.Steps[0].Total; !b.Succeeded {
 				resp.Skipped++
 			}
+			resp.RanOtherwise = b.Succeeded && resp.Skipped > 0
 		}
-	case seampb.Decline_BELOW_FLOOR:
+	} else if resp.RanOtherwise = d.Depth > 0; d.Reason == seampb.Decline_BELOW_FLOOR {
 		resp.Item, resp.Total, resp.Skipped, resp.BelowFloor = d.Before, d.Counter, d.Depth, true
-	case seampb.Decline_OVERFLOW:
-		return nil, invalid("adding to %d overflows 64 bits", d.Counter)
-	case seampb.Decline_ABSENT:
-		return nil, invalid("the key has no value to write again")
-	case seampb.Decline_NOT_A_COUNTER:
-		return nil, invalid("cannot add: the value %.32q is not a decimal number of 64 bits", d.Before.GetValue())
-	default:
-		return nil, invalid("the write and the key's value are together too large for a transaction")
+	} else {
+		m := w.Mutation
+		for range d.Depth {
+			m = m.GetOtherwise()
+		}
+		resp.Error = seampb.Declined(d.Reason, d.Before.GetValue(), d.Counter, m.GetDelta())
 	}
 	if resp.Item != nil && !w.WantPrevious {
 		resp.Item = metadataOf(resp.Item)
 	}
-	return resp, nil
+	return resp
 }

@@ -83,8 +83,13 @@ func committedAt(r mvcc.Record) (int64, error) {
 	if steps.IsUnknown(r.Data) {
 		return 0, nil
 	}
-	status, err := statusIn(r.Data, r.ID == TransactionRecordID)
-	return status.GetTimestamp(), err
+	if r.ID == TransactionRecordID {
+		status, err := statusOfTransaction(r.Data)
+		return status.GetTimestamp(), err
+	}
+	var answer seampb.Response
+	err := openRecord(r.Data, &answer)
+	return answer.Timestamp, err
 }
 
 func validateChanges(r *seampb.Read) *seampb.Error {

@@ -15,7 +15,9 @@ type outcome struct {
 	skipped    uint32
 	total      int64
 	belowFloor bool
-	err        *seampb.Error
+	// ran is set if some mutation's conditions held.
+	ran bool
+	err *seampb.Error
 }
 
 // decide is a pure function, so a replay can get the first attempt's outcome
@@ -24,7 +26,7 @@ func decide(m *seampb.Mutation, present mvcc.Version) (o outcome) {
 	for ; m != nil && !allHold(m.Conditions, present); m = m.Otherwise {
 		o.skipped++
 	}
-	switch m.GetKind() {
+	switch o.ran = m != nil; m.GetKind() {
 	case seampb.Mutation_PUT:
 		o.change, o.value = seampb.Mutation_PUT, m.Value
 	case seampb.Mutation_DELETE:
@@ -35,7 +37,7 @@ func decide(m *seampb.Mutation, present mvcc.Version) (o outcome) {
 		if present.Live() {
 			o.change, o.value = seampb.Mutation_PUT, present.Value
 		} else {
-			o.err = invalid("the key has no value to write again")
+			o.err = seampb.Declined(seampb.Decline_ABSENT, nil, 0, 0)
 		}
 	case seampb.Mutation_ADD:
 		o.add(m, present)
@@ -48,7 +50,7 @@ func (o *outcome) add(m *seampb.Mutation, present mvcc.Version) {
 	if present.Live() {
 		var err error
 		if counter, err = strconv.ParseInt(string(present.Value), 10, 64); err != nil {
-			o.err = invalid("cannot add: the value %.32q is not a decimal number of 64 bits", present.Value)
+			o.err = seampb.Declined(seampb.Decline_NOT_A_COUNTER, present.Value, 0, 0)
 			return
 		}
 	}
@@ -56,7 +58,7 @@ func (o *outcome) add(m *seampb.Mutation, present mvcc.Version) {
 	case belowFloor:
 		o.total, o.belowFloor = counter, true
 	case overflows:
-		o.err = invalid("adding %d to %d overflows 64 bits", m.Delta, counter)
+		o.err = seampb.Declined(seampb.Decline_OVERFLOW, nil, counter, m.Delta)
 	default:
 		o.change, o.total = seampb.Mutation_ADD, total
 	}
@@ -73,6 +75,7 @@ func allHold(conditions []*seampb.Condition, v mvcc.Version) bool {
 
 // report fills in the response to a write that found previous at ts.
 func (o *outcome) report(a *attempt, previous mvcc.Version, ts int64, out *seampb.Response) {
+	out.Timestamp, out.RanOtherwise = ts, o.ran && o.skipped > 0
 	if o.err != nil {
 		out.Error = o.err
 		return
@@ -80,6 +83,6 @@ func (o *outcome) report(a *attempt, previous mvcc.Version, ts int64, out *seamp
 	if !a.w.WantPrevious {
 		previous.Value = nil
 	}
-	out.Timestamp, out.Item = ts, previous.ItemIn(a.proposed.Item)
+	out.Item = previous.ItemIn(a.proposed.Item)
 	out.Skipped, out.Total, out.BelowFloor = o.skipped, o.total, o.belowFloor
 }

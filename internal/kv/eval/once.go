@@ -108,7 +108,7 @@ func (a *attempt) answerWith(record []byte, fingerprint uint64, out *seampb.Resp
 
 func decodeRecord(record []byte, fingerprint uint64, out *seampb.Response) error {
 	if recorded, _, ok := steps.OpenRecord(record); ok && recorded != fingerprint {
-		return refuse(out, invalid("the request ID was already used for a different write to this key"))
+		return refuse(out, &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: "the request ID was already used for a different write to this key", Reused: true})
 	}
 	return openRecord(record, out)
 }
@@ -145,6 +145,9 @@ func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint
 	if err := a.evaluate(&draft.response); err != nil {
 		return err
 	}
+	if !a.proposed.Strict {
+		omitStrict(&draft.response)
+	}
 	record := steps.AppendRecord(draft.record[:0], fingerprint, &draft.response)
 	if a.s.putRecord(a.b, mvcc.Record{Key: a.w.Key, ID: id, Timestamp: ts, Data: record}); out == nil {
 		return nil
@@ -153,4 +156,11 @@ func (a *attempt) evaluateAndRecord(id mvcc.RecordID, ts int64, fingerprint uint
 		*item, out.Item = seampb.Item{}, item
 	}
 	return decodeRecord(record, fingerprint, out)
+}
+
+// omitStrict leaves of an answer what a replica from before version.Strict records of it.
+func omitStrict(answer *seampb.Response) {
+	if answer.RanOtherwise = false; answer.Error != nil {
+		answer.Timestamp, answer.Error.Declined = 0, seampb.Decline_UNSPECIFIED
+	}
 }

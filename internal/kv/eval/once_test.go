@@ -108,7 +108,7 @@ func TestRequestIDs(t *testing.T) {
 	r.GCThreshold = r.Closed
 	r.collect(1, 0)
 	expect(t, named("k", add(5)), `timestamp: 1 total: 5`)
-	expect(t, named("k", add(6)), `error {code: INVALID_ARGUMENT}`)
+	expect(t, named("k", add(6)), `error {code: INVALID_ARGUMENT reused: true}`)
 
 	r.RequestThreshold = 1 // forgotten at once, though not yet collected
 	expect(t, named("k", add(6)), `timestamp: 6 total: 12 item {modified: 3 created: 1 version: 2}`)

@@ -138,8 +138,9 @@ func NamesPiece(w *seampb.Write) bool {
 // request ID is derived from its timestamp, so a repeat that went by a wrong one would delete the rest again.
 // A doubt that has no beginning is an upgrade's, which took nothing from a log's tail.
 func (a *attempt) doubtsPiece(record []byte) bool {
-	status, err := statusIn(record, false)
-	return err == nil && a.s.Intact != 0 && steps.Doubts(a.memory(new(seampb.RequestMemory)), status.Timestamp) // answerWith reports the error
+	var answer seampb.Response
+	err := openRecord(record, &answer)
+	return err == nil && a.s.Intact != 0 && steps.Doubts(a.memory(new(seampb.RequestMemory)), answer.Timestamp) // answerWith reports the error
 }
 
 // repeatsPiece reports whether the write is such a piece, and byRequestID will answer it from a record.
@@ -169,8 +170,11 @@ func (a *attempt) tell(out *seampb.Response) error {
 	switch f, record, spilled, err := a.find(requestRecordID(a.w.RequestId)); {
 	case err != nil:
 		return err
+	case f == steps.Recorded && len(a.w.RequestId) == 0:
+		out.Request, err = statusOfTransaction(record)
+		return err
 	case f == steps.Recorded:
-		out.Request, err = statusIn(record, len(a.w.RequestId) == 0)
+		out.Request, err = a.statusOfWrite(record)
 		return err
 	case spilled:
 		return refuse(out, &seampb.Error{Code: seampb.Error_SPILL, Message: "the key has had its request IDs kept by transactions"})
@@ -182,21 +186,36 @@ func (a *attempt) tell(out *seampb.Response) error {
 	return nil
 }
 
-func statusIn(record []byte, ofTransaction bool) (*seampb.RequestStatus, error) {
-	status := func(declined bool, ts int64) *seampb.RequestStatus {
-		if declined {
-			return &seampb.RequestStatus{State: seampb.RequestStatus_DECLINED, Timestamp: ts}
-		}
+// statusOfWrite reads the record of a write's request ID.
+func (a *attempt) statusOfWrite(record []byte) (*seampb.RequestStatus, error) {
+	var answer seampb.Response
+	switch err := openRecord(record, &answer); {
+	case err != nil:
+		return nil, err
+	case len(answer.Resume) > 0:
+		return &seampb.RequestStatus{State: seampb.RequestStatus_PARTIAL, Timestamp: answer.Timestamp, Resume: answer.Resume}, nil
+	case answer.Error != nil, answer.BelowFloor:
+		return decided(false, answer.Timestamp), nil
+	case answer.Skipped == 0, answer.RanOtherwise, answer.Total != 0:
+		return decided(true, answer.Timestamp), nil
+	}
+	// A record from before version.Strict does not say whether a later mutation ran. A version of its time shows that one did.
+	left, err := a.b.Get(a.w.Key, answer.Timestamp, a.s.Tombstones)
+	return decided(left.Timestamp == answer.Timestamp, answer.Timestamp), err
+}
+
+// statusOfTransaction reads a transaction's. That of a write which has spilled nests each mutation in the one before.
+func statusOfTransaction(record []byte) (*seampb.RequestStatus, error) {
+	var o seampb.Outcome
+	if err := openRecord(record, &o); err != nil {
+		return nil, err
+	}
+	return decided(o.Declined() == nil && (o.FirstFailed(1) == nil || o.NestedHeld), o.Timestamp), nil
+}
+
+func decided(applied bool, ts int64) *seampb.RequestStatus {
+	if applied {
 		return &seampb.RequestStatus{State: seampb.RequestStatus_APPLIED, Timestamp: ts}
 	}
-	if ofTransaction {
-		decided := new(seampb.Outcome)
-		if err := openRecord(record, decided); err != nil {
-			return nil, err
-		}
-		return status(decided.Declined() != nil || decided.FirstFailed(1) != nil, decided.Timestamp), nil
-	}
-	var answer seampb.Response
-	err := openRecord(record, &answer)
-	return status(answer.Error != nil || answer.BelowFloor || answer.Skipped > 0, answer.Timestamp), err
+	return &seampb.RequestStatus{State: seampb.RequestStatus_DECLINED, Timestamp: ts}
 }

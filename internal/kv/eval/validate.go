@@ -10,14 +10,12 @@ import (
 )
 
 const (
-	// maxChain is the most mutations in a write, and maxConditions the most
-	// conditions in all of them.
-	maxChain      = 128
-	maxConditions = 1024
+	maxChain      = seampb.MaxChain
+	maxConditions = seampb.MaxConditions
 	// maxWriteBytes bounds the values and operands of a write: enough to swap
 	// the largest value for another.
 	maxWriteBytes    = 2 * keys.MaxValueSize
-	maxRequestIDSize = 256
+	maxRequestIDSize = seampb.MaxRequestIDSize
 	// maxBound is the longest bound of a span, which may be just after a key.
 	maxBound = keys.MaxKeySize + 1
 	// maxBorn leaves room for timestamps to count on from any birth.

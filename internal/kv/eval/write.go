@@ -20,6 +20,8 @@ type Proposal struct {
 	At, Latest int64
 	// Spills means that the range's one key has had its share of request IDs, and NamesFull that the range has room for none.
 	Spills, NamesFull bool
+	// Strict means that every replica follows the rules of version.Strict.
+	Strict bool
 	// Applied is this replica's monotonic clock. Locks note it, and no outcome depends on it.
 	Applied time.Duration
 	// Item, unless it is nil, is memory for the response's.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestMutations(t *testing.T) {
-	const refused = `error {code: INVALID_ARGUMENT}`
+	declined := func(why string) string { return "error {code: INVALID_ARGUMENT declined: " + why + "}" }
 	for _, c := range []struct {
 		name, before, mutation string
 		response, after        string // without the timestamp and the previous item
@@ -18,13 +18,13 @@ func TestMutations(t *testing.T) {
 		{"delete", "a", `kind: DELETE`, ``, ""},
 		{"delete of nothing", "", `kind: DELETE`, ``, ""},
 		{"touch", "a", `kind: TOUCH`, ``, "a"},
-		{"touch of nothing", "", `kind: TOUCH`, refused, ""},
+		{"touch of nothing", "", `kind: TOUCH`, declined("ABSENT"), ""},
 		{"add to nothing", "", `kind: ADD delta: -3`, `total: -3`, "-3"},
 		{"add down to the floor", "5", `kind: ADD delta: -5 floor: 0`, ``, "0"},
 		{"add below the floor", "5", `kind: ADD delta: -6 floor: 0`, `total: 5 below_floor: true`, "5"},
-		{"add to text", "5 ", `kind: ADD delta: 1`, refused, "5 "},
-		{"add overflows", "9223372036854775807", `kind: ADD delta: 1 floor: 0`, refused, "9223372036854775807"},
-		{"add underflows", "-2", `kind: ADD delta: -9223372036854775807`, refused, "-2"},
+		{"add to text", "5 ", `kind: ADD delta: 1`, declined("NOT_A_COUNTER"), "5 "},
+		{"add overflows", "9223372036854775807", `kind: ADD delta: 1 floor: 0`, declined("OVERFLOW"), "9223372036854775807"},
+		{"add underflows", "-2", `kind: ADD delta: -9223372036854775807`, declined("OVERFLOW"), "-2"},
 		{"add underflows a floor", "-2", `kind: ADD delta: -9223372036854775807 floor: -9`, `total: -2 below_floor: true`, "-2"},
 		{"swap", "a", `kind: PUT value: "b" conditions {value: "a"}`, ``, "b"},
 		{"failed swap", "x", `kind: PUT value: "b" conditions {value: "a"}`, `skipped: 1`, "x"},
@@ -33,7 +33,7 @@ func TestMutations(t *testing.T) {
 		{"all conditions must hold", "a", `kind: DELETE conditions [{value: "a"}, {target: VERSION}]`, `skipped: 1`, "a"},
 		{"relations", "b", `kind: DELETE conditions [{relation: LESS value: "c"}, {relation: GREATER value: "a"},
 			{target: CREATED number: 2}, {target: MODIFIED relation: LESS number: 3}, {target: VERSION relation: NOT_EQUAL}]`, ``, ""},
-		{"otherwise", "1", `conditions {value: "0"} otherwise {conditions {value: "2"} otherwise {kind: ADD delta: 1}}`, `skipped: 2 total: 2`, "2"},
+		{"otherwise", "1", `conditions {value: "0"} otherwise {conditions {value: "2"} otherwise {kind: ADD delta: 1}}`, `skipped: 2 total: 2 ran_otherwise: true`, "2"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := newReplica(t)
@@ -45,10 +45,11 @@ func TestMutations(t *testing.T) {
 			}
 			before := r.get("k")
 			got := r.do("k", mutation(t, c.mutation))
-			if got.Error == nil {
-				same(t, &seampb.Response{Timestamp: got.Timestamp, Item: got.Item}, &seampb.Response{Timestamp: r.Closed, Item: before})
-				got.Timestamp, got.Item = 0, nil
+			if got.Error != nil {
+				before = nil
 			}
+			same(t, &seampb.Response{Timestamp: got.Timestamp, Item: got.Item}, &seampb.Response{Timestamp: r.Closed, Item: before})
+			got.Timestamp, got.Item = 0, nil
 			expect(t, got, c.response)
 			if after := r.get("k"); string(after.GetValue()) != c.after || (after == nil) != (c.after == "") {
 				t.Errorf("the key holds %v, want %q", after, c.after)

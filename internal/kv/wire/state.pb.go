@@ -1319,6 +1319,8 @@ type Writes struct {
 	NamesFull bool `protobuf:"varint,51,opt,name=names_full,json=namesFull,proto3" json:"names_full,omitempty"`
 	// Its one key has had its share of them, and sends new ones away.
 	Spills bool `protobuf:"varint,100,opt,name=spills,proto3" json:"spills,omitempty"`
+	// The leader knew the cluster to be at version.Strict, so the writes apply by its rules.
+	Strict bool `protobuf:"varint,101,opt,name=strict,proto3" json:"strict,omitempty"`
 	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1386,6 +1388,13 @@ func (x *Writes) GetNamesFull() bool {
 func (x *Writes) GetSpills() bool {
 	if x != nil {
 		return x.Spills
+	}
+	return false
+}
+
+func (x *Writes) GetStrict() bool {
+	if x != nil {
+		return x.Strict
 	}
 	return false
 }
@@ -2283,14 +2292,15 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xbd\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xd5\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06latest\x182 \x01(\x10R\x06latest\x12\x1d\n" +
 	"\n" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
-	"\x06spills\x18d \x01(\bR\x06spills\x12\x1a\n" +
+	"\x06spills\x18d \x01(\bR\x06spills\x12\x16\n" +
+	"\x06strict\x18e \x01(\bR\x06strict\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\x83\t\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +

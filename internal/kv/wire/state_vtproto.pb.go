@@ -442,6 +442,7 @@ func (m *Writes) CloneVT() *Writes {
 	r.Latest = m.Latest
 	r.NamesFull = m.NamesFull
 	r.Spills = m.Spills
+	r.Strict = m.Strict
 	r.Checksum = m.Checksum
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*seampb.Write, len(rhs))
@@ -1371,6 +1372,9 @@ func (this *Writes) EqualVT(that *Writes) bool {
 		return false
 	}
 	if this.Spills != that.Spills {
+		return false
+	}
+	if this.Strict != that.Strict {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2992,6 +2996,18 @@ func (m *Writes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Strict {
+		i--
+		if m.Strict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Spills {
 		i--
 		if m.Spills {
@@ -4356,6 +4372,9 @@ func (m *Writes) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Spills {
+		n += 3
+	}
+	if m.Strict {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7458,6 +7477,26 @@ func (m *Writes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spills = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Strict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12117,6 +12156,26 @@ func (m *Writes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spills = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Strict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

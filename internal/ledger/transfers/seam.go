@@ -135,6 +135,10 @@ func (s *Seam) Send(e Entry, done func(Answer)) {
 		s.API.send(transactionOf(string(from), string(to), int64(e.Amount), string(key), string(entry), id), done)
 		return
 	}
+	var named client.WriteOption
+	if id != "" {
+		named = client.RequestID(id)
+	}
 	txn := client.NewTxn().Transfer(from, to, int64(e.Amount), client.Floor(0)).Put(key, entry)
 	s.Clients[e.ID%int64(len(s.Clients))].GoCommit(context.Background(), txn, func(r client.TxnResult, err error) {
 		switch leg, _ := err.(*client.LegError); {
@@ -147,7 +151,7 @@ func (s *Seam) Send(e Entry, done func(Answer)) {
 		default:
 			done(Answer{Outcome: Failed, Err: err})
 		}
-	}, client.RequestID(id))
+	}, named)
 }
 
 // number reads a counter. What is not one gives a balance that cannot be right.

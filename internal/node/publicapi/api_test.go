@@ -156,6 +156,7 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 		"transfer \xff\xfe{\x00}\x00", `400 UTF-16`,
 		`transfer`, `405 no GET /v1/transfer`,
 		`pay {}`, `404 "INVALID"`,
+		`get?key_bytes=YQ==&keyBytes=Yg==`, `400 \"key_bytes\" is given twice`,
 		`get?key=a&recnet=true`, `400 unknown parameter \"recnet\"`,
 		`get?key=a&key=b`, `400 INVALID`,
 		`get?key=100%`, `400 not URL-encoded`,
@@ -329,5 +330,21 @@ func TestStatementsOverHTTP(t *testing.T) {
 		`commit {"operations":[{"put":{"key":"s/2","fields":[{"balance_of":"a"}]}}]}`, `400 no add in the same branch`,
 		`commit {"operations":[{"put":{"key":"s/2","fields":[{}]}}]}`, `400 a field needs one of`,
 		`commit {"operations":[{"put":{"key":"s/2","value":"x","fields":[{"text":"y"}]}}]}`, `400 either a value or`,
+	)
+}
+
+func TestAddAndTransferAreDeclinedAlike(t *testing.T) {
+	start(t, testcluster.Config{Nodes: 1}).play(
+		`put {"key":"text","value":"x"}`, `200 timestamp`,
+		`add {"key":"full","amount":"9223372036854775807"}`, `200 timestamp`,
+		`add {"key":"text","amount":"1","request_id":"a"}`, `422 NOT_A_COUNTER`,
+		`transfer {"from":"a","to":"text","amount":"1"}`, `422 NOT_A_COUNTER`,
+		`add {"key":"full","amount":"1"}`, `422 OVERFLOW`,
+		`transfer {"from":"a","to":"full","amount":"1","request_id":"t"}`, `422 OVERFLOW`,
+		`add {"key":"text","amount":"2","request_id":"a"}`, `400 REQUEST_ID_REUSED`,
+		`transfer {"from":"a","to":"full","amount":"2","request_id":"t"}`, `400 REQUEST_ID_REUSED`,
+		`add {"key":"a","amount":"1","request_id":"f","request_date":"4000000000000000000"}`, `400 ahead of the cluster's clock`,
+		`transfer {"from":"a","to":"b","amount":"1","request_id":"f","request_date":"9223372036854775807"}`, `400 ahead of the cluster's clock`,
+		`request-status?request_id=t&key=a`, `400 a transaction has`,
 	)
 }

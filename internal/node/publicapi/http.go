@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/internal/base/memory"
@@ -101,14 +103,20 @@ func checkQuery(u *url.URL) error {
 	if err != nil {
 		return invalid("the query is not URL-encoded: %v", err)
 	}
+	given := make(map[protoreflect.FieldDescriptor]bool)
 	for name := range values {
 		request, ok := queries[u.Path]
 		if !ok {
 			return invalid("%s takes no parameter %q in its URL", u.Path, name)
 		}
-		if fields := request.ProtoReflect().Descriptor().Fields(); fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil {
+		fields := request.ProtoReflect().Descriptor().Fields()
+		field := cmp.Or(fields.ByTextName(name), fields.ByJSONName(name))
+		if field == nil {
 			return invalid("unknown parameter %q", name)
+		} else if given[field] {
+			return invalid("%q is given twice, once as %q", field.TextName(), field.JSONName())
 		}
+		given[field] = true
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
 )
 
@@ -64,6 +65,7 @@ var states = map[client.RequestState]apipb.RequestStatusResponse_State{
 	client.RequestAbsent:   apipb.RequestStatusResponse_ABSENT,
 	client.RequestApplied:  apipb.RequestStatusResponse_APPLIED,
 	client.RequestDeclined: apipb.RequestStatusResponse_DECLINED,
+	client.RequestPartial:  apipb.RequestStatusResponse_PARTIAL,
 }
 
 // RequestStatus counts as a write, since the question goes through the range's log.
@@ -82,7 +84,13 @@ func (s *service) RequestStatus(ctx context.Context, r *apipb.RequestStatusReque
 	if p.err != nil {
 		return nil, p.err
 	}
-	got, err := s.c.RequestStatus(ctx, key, id)
+	var got client.RequestStatus
+	var err error
+	if key != nil && p.grant.Allows(keys.Only([]byte(r.RequestId)), true) != nil { // a transaction of that ID is none of the caller's
+		got, err = s.c.KeyRequestStatus(ctx, key, id)
+	} else {
+		got, err = s.c.RequestStatus(ctx, key, id)
+	}
 	if err != nil {
 		return nil, failureOf(err)
 	}

@@ -100,12 +100,18 @@ func (g *goAPI) scan(ctx context.Context, op *checker.Op, options []client.ReadO
 	}
 }
 
+func requestIDOf(op *checker.Op) (id client.WriteOption) {
+	if op.Date != 0 {
+		return client.DatedRequestID(op.RequestID, op.Date)
+	} else if op.RequestID != "" {
+		return client.RequestID(op.RequestID)
+	}
+	return id
+}
+
 func (g *goAPI) write(ctx context.Context, op *checker.Op) (err error) {
 	key, value := []byte(op.Key), []byte(expand(op.Value))
-	id := client.RequestID(op.RequestID)
-	if op.Date != 0 {
-		id = client.DatedRequestID(op.RequestID, op.Date)
-	}
+	id := requestIDOf(op)
 	var request client.Op
 	switch op.Kind {
 	case checker.DeleteSpan:

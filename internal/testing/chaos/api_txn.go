@@ -37,7 +37,7 @@ func (g *goAPI) transact(ctx context.Context, op *checker.Op) error {
 			txn.Else()
 		}
 	}
-	result, err := g.Commit(ctx, txn, client.RequestID(op.RequestID))
+	result, err := g.Commit(ctx, txn, requestIDOf(op))
 	failure, answered := errors.AsType[*client.LegError](err)
 	if err != nil && !answered || answered && !errors.Is(err, client.ErrConditionFailed) {
 		return err

@@ -60,7 +60,11 @@ func TestAFailedTransactionSaysWhyAndChangesNothing(t *testing.T) {
 		"late condition": {begun().Else().PutIfAbsent(a, nil), "", client.ErrInvalid, noLeg, "Else"},
 		"empty key":      {begun().Get(nil), "", client.ErrInvalid, noLeg, "empty"},
 	} {
-		_, err := c.Commit(ctx, test.txn, client.RequestID(test.id))
+		var id client.WriteOption
+		if test.id != "" {
+			id = client.RequestID(test.id)
+		}
+		_, err := c.Commit(ctx, test.txn, id)
 		leg := noLeg
 		if e, ok := errors.AsType[*client.LegError](err); ok {
 			leg = e.Leg

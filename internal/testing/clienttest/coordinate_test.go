@@ -40,11 +40,11 @@ func TestTransactionWhoseAnswerIsLostAppliesOnce(t *testing.T) {
 	check(t, err)
 	defer c.Close()
 	check(t, c.Split(ctx, []byte("b")))
-	for i, id := range []string{"", "named", ""} {
+	for i, id := range []client.WriteOption{{}, client.RequestID("named"), {}} {
 		lose.Store(true)
-		got, err := c.Commit(ctx, client.NewTxn().Transfer([]byte("a"), []byte("b"), 1, client.WithTotal()), client.RequestID(id))
+		got, err := c.Commit(ctx, client.NewTxn().Transfer([]byte("a"), []byte("b"), 1, client.WithTotal()), id)
 		if check(t, err); got.Replayed || got.Legs[1].Total != int64(i+1) || lose.Load() {
-			t.Fatalf("transfer %d, with the ID %q, is answered %+v", i+1, id, got)
+			t.Fatalf("transfer %d is answered %+v", i+1, got)
 		}
 	}
 }

@@ -83,24 +83,77 @@ func TestBusyKeyForgetsNoRequestID(t *testing.T) {
 	add := func(delta int64) *seampb.Mutation {
 		return &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: delta, Floor: new(int64(0))}
 	}
+	longest := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte("7")}
+	for range seampb.MaxChain - 1 {
+		longest = &seampb.Mutation{Conditions: never, Otherwise: longest}
+	}
 	for round, previous := range []client.WriteOption{{}, client.WithPrevious()} {
 		for i, m := range []*seampb.Mutation{
 			{Kind: seampb.Mutation_TOUCH}, add(-1), add(5), add(-6), add(math.MaxInt64), {}, {Kind: seampb.Mutation_TOUCH},
 			{Conditions: never}, {Conditions: never, Otherwise: add(1)}, {Conditions: never, Otherwise: add(-9)},
-			{Conditions: never, Otherwise: &seampb.Mutation{Conditions: never}},
+			{Conditions: never, Otherwise: &seampb.Mutation{Conditions: never}}, longest,
 			{Kind: seampb.Mutation_PUT, Value: []byte("text")}, add(1), {Kind: seampb.Mutation_DELETE}, {Kind: seampb.Mutation_DELETE},
 		} {
 			id := client.RequestID(fmt.Sprint("kind ", round, i))
 			answer := func(key []byte) string {
 				r, err := c.Do(ctx, client.OpMutate(key, m, id, previous))
-				if errors.Is(err, client.ErrInvalid) {
-					err = client.ErrInvalid
+				status := must(c.RequestStatus(ctx, key, id))
+				if (status.State == client.RequestApplied) != (err == nil) || status.Timestamp == 0 {
+					t.Errorf("{%v} at %s got %v, and its status is %v", m, key, err, status)
 				}
-				return fmt.Sprint(r.Found, r.Value, r.Version, r.Total, r.Skipped, err)
+				return fmt.Sprint(r.Found, r.Value, r.Version, r.Total, r.Skipped, err, errors.Is(err, client.ErrOverflow))
 			}
 			if want, got, again := answer(quiet), answer(house), answer(house); got != want || again != want {
 				t.Errorf("{%v} is answered %q and then %q, and should be %q", m, got, again, want)
 			}
 		}
+	}
+}
+
+func TestSpanDeleteIsAppliedOnlyOnceAllItsPiecesAre(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	ctx, stop := t.Context(), errors.New("stop")
+	for name, start := range map[string][]byte{"a key": key("a"), "the keyspace's": nil} {
+		id := client.RequestID(name)
+		status := func() client.RequestStatus { return must(c.RequestStatus(ctx, start, id, client.FromStart())) }
+		for _, last := range []string{"h", "t"} {
+			var reached int64
+			_, err := c.DeleteSpan(ctx, start, key("z"), id, client.FromStart(), client.EachPiece(func(p client.Piece) error {
+				if reached = max(reached, p.Timestamp); string(p.End) == string(key(last)) {
+					return stop
+				}
+				return nil
+			}))
+			if want := (client.RequestStatus{State: client.RequestPartial, Timestamp: reached}); !errors.Is(err, client.ErrUnknownOutcome) || status() != want {
+				t.Errorf("from %s up to %s: the error is %v, and the status %v", name, last, err, status())
+			}
+		}
+		at := must(c.DeleteSpan(ctx, start, key("z"), id, client.FromStart()))
+		if got := status(); got != (client.RequestStatus{State: client.RequestApplied, Timestamp: at}) {
+			t.Errorf("from %s: it was finished at %d, and the status is %v", name, at, got)
+		}
+	}
+	id := client.RequestID("nothing")
+	at := must(c.DeleteSpan(ctx, key("k"), key("k"), id))
+	if got := must(c.RequestStatus(ctx, key("k"), id)); got != (client.RequestStatus{State: client.RequestApplied, Timestamp: at}) {
+		t.Errorf("an empty span was deleted at %d, and the status is %v", at, got)
+	}
+}
+
+func TestTransferIsNotCalledAbsentAtOneOfItsAccounts(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	ctx, id := t.Context(), client.RequestID("pay")
+	if got := must(c.RequestStatus(ctx, key("a"), id)); got.State != client.RequestAbsent {
+		t.Errorf("before the transfer, the status is %v", got)
+	}
+	must(c.Commit(ctx, client.NewTxn().Transfer(key("a"), key("z"), 5), id))
+	if got, err := c.RequestStatus(ctx, key("a"), id); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("after it, the status is %v (%v)", got, err)
+	}
+	added := must(c.Add(ctx, key("a"), 1, id))
+	if got := must(c.RequestStatus(ctx, key("a"), id)); got.Timestamp != added.Timestamp {
+		t.Errorf("the key's own write has the status %v", got)
 	}
 }

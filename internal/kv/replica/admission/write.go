@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -102,6 +103,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	for len(calls) > 0 {
 		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
+		writes.Strict = q.env.Versions.MayWrite(version.Strict)
 		for i := range calls {
 			w := calls[i].Request.Write
 			if p.bytes >= entryBytes && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders

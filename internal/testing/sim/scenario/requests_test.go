@@ -49,11 +49,7 @@ func namedWrite(s *Script, w *seampb.Write) *seampb.Response {
 	if call.Wait().Error != nil {
 		return call.Response
 	}
-	response, err := txn.SpillResponse(w, call.Result)
-	if err != nil {
-		return &seampb.Response{Error: &seampb.Error{Message: err.Error()}}
-	}
-	return response
+	return txn.SpillResponse(w, call.Result)
 }
 
 func keepingRequests(keep time.Duration) *Script {
