@@ -135,17 +135,18 @@ func TestBackupIsFullOnceItsFilesOrItsHistoryAreGone(t *testing.T) {
 	first := s.backup(dir)
 	s.backup(dir)
 	must(t, os.Remove(filepath.Join(dir, "manifest-"+first.Timestamp+"-full")))
-	second := s.backup(dir, "--pin", "0")
+	second := s.backup(dir)
+	nightly := s.backup(dir, "--pin", "0") // though its history is all there
 	s.prints("[]\n", "pin", "list", "--json")
 	s.ok("del", "a")
 	eventually(t, "the history was collected", func() bool {
-		_, stderr, _ := s.run("pin", "create", "probe", "--at", second.Timestamp, "--ttl", "1s")
+		_, stderr, _ := s.run("pin", "create", "probe", "--at", nightly.Timestamp, "--ttl", "1s")
 		s.run("pin", "drop", "probe")
 		return strings.Contains(stderr, "no longer kept")
 	})
 	third := s.backup(dir)
-	if !second.Full || !third.Full {
-		t.Errorf("the backups were %+v and %+v", second, third)
+	if !second.Full || !nightly.Full || !third.Full {
+		t.Errorf("the backups were %+v, %+v and %+v", second, nightly, third)
 	}
 	s.fails(1, "is missing", "backup", "verify", dir)
 	s.ok("backup", "prune", dir, "--before", "-1ns")

@@ -83,12 +83,12 @@ until "seam backup stop". See docs/backup.md.`,
 		if req.To, err = place.Parse(req.To); err != nil {
 			return invalid(fmt.Errorf("--to: %w", err))
 		}
-		req.Nonce, req.Pin = nonce(), int64(pin)
+		req.Nonce, req.Pin, req.Full = nonce(), int64(pin), req.Full || pin == 0 && !req.Follow
 		return s.backup(ctx, &req, detach)
 	})
 	f := cmd.Flags()
 	f.StringVar(&req.To, "to", "", "the `DIR` for the files, or s3://BUCKET/PREFIX")
-	f.DurationVar(&pin, "pin", defaultBackupPin, "how long to keep history, so that the next backup need copy only changes; deletes free no space meanwhile")
+	f.DurationVar(&pin, "pin", defaultBackupPin, "how long to keep history, so that the next backup need copy only changes; deletes free no space meanwhile; with 0 each backup is full")
 	// --follow bounds what a disaster loses to seconds. It is off by default, as it writes files until it is stopped. Give it in production.
 	// --full lets older files be pruned, and is off as it copies everything. --detach is for scripts (journal/backups.md).
 	f.BoolVar(&req.Follow, "follow", false, "keep adding what changes, and print each new timestamp")

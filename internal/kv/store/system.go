@@ -49,10 +49,11 @@ func (s *Store) loadSystem() error {
 
 // SystemPoll returns what to ask the first range's leader next. The answer is for AdoptSystem.
 // The horizon rises only when a leader needs that, so an idle cluster logs nothing.
+// Its update comes to nothing if the pins have changed since the last answer, and the next poll then has it again.
 func (s *Store) SystemPoll() *seampb.SystemOp {
 	c, keep := s.System(), controller.HistoryKept(s.Settings())
 	horizon := s.env.Peers.Expired(keep)
-	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Swap(false) {
+	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
 		horizon = 0
 	}
 	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.CompactedKey}}
@@ -67,6 +68,9 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 	}
 	c.AskedAt, c.FreshUntil = askedAt, askedAt+int64(system.FreshFor(s.Nodes()))
 	old := s.System()
+	if c.Horizon > old.Horizon {
+		s.env.System.HorizonWanted.Store(false)
+	}
 	changed := slices.ContainsFunc(savedRecords, func(r savedRecord) bool { return !bytes.Equal(records.Get(r.key), old.Records.Get(r.key)) })
 	if changed {
 		defer s.control.Post(func() { s.visitAll((*replica.Replica).Unquiesce) })

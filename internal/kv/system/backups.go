@@ -32,7 +32,7 @@ const (
 )
 
 // ErrTooManyBackups refuses a new place.
-var ErrTooManyBackups = fmt.Errorf("%d backups are under way already, which is the most", MaxBackups)
+var ErrTooManyBackups = fmt.Errorf(`%d places have a backup under way or a pin, which is the most: end one with "seam backup stop"`, MaxBackups)
 
 // Backup returns a copy of a place's job, or nil.
 func (c *Copy) Backup(to string) *seampb.BackupJob {
@@ -85,11 +85,12 @@ func (c *Copy) pinFor(j *seampb.BackupJob, now int64) *seampb.Pin {
 	return p
 }
 
-// PutBackup returns the puts that save a job and move its pin. A new one may push out the job that has been idle for longest.
+// PutBackup returns the puts that save a job and move its pin. A new one may push out the job that has been idle
+// for longest, of those that have no pin: a pin is a promise that the next backup leaves no gap.
 func (c *Copy) PutBackup(j *seampb.BackupJob, now int64) ([]*seampb.SystemUpdate_Put, error) {
 	replaced := j.To
 	if c.Backup(j.To) == nil && len(c.Backups) >= MaxBackups {
-		idle := slices.DeleteFunc(slices.Clone(c.Backups), (*seampb.BackupJob).Active)
+		idle := slices.DeleteFunc(slices.Clone(c.Backups), func(j *seampb.BackupJob) bool { return j.Active() || c.Pin(pinName(j.To)) != nil })
 		if len(idle) == 0 {
 			return nil, ErrTooManyBackups
 		}

@@ -73,3 +73,24 @@ func TestANewPlacePushesOutOnlyAnIdleJob(t *testing.T) {
 		t.Error(c.Backups, err)
 	}
 }
+
+func TestANewPlaceTakesNoPinFromAnother(t *testing.T) {
+	c := &Copy{}
+	done := func(i int, pin time.Duration) {
+		at := (100 + int64(i)) * second
+		c = schedule(t, c, &seampb.BackupJob{To: fmt.Sprint("/", i), Pin: int64(pin), Since: at, Latest: at, Progressed: at}, at)
+	}
+	done(0, time.Hour)
+	for i := range 2 * MaxBackups {
+		done(1+i, 0)
+	}
+	if c.Backup("/0") == nil || len(c.Pins) != 1 {
+		t.Errorf("the oldest job alone had a pin, and now the jobs are %v", c.Backups)
+	}
+	for i := range MaxBackups - 1 {
+		done(50+i, time.Hour)
+	}
+	if _, err := c.PutBackup(&seampb.BackupJob{To: "/more"}, 200*second); !errors.Is(err, ErrTooManyBackups) {
+		t.Errorf("with %d pins, one more place gives %v", len(c.Pins), err)
+	}
+}

@@ -2,6 +2,7 @@ package system
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -100,6 +101,16 @@ func (ps Policies) Edit(span keys.Span, change func(*seampb.Policy)) (edited Pol
 		}
 	}
 	return edited
+}
+
+// Over returns the policies together with others, which give way wherever both say the same kind of thing of a key.
+func (ps Policies) Over(others Policies) Policies {
+	for _, own := range ps {
+		others = others.Edit(own.Span(), func(p *seampb.Policy) {
+			p.Replicas, p.LeaderZone = cmp.Or(own.Replicas, p.Replicas), cmp.Or(own.LeaderZone, p.LeaderZone)
+		})
+	}
+	return others
 }
 
 // Without returns the policies less a span.

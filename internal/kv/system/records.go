@@ -53,12 +53,27 @@ func (r Records) Bytes() (n int) {
 
 // Apply returns the records after an update, and whether it changed any.
 func (r Records) Apply(u *seampb.SystemUpdate) (_ Records, changed bool) {
-	unmet := func(p *seampb.SystemUpdate_Put) bool {
-		return p.Expected != nil && !bytes.Equal(r.Get(p.Key), p.Expected)
-	}
-	if u == nil || slices.ContainsFunc(u.Puts, unmet) {
+	if u == nil || !r.Meets(u) {
 		return r, false
 	}
+	next := r.with(u)
+	if next.Bytes() > MaxBytes || slices.EqualFunc(r, next, (*seampb.SystemRecord).EqualVT) {
+		return r, false
+	}
+	return next, true
+}
+
+// Meets reports whether the records are as an update expects them.
+func (r Records) Meets(u *seampb.SystemUpdate) bool {
+	return !slices.ContainsFunc(u.Puts, func(p *seampb.SystemUpdate_Put) bool {
+		return p.Expected != nil && !bytes.Equal(r.Get(p.Key), p.Expected)
+	})
+}
+
+// Overflows reports whether Apply would refuse an update for its size. r must be all the records.
+func (r Records) Overflows(u *seampb.SystemUpdate) bool { return r.with(u).Bytes() > MaxBytes }
+
+func (r Records) with(u *seampb.SystemUpdate) Records {
 	next, named := slices.Clone(r), map[string]bool{}
 	for _, p := range u.Puts {
 		next, named[p.Key] = next.put(p), true
@@ -66,10 +81,7 @@ func (r Records) Apply(u *seampb.SystemUpdate) (_ Records, changed bool) {
 	for _, t := range u.Trims {
 		next = next.trim(t, named)
 	}
-	if next.Bytes() > MaxBytes || slices.EqualFunc(r, next, (*seampb.SystemRecord).EqualVT) {
-		return r, false
-	}
-	return next, true
+	return next
 }
 
 // trim changes r in place. Keys that agree up to their last slash are a group, and the largest group gives up its oldest first.

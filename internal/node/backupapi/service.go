@@ -159,7 +159,10 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 			j.BreakChain()
 			j.Latest, j.Full = 0, nil
 		}
-		j.Follow, j.Pin, j.Wanted, j.Progressed = j.Follow || req.Follow, req.Pin, max(j.Wanted, covering, now), now
+		if !j.Active() || req.Pin > j.Pin { // one more backup does not shorten what a job under way was promised
+			j.Pin = req.Pin
+		}
+		j.Follow, j.Wanted, j.Progressed = j.Follow || req.Follow, max(j.Wanted, covering, now), now
 		if req.Full {
 			j.WantedFull = j.Wanted
 		}

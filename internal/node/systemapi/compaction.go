@@ -38,14 +38,12 @@ func (s *Service) Compact(ctx context.Context, revision int64) (raised bool, _ e
 	soon, cancel := context.WithTimeout(ctx, pollWithin)
 	defer cancel()
 	_ = s.cfg.Cluster.ReadBounds(soon, revision)
-	for update := (*seampb.SystemUpdate)(nil); ; raised = true {
-		c, err := s.ask(ctx, update, system.CompactedKey)
-		if err != nil {
-			return false, err
-		}
-		if update = c.Compact(revision); update == nil {
-			break
-		}
+	if _, err := s.settle(ctx, func(c *system.Copy) (*seampb.SystemUpdate, error) {
+		update := c.Compact(revision)
+		raised = raised || update != nil
+		return update, nil
+	}, system.CompactedKey); err != nil {
+		return false, err
 	}
 	if s.poll(ctx, st); raised {
 		sleep.For(ctx, system.PollEvery(st.Nodes(), s.Kept())*5/4)

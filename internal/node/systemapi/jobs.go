@@ -24,16 +24,14 @@ func (s *Service) Commit(ctx context.Context, nonce uint64, action, detail strin
 
 // Update changes jobs and pins, until puts sees that its change is there and returns none.
 func (s *Service) Update(ctx context.Context, puts Puts) error {
-	for update := (*seampb.SystemUpdate)(nil); ; {
-		c, err := s.ask(ctx, update, system.PinsKey, system.BackupsKey)
-		if err != nil {
-			return err
+	_, err := s.settle(ctx, func(c *system.Copy) (*seampb.SystemUpdate, error) {
+		list, err := puts(c)
+		if len(list) == 0 {
+			return nil, err
 		}
-		update = new(seampb.SystemUpdate)
-		if update.Puts, err = puts(c); len(update.Puts) == 0 {
-			return err
-		}
-	}
+		return &seampb.SystemUpdate{Puts: list}, err
+	}, system.PinsKey, system.BackupsKey)
+	return err
 }
 
 // Poll renews the store's copy ahead of time.

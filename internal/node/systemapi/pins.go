@@ -76,16 +76,19 @@ func (s *Service) newPin(ctx context.Context, st Store, req *seampb.CreatePinReq
 		return nil, status.Errorf(codes.InvalidArgument, "a pin lasts from 1s to %.0fh, not %v", system.MaxPinAge.Hours(), ttl)
 	}
 	pin := &seampb.Pin{Name: req.Name, Timestamp: req.At, By: s.cfg.Actor(ctx).Name}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
 	var covering int64
 	if req.At == 0 {
-		ctx, cancel := context.WithTimeout(ctx, callWithin)
-		defer cancel()
 		var err error
 		if covering, err = s.cfg.Cluster.CoveringTimestamp(ctx); err != nil {
 			return nil, notEveryRange(err)
 		}
 	}
 	now, sure := st.Time()
+	for !sure && sleep.For(ctx, 50*time.Millisecond) { // the node may just have started, or woken
+		now, sure = st.Time()
+	}
 	if pin.Created, pin.Expires = now, now+req.Ttl; req.At <= 0 {
 		pin.Timestamp = seampb.Round(max(covering, now+req.At))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
@@ -83,4 +84,20 @@ func TestPoliciesFromTheCommandLine(t *testing.T) {
 	eventually(t, "status says why the range is short", func() bool {
 		return strings.Contains(seam(t, c, 0, "status"), "5 replicas need as many nodes, and the cluster has 4")
 	})
+}
+
+func TestImportedPoliciesGiveWayOnlyWhereTheClusterHasItsOwn(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	seam(t, c, 0, "policy", "set", "c", "f", "--replicas", "3")
+	policy := func(start, end string, replicas uint32, zone string) *seampb.Policy {
+		return &seampb.Policy{Start: []byte(start), End: []byte(end), Replicas: replicas, LeaderZone: zone}
+	}
+	record := &seampb.SystemRecord{Key: "policies", Value: wire.Encode(&seampb.Policies{Policies: []*seampb.Policy{policy("a", "d", 5, "east"), policy("x", "y", 5, "")}})}
+	admin := seampb.NewSystemClient(c.Conn(0))
+	must(admin.Import(t.Context(), &seampb.ImportRequest{Nonce: 1, Records: []*seampb.SystemRecord{record}}))
+	want := &seampb.Policies{Policies: []*seampb.Policy{policy("a", "c", 5, "east"), policy("c", "d", 3, "east"), policy("d", "f", 3, ""), policy("x", "y", 5, "")}}
+	if got := must(admin.ListPolicies(t.Context(), &seampb.ListPoliciesRequest{})); !got.EqualVT(want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }

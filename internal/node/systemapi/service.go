@@ -92,7 +92,8 @@ func (s *Service) Run(ctx context.Context) {
 	<-done
 }
 
-// poll renews the store's copy if it can.
+// poll renews the store's copy if it can. Backups move their pins more often than a node polls,
+// so upkeep that is still due is sent again at once, by the copy that has just come.
 func (s *Service) poll(ctx context.Context, st Store) {
 	ctx, cancel := context.WithTimeout(ctx, pollWithin)
 	defer cancel()
@@ -100,12 +101,19 @@ func (s *Service) poll(ctx context.Context, st Store) {
 		return
 	}
 	defer s.polling.Release(1)
-	askedAt, _ := st.Time()
-	records, err := s.cfg.Cluster.System(ctx, st.SystemPoll())
-	if s.pollFailed.Store(err != nil); err != nil {
-		s.cfg.Logger.Debug("cannot read the system keyspace", "err", err)
-	} else if err := st.AdoptSystem(records, askedAt); err != nil {
-		s.cfg.Logger.Warn("cannot take the cluster's settings and pins", "err", err)
+	for op, first := st.SystemPoll(), true; first || op.Update != nil; op, first = st.SystemPoll(), false {
+		askedAt, _ := st.Time() // if that is behind, the copy only counts as stale sooner
+		records, err := s.cfg.Cluster.System(ctx, op)
+		if first {
+			s.pollFailed.Store(err != nil)
+		}
+		if err != nil {
+			s.cfg.Logger.Debug("cannot read the system keyspace", "err", err)
+			return
+		} else if err := st.AdoptSystem(records, askedAt); err != nil {
+			s.cfg.Logger.Warn("cannot take the cluster's settings and pins", "err", err)
+			return
+		}
 	}
 }
 
@@ -128,6 +136,32 @@ func (s *Service) ask(ctx context.Context, update *seampb.SystemUpdate, prefixes
 	return system.Decode(records)
 }
 
+var errNoRoom = status.Errorf(codes.FailedPrecondition,
+	"the settings, policies, pins, backups and audit trail would take over %d KiB: drop a policy or a pin, or stop a backup", system.MaxBytes>>10)
+
+// settle reads the records under some prefixes, and sends the update that next makes of them, until that is nil.
+// An update that another has overtaken comes to nothing, and so does one that is too large, which is an error.
+func (s *Service) settle(ctx context.Context, next func(*system.Copy) (*seampb.SystemUpdate, error), prefixes ...string) (*system.Copy, error) {
+	for sent := (*seampb.SystemUpdate)(nil); ; {
+		c, err := s.ask(ctx, sent, prefixes...)
+		if err != nil {
+			return nil, err
+		}
+		update, err := next(c)
+		if update == nil || err != nil {
+			return c, err
+		}
+		if sent != nil && c.Records.Meets(sent) { // nothing has overtaken it
+			if all, err := s.ask(ctx, nil, ""); err != nil {
+				return nil, err
+			} else if all.Records.Overflows(sent) {
+				return nil, errNoRoom
+			}
+		}
+		sent = update
+	}
+}
+
 // A change is what an administrator has asked for.
 type change struct {
 	nonce          uint64
@@ -147,20 +181,17 @@ func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
 	}
 	entry := s.entry(s.cfg.Actor(ctx), ch.action, ch.detail)
 	key := fmt.Sprintf("%s%016x", Admin, ch.nonce)
-	for update := (*seampb.SystemUpdate)(nil); ; {
-		c, err := s.ask(ctx, update, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, key)
-		if err != nil {
-			return nil, err
-		}
+	c, err := s.settle(ctx, func(c *system.Copy) (*seampb.SystemUpdate, error) {
 		if c.Records.Get(key) != nil {
-			s.log("admin action", entry)
-			s.poll(ctx, st)
-			return c, nil
+			return nil, nil
 		}
 		puts, err := ch.puts(c)
-		if err != nil {
-			return nil, err
-		}
-		update = &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: trims}
+		return &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: trims}, err
+	}, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, key)
+	if err != nil {
+		return nil, err
 	}
+	s.log("admin action", entry)
+	s.poll(ctx, st)
+	return c, nil
 }

@@ -60,10 +60,14 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 	return settingsIn(s.commit(ctx, change{req.Nonce, "import", strings.Join(other.Settings, " "),
 		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 			puts, err := putSettings(c, other.Settings, c.Settings, nil)
-			if len(c.Policies) == 0 {
-				puts = append(puts, c.Records.Replace(system.PoliciesKey, other.Records.Get(system.PoliciesKey)))
+			if err != nil {
+				return nil, err
 			}
-			return append(puts, entries...), err
+			policies, err := c.SetPolicies(c.Policies.Over(other.Policies))
+			if err != nil {
+				return nil, status.Errorf(codes.FailedPrecondition, "with this cluster's own, %v", err)
+			}
+			return append(append(puts, policies), entries...), nil
 		}}))
 }
 

@@ -1,0 +1,13 @@
+# A backup to a seventeenth place dropped another place's pin
+
+**Found by** the independent test of prunes and pins.
+
+**How it showed.** A backup said that history was pinned for 24 hours. After sixteen backups to dated folders, the next one to the first place was full, and left a gap.
+
+**The cause.** The cluster remembers 16 jobs, and a new one pushed out the one that had been idle for longest, together with its pin.
+
+**The fix.** Only a job that is idle and has no pin is pushed out. If there is none, the new backup is refused.
+
+**The cost.** A script that backs up to more than 16 new places within `--pin` must give `--pin 0`.
+
+**The test.** `TestANewPlaceTakesNoPinFromAnother`.
