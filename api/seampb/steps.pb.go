@@ -357,7 +357,11 @@ type StepReply struct {
 	// EXCHANGE with locks.
 	Memory *RequestMemory `protobuf:"bytes,6,opt,name=memory,proto3" json:"memory,omitempty"`
 	// END: as in the step that is to carry the parts.
-	Decision      []byte `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"`
+	Decision []byte `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"`
+	// EXCHANGE: parts that found no lock, less their changes. Those in lost have never applied, and never will.
+	// Those in unproven are older than the range's history. Any other that found no lock has applied before.
+	Lost          []byte `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Unproven      []byte `protobuf:"bytes,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +441,20 @@ func (x *StepReply) GetMemory() *RequestMemory {
 func (x *StepReply) GetDecision() []byte {
 	if x != nil {
 		return x.Decision
+	}
+	return nil
+}
+
+func (x *StepReply) GetLost() []byte {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *StepReply) GetUnproven() []byte {
+	if x != nil {
+		return x.Unproven
 	}
 	return nil
 }
@@ -699,7 +717,7 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x02\x12\a\n" +
 	"\x03END\x10\x03\x12\n" +
 	"\n" +
-	"\x06FORGET\x10\x04\"\x8d\x02\n" +
+	"\x06FORGET\x10\x04\"\xbd\x02\n" +
 	"\tStepReply\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.seam.v1.StepReply.StatusR\x06status\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12\x14\n" +
@@ -707,7 +725,9 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\fR\x03end\x12.\n" +
 	"\x06memory\x18\x06 \x01(\v2\x16.seam.v1.RequestMemoryR\x06memory\x12\x1a\n" +
-	"\bdecision\x18\a \x01(\fR\bdecision\"+\n" +
+	"\bdecision\x18\a \x01(\fR\bdecision\x12\x12\n" +
+	"\x04lost\x18\b \x01(\fR\x04lost\x12\x1a\n" +
+	"\bunproven\x18\t \x01(\fR\bunproven\"+\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\t\n" +
 	"\x05ENDED\x10\x01\x12\f\n" +

@@ -175,6 +175,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	for _, l := range t.pieces {
 		(&use{slot: l, by: t}).await()
 	}
+	t.disown()
 	b.run, b.bytes, b.sealed = append(b.run, t), b.bytes+size, b.sealed+t.plan.Size+legBytes*len(t.uses)/2
 	return true
 }

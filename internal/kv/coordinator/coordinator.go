@@ -8,7 +8,7 @@
 // A transaction is answered once its parts have applied. Any node may coordinate at any time, since a key
 // has one lock, and a session that has lost any of its locks commits nothing (R25).
 //
-// The answers rest on session.go, exchange.go and batch.go. The rest says who goes when.
+// The answers rest on session.go, pieces.go, exchange.go and batch.go. The rest says who goes when.
 // It has no clock, threads or connections of its own, so the simulator runs the code that nodes do.
 package coordinator
 

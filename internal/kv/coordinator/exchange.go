@@ -66,6 +66,7 @@ func (s *session) dropDrafts() {
 
 // draft makes a round's steps.
 func (s *session) draft() {
+	s.freePieces()
 	s.markWanted()
 	s.sortSlots()
 	due, rerouted := make([]*slot, 0, len(s.slots)), false
@@ -74,7 +75,7 @@ func (s *session) draft() {
 		switch ahead(); {
 		case s.isDue(l):
 			due, rerouted = append(due, l), rerouted || l.IsSpan()
-		case !l.wanted && !l.inUse():
+		case !l.wanted && !l.inUse() && l.owner == nil:
 			s.discard(l)
 			return true
 		}
@@ -203,6 +204,8 @@ func (s *session) exchanged(f *flight, resp *seampb.Response) {
 	}
 	reply, next := resp.Step, 0
 	bounds := keys.Span{Start: reply.Start, End: reply.End}
+	f.disclaim(reply.Lost, errLostPart)
+	f.disclaim(reply.Unproven, errOldPart)
 	for _, l := range f.slots {
 		switch {
 		case l.part == nil:
@@ -221,6 +224,20 @@ func (s *session) exchanged(f *flight, resp *seampb.Response) {
 		}
 		s.granted(f.slots[next], &g, m)
 		next++
+	}
+}
+
+// disclaim fails those who wait for some of a step's parts, since the range cannot say that they have applied (R30).
+func (f *flight) disclaim(parts []byte, why *seampb.Error) {
+	for p := range steps.Parts(parts) {
+		for _, l := range f.slots {
+			if l.part == nil || !l.Meets(p.Extent) {
+				continue
+			}
+			for u := l.waiting; u != nil; u = u.next {
+				u.by.fail(why)
+			}
+		}
 	}
 }
 
@@ -272,8 +289,10 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 	}
 	s.clear(l)
 	l.grant, l.memory, l.refusals, l.dropped = g.Timestamp, m, 0, g.Dropped
-	if l.IsSpan() && !bytes.Equal(g.End, l.End) {
-		s.cut(l, g.End)
+	if l.IsSpan() { // it has no data, and so is never asked for again
+		l.has = l.asked
+		s.divide(l, g.End)
+		return
 	}
 	size := len(g.Value) + len(g.Record) + len(g.Generated)
 	switch {

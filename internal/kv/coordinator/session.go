@@ -38,10 +38,11 @@ type session struct {
 	// admin is set while the cluster serves only operators.
 	admin bool
 
-	// slots has every key and span that is locked or wanted, and byKey those of one key. The first inOrder are sorted.
+	// slots has every key and span that is locked or wanted, byKey those of one key, and pieces the rest. The first inOrder are sorted.
 	slots, merged []*slot
 	inOrder       int
 	byKey         index
+	pieces        pieces
 	spare         []*slot
 	// heldBytes is what the values and records of their grants take.
 	heldBytes int

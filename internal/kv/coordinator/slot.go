@@ -17,7 +17,7 @@ import (
 type slot struct {
 	steps.Extent
 	hash uint32
-	// owner is the transaction whose piece it is.
+	// owner is the transaction whose piece it is, until that has run or let go.
 	owner *Transaction
 	// flight is the step that is under way. A key has one at most, or a Lock could return a grant that is about to end.
 	flight *flight

@@ -45,9 +45,10 @@ func (t *Transaction) isBehind(claims []*Transaction) bool {
 	return t.hasSpans && len(claims) == mostClaims
 }
 
-// mayJoin reports whether a transaction's spans are clear of the session's locks.
-func (s *session) mayJoin(t *Transaction) bool {
-	if !t.hasSpans || !slices.ContainsFunc(s.slots, func(l *slot) bool { return (l.wanted || l.inUse()) && t.inSpans(l.Extent) }) {
+// takeSpans gives a transaction its pieces, once no other has any key of its spans. It reports whether the transaction may join.
+func (s *session) takeSpans(t *Transaction) bool {
+	inTheWay := func(l *slot) bool { return (l.wanted || l.inUse()) && t.inSpans(l.Extent) }
+	if !t.hasSpans || !slices.ContainsFunc(s.slots, inTheWay) && s.take(t, s.cutSpans(t)) {
 		return true
 	}
 	if s.now-max(t.since, t.notBefore) > s.patience() { // it must not keep others out for a range that is away
@@ -57,8 +58,8 @@ func (s *session) mayJoin(t *Transaction) bool {
 	return false
 }
 
-// cutPieces covers a transaction's spans, less its keys. No piece has the edge of a span or of a known range within it.
-func (s *session) cutPieces(t *Transaction) {
+// cutSpans covers a transaction's spans, less its keys. No extent has the edge of a span or of a known range within it.
+func (s *session) cutSpans(t *Transaction) (extents []steps.Extent) {
 	var edges [][]byte
 	for i := range t.plan.Legs {
 		if span := extentOf(&t.plan.Legs[i]).Span(); len(span.End) > 0 {
@@ -70,7 +71,7 @@ func (s *session) cutPieces(t *Transaction) {
 	slices.SortFunc(edges, bytes.Compare)
 	edges = append(slices.CompactFunc(edges, bytes.Equal), []byte{})
 	for i, start := range edges[:len(edges)-1] {
-		isKey := slices.ContainsFunc(t.uses, func(u use) bool { return u.slot != nil && bytes.Equal(u.slot.Key, start) })
+		isKey := slices.ContainsFunc(t.plan.Legs, func(l txn.Leg) bool { return !l.IsSpan() && bytes.Equal(l.Key, start) })
 		for more := !isKey && t.inSpans(steps.Extent{Key: start}); more; {
 			end := edges[i+1]
 			if of := s.cluster.Range(start); of != nil && keys.CompareEnds(of.End, end) < 0 {
@@ -78,23 +79,10 @@ func (s *session) cutPieces(t *Transaction) {
 			} else {
 				more = false
 			}
-			s.addPiece(t, steps.Extent{Key: start, End: end})
-			start = end
+			extents, start = append(extents, steps.Extent{Key: start, End: end}), end
 		}
 	}
-}
-
-func (s *session) addPiece(t *Transaction, e steps.Extent) {
-	l := s.newSlot(e)
-	l.owner, t.pieces = t, append(t.pieces, l)
-}
-
-// cut takes a grant that ends short of its piece.
-func (s *session) cut(l *slot, end []byte) {
-	if t := l.owner; slices.Contains(t.pieces, l) && !t.done {
-		s.addPiece(t, steps.Extent{Key: end, End: l.End})
-	}
-	l.End = end
+	return extents
 }
 
 // pieceBytes is at most what the pieces add to a batch.

@@ -132,6 +132,8 @@ var (
 	errTooLarge  = &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: "the transaction's values and spans are together too large"}
 	errReused    = &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: "the request ID was already used for a different transaction", Reused: true}
 	errLostLeg   = &seampb.Error{Code: seampb.Error_FORGOTTEN, Message: "the transaction was decided before a salvage, which may have lost some of its writes (see seam doubt)"}
+	errLostPart  = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "it was decided, but a range has lost its part (see seam doubt)"}
+	errOldPart   = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "it was decided too long ago for a range to confirm its part"}
 	errLost      = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "its coordinator's session was ended"}
 )
 

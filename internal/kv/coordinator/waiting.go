@@ -98,7 +98,7 @@ func (s *session) markWanted() {
 			t.since = s.now
 			continue
 		}
-		if !t.joined && s.mayJoin(t) {
+		if !t.joined && s.takeSpans(t) {
 			s.join(t)
 		}
 		if t.hasSpans && len(claims) < mostClaims {
@@ -122,9 +122,6 @@ func (s *session) join(t *Transaction) {
 			t.uses[i].slot = s.slotOf(t.uses[i].hash, l.Key)
 		}
 	}
-	if t.hasSpans {
-		s.cutPieces(t)
-	}
 }
 
 // leave lets go of all its slots, which the next exchange releases unless others want them.
@@ -132,7 +129,8 @@ func (t *Transaction) leave() {
 	for i := range t.uses {
 		t.uses[i].slot = nil
 	}
-	t.pieces, t.joined, t.narrowed, t.surveying, t.surveyed, t.passes = nil, false, false, false, false, 0
+	t.disown()
+	t.joined, t.narrowed, t.surveying, t.surveyed, t.passes = false, false, false, false, 0
 	t.attempt++
 }
 

@@ -32,12 +32,20 @@ func Unlock(b *mvcc.Batch, s *State, proposed Proposal, step *seampb.SessionStep
 	a := attempt{b: b, s: s, proposed: proposed}
 	var room [96]byte
 	var through int64
-	ahead := keysAhead{parts: step.Parts}
+	ahead, matched := keysAhead{parts: step.Parts}, 0
 	s.Locks, err = s.Locks.Release(locks.AppendSession(room[:0], step.Session), step.Parts, func(p steps.Part, held steps.Extent) error {
 		ahead.next(b)
-		through = max(through, p.Through)
+		if through = max(through, p.Through); held.Covers(p.Extent) {
+			matched++
+		}
 		return a.applyPart(p, held)
 	})
+	for range steps.Parts(step.Parts) {
+		matched--
+	}
+	if matched < 0 {
+		s.MissedAt = proposed.At
+	}
 	if through != 0 {
 		// Even a transaction that only read must keep later writes from landing beneath it.
 		s.Closed = max(proposed.after(s.Closed), through)

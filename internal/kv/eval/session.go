@@ -28,8 +28,9 @@ func (a *attempt) step(out *seampb.Response) (err error) {
 		if len(step.Locks) > 0 {
 			err = a.lock(session, reply)
 		}
-		if reply != nil {
+		if reply != nil && err == nil {
 			reply.Start, reply.End = a.bounds.Start, a.bounds.End
+			err = a.auditParts(reply)
 		}
 	case seampb.SessionStep_OPEN:
 		a.open()

@@ -45,6 +45,8 @@ type State struct {
 
 	// Locks is replicated too.
 	Locks *locks.Table
+	// MissedAt is the Proposal.At of the last entry in which a part may have found no lock. It is not saved.
+	MissedAt int64
 
 	// Handled grows by the bytes of stored values that a write copies or examines. Those
 	// can be far more than its own, and are the same on every replica. It is not saved.

@@ -49,6 +49,10 @@ type Config struct {
 	//
 	// See journal/transactions.md.
 	Transactions bool
+	// Queues has some of them queue for spans, over slow links.
+	//
+	// See journal/bugs/bug-two-owners-of-a-span.md.
+	Queues bool
 	// Pins has the nodes poll the system keyspace, and the storms create pins and read at them.
 	//
 	// See journal/pins.md.

@@ -11,7 +11,7 @@ const FirstMixedSeed = 6_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, queues bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -38,6 +38,8 @@ func mixOf(seed uint64) mix {
 		return mix{backup: true, transactions: seed%4 != 0, cold: seed%5 == 4}
 	case seed/1e9 == FirstFeedSeed/1e9:
 		return mix{feeds: true, transactions: seed%4 != 0, cold: seed%5 == 4, clock: seed%7 == 6}
+	case seed/1e9 == FirstQueueSeed/1e9:
+		return mix{transactions: true, queues: true, cold: seed%5 == 4}
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -56,6 +58,9 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Seed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
 		config.ReconcileShare = time.Duration(config.Seed/uint64(len(mixes))%2) * time.Second
+	}
+	if config.Queues = m.queues; m.queues {
+		config.Pace.Link.Usual *= time.Duration(1 + config.Seed%3*2)
 	}
 	if m.policies {
 		config = withPolicies(config)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
 // A span is had by one transaction at a time, so a queue for it can last for seconds.
@@ -30,5 +31,34 @@ func TestQueueForOneSpanHoldsUpNoOtherSpan(t *testing.T) {
 	}
 	if last := queue[len(queue)-1].Wait(); last.Error != nil || c.Err() != nil {
 		t.Error(last, c.Err())
+	}
+}
+
+// R30: only a bug can take a lock from under its part. Neither the caller nor its repeat may then be told that all is well.
+func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.LearnRoutes()
+	c.txns.mayLose = true
+	co := c.NewCoordinator("X")
+	co.Home = []byte("a")
+	co.TransactUnjudged(adding("n"), time.Minute, nil).Wait()
+	archive := &seampb.Txn{RequestId: []byte("b"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte("n"), End: []byte("z")}}}
+	unlock := c.HoldSteps(KeepStep, func(text string) bool { return text == "X unlock n" })
+	call := co.TransactUnjudged(archive, time.Minute, nil)
+	c.RunFor(50 * time.Millisecond)
+	held := c.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: []byte("n")}}, time.Minute, nil).Wait().Locks
+	if unlock.Held() != 1 || len(held) != 1 {
+		t.Fatalf("%d Unlocks are held back, and the range has the locks %v", unlock.Held(), held)
+	}
+	c.newCall(&seampb.Request{Write: bystep.Session{Session: held[0].Session}.Unlock(bystep.Part("n..z", held[0].Grant))}, nil).attempt()
+	c.RunFor(50 * time.Millisecond)
+	unlock.Release()
+	if r := call.Wait(); r.Error.GetCode() != seampb.Error_UNKNOWN_OUTCOME {
+		t.Errorf("the caller got %v", r)
+	}
+	if r := co.TransactUnjudged(archive, time.Minute, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN || c.Err() != nil {
+		t.Errorf("its repeat got %v (%v)", r, c.Err())
 	}
 }

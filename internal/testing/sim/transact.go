@@ -27,6 +27,8 @@ type transactions struct {
 	// named are the transactions with request IDs, by their text.
 	named map[string]*oracle.Txn
 	rules []*StepRule
+	// mayLose is set by a test that takes a lock from under its part.
+	mayLose bool
 }
 
 // A sentBatch is decided once its home says so, or any of its parts is passed on.
@@ -55,6 +57,9 @@ type Coordinator struct {
 	due     time.Duration
 	waiting []*txnCall
 	heard   coordinator.Heard
+	// spans are the parts for spans that the Commits of its last session have had.
+	spans   []steps.Part
+	spansOf uint64
 }
 
 // NewCoordinator starts a process that has no store.
@@ -325,6 +330,7 @@ func (co *Coordinator) submit(t *seampb.Txn, judged *oracle.Txn, limit time.Dura
 
 // committing notes the transactions of a Commit that is about to be sent.
 func (co *Coordinator) committing(step *seampb.SessionStep) (calls []*txnCall) {
+	co.checkSpans(step)
 	b := &sentBatch{SessionStep: step}
 	for _, own := range co.logic.Committing() {
 		t := own.Caller.(*txnCall)
@@ -339,6 +345,20 @@ func (co *Coordinator) committing(step *seampb.SessionStep) (calls []*txnCall) {
 	}
 	co.c.txns.undecided = append(co.c.txns.undecided, b)
 	return calls
+}
+
+// checkSpans holds a session to one part for each lock (R26).
+func (co *Coordinator) checkSpans(step *seampb.SessionStep) {
+	if co.spansOf != step.Session.Nonce {
+		co.spans, co.spansOf = nil, step.Session.Nonce
+	}
+	for p := range steps.Parts(step.Parts) {
+		if slices.ContainsFunc(co.spans, func(o steps.Part) bool { return o.Grant == p.Grant && o.Meets(p.Extent) }) {
+			co.c.Failf("%s has used its lock at %q twice", co.name, p.Key)
+		} else if p.IsSpan() {
+			co.spans = append(co.spans, p)
+		}
+	}
 }
 
 // giveUpAttempts is called when the coordinator acts as if none so far can commit. One that only reads may run again though it has.
@@ -379,6 +399,10 @@ func (t *txnCall) Done(own *coordinator.Transaction) {
 
 // observeStep learns a batch's fate from its home's answer. One that has committed is kept there until its parts have been passed on.
 func (c *Cluster) observeStep(step *seampb.SessionStep, reply *seampb.StepReply, node string) error {
+	if len(reply.Lost) > 0 && !c.txns.mayLose {
+		p, _ := steps.FirstPart(reply.Lost)
+		return fmt.Errorf("the part for %q has committed, and never applied", p.Key)
+	}
 	if step.Kind != seampb.SessionStep_COMMIT || reply.Status == seampb.StepReply_REBOOTED {
 		return nil
 	}

@@ -31,7 +31,11 @@ type transfers struct {
 
 func (w *workload) startTransfers() {
 	t := &transfers{workload: w, steady: w.c.NewCoordinator("steady"), mortality: pick(w.c, 0.02, 0.1, 0.3)}
-	w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.burst)
+	if w.c.config.Queues {
+		t.startQueues()
+	} else {
+		w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.burst)
+	}
 }
 
 // burst sends one coordinator a few transactions at once, or just one.
@@ -44,10 +48,14 @@ func (w *transfers) burst() {
 
 func (w *transfers) transact(co *Coordinator) {
 	c := w.c
-	if w.open >= maxTransacting {
-		return
+	if w.open < maxTransacting {
+		w.submit(co, pick(c, w.transfer, w.transfer, w.program)())
 	}
-	txn := pick(c, w.transfer, w.transfer, w.program)()
+}
+
+// submit may give the transaction a request ID, or send an earlier one again in its place.
+func (w *transfers) submit(co *Coordinator, txn *seampb.Txn) {
+	c := w.c
 	switch {
 	case len(w.sent) > 0 && c.chance(0.15):
 		txn = w.sent[len(w.sent)-1-c.rnd.IntN(min(len(w.sent), pick(c, 1, 20)))]

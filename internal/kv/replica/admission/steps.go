@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // A step of a session never waits for a lock or a fence, and nothing keeps its Unlocks or a Commit out of the log, since
@@ -124,6 +125,29 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 	if w.Step.Kind == seampb.SessionStep_EXCHANGE && !steps.Within(w.Step, q.machine.Span()) {
 		response.Replica = &seampb.ReplicaInfo{Route: q.gate.View().Route()}
 	}
+	if lost := response.Step.GetLost(); len(lost) > 0 && !q.admitLoss(lost) {
+		*response = seampb.Response{Error: &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "the range is recording that it has lost a part"}}
+	}
+}
+
+// admitLoss puts the range in doubt for parts that have committed and never applied, and reports whether it is so already.
+// Until then their step gets no answer, and is sent again. Otherwise a repeat could be told from its record that all is well.
+func (q *Queue) admitLoss(lost []byte) bool {
+	doubt, data := &wire.Thresholds{Intact: steps.MaxTimestamp}, &q.machine.Data
+	for p := range steps.Parts(lost) {
+		doubt.Intact, doubt.Doubt = min(doubt.Intact, p.Grant), max(doubt.Doubt, p.Through)
+	}
+	if data.Doubt >= doubt.Doubt && data.Intact <= doubt.Intact {
+		return true
+	}
+	q.env.Logger.Error("a transaction has committed, and its part has found no lock; the range is now in doubt (see seam doubt)",
+		"range", q.rangeID, "after", doubt.Intact, "until", doubt.Doubt)
+	q.host.Post(func() {
+		if q.raft.Running() {
+			q.raft.ProposeChange(&wire.Change{Thresholds: doubt})
+		}
+	})
+	return false
 }
 
 // CountLocks brings the replica's part of the store's total up to date.
