@@ -3,9 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -39,16 +41,45 @@ func (f decimalFlag) Set(text string) error {
 	return nil
 }
 
-// readDecimal has the flags of a command, and of all beneath it, read their numbers as decimal.
-func readDecimal(cmd *cobra.Command) {
+// onceFlag is a flag that guards a write. By itself it would drop all but its last value.
+type onceFlag struct {
+	pflag.Value
+	given *string
+}
+
+func (f *onceFlag) Set(text string) error {
+	if f.given != nil && *f.given != text {
+		return fmt.Errorf("it is also given as %q, and only one could count", *f.given)
+	}
+	f.given = &text
+	return f.Value.Set(text)
+}
+
+// tightenFlags has the flags of a command, and of all beneath it, read their numbers as decimal, and take a guard only once.
+func tightenFlags(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		if strings.HasPrefix(strings.TrimPrefix(f.Value.Type(), "u"), "int") {
 			f.Value = decimalFlag{f.Value}
 		}
+		switch f.Name {
+		case "min", "if-value", "request-id", "request-date":
+			f.Value = &onceFlag{Value: f.Value}
+		}
 	})
 	for _, sub := range cmd.Commands() {
-		readDecimal(sub)
+		tightenFlags(sub)
 	}
+}
+
+// cleanAddrs takes a list of nodes as people write one: with spaces after its commas, or as URLs, as etcd's tools do.
+func cleanAddrs(what string, addrs []string) error {
+	for i, given := range addrs {
+		addrs[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(given), "http://"), "https://"), "/")
+		if _, port, err := net.SplitHostPort(addrs[i]); err != nil || port == "" || strings.ContainsFunc(addrs[i], unicode.IsSpace) {
+			return fmt.Errorf("%s %q is not HOST:PORT", what, given)
+		}
+	}
+	return nil
 }
 
 // explainFlagError names the cause where a value was taken for a flag, or given to one that has none.

@@ -47,3 +47,15 @@ func TestJSONHasNoNumberThatAScriptWouldRound(t *testing.T) {
 		t.Errorf("it is %s: %v", out.String(), err)
 	}
 }
+
+func TestAddressesAsPeopleListThem(t *testing.T) {
+	addrs := []string{"a:1", " b:2", "http://c:3/\r"}
+	if err := cleanAddrs("--join", addrs); err != nil || strings.Join(addrs, ",") != "a:1,b:2,c:3" {
+		t.Errorf("they became %q (%v)", addrs, err)
+	}
+	for _, bad := range []string{"", "a", "a:", "a :1", "a b:1"} {
+		if cleanAddrs("--join", []string{bad}) == nil {
+			t.Errorf("%q is taken", bad)
+		}
+	}
+}

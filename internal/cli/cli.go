@@ -65,7 +65,9 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		return err
 	}
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
+	if err == nil && cmd.Flags().Changed("help") && cmd.Flags().NArg() > 0 && !cmd.HasSubCommands() {
+		err, running = invalid(errors.New(`nothing was done, since -h and --help ask for help; a key or value that begins with a dash must follow "--"`)), true
+	} else if err == nil {
 		return 0
 	}
 	if !running {
@@ -109,7 +111,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	root.AddCommand(newVersion())
-	readDecimal(root)
+	tightenFlags(root)
 	root.SetFlagErrorFunc(explainFlagError)
 	return root
 }

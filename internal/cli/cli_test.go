@@ -32,3 +32,22 @@ func TestFlagBeforeACommandNeverRunsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestNoArgumentIsDroppedInSilence(t *testing.T) {
+	for line, want := range map[string]string{
+		"put option -h":                           "nothing was done",
+		"transfer a b --help":                     "nothing was done",
+		"add a -5 --min 0 --min -9":               "only one could count",
+		"put a 1 --request-id x --request-id y":   "only one could count",
+		"put a 1 --request-id x --request-id x":   `"nowhere" is not HOST:PORT`,
+		"put a 1 --if-value old --if-value older": "only one could count",
+	} {
+		var said strings.Builder
+		if code := Main(strings.Fields(line+" --endpoints nowhere"), io.Discard, &said); code != exitInvalid || !strings.Contains(said.String(), want) {
+			t.Errorf("seam %s: exit %d with %q", line, code, said.String())
+		}
+	}
+	if code := Main([]string{"put", "-h"}, io.Discard, io.Discard); code != 0 {
+		t.Errorf("seam put -h: exit %d", code)
+	}
+}

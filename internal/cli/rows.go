@@ -109,14 +109,31 @@ func newExport() *cobra.Command {
 empty START or END is that end of the keyspace. They are one snapshot, which has every
 write that was acknowledged before the command began. It holds no request IDs.
 
+With --deleted-from it prints the keys that were deleted from then up to --at, or up to
+now. Each has the value that it lost, so an import of them undoes the deletes.
+
 An export that may take longer than history.keep needs a pin.`,
 		Example: "  seam export --prefix acct/ > accounts.jsonl\n  seam export '' '' --at $(seam pin create export --ttl 2h) | gzip > all.jsonl.gz",
 	}
-	at := addAtFlag(cmd)
+	at, deleted := addAtFlag(cmd), new(moment)
+	cmd.Flags().Var(deleted, "deleted-from", "print the keys that were deleted at this time or later")
 	var bounds spanArgs
 	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		span, out := bounds.span(args), bufio.NewWriterSize(s.out, 256<<10)
-		for item, err := range c.Iterate(ctx, span.Start, span.End, append(at.options(c), client.Snapshot())...) {
+		items := c.Iterate(ctx, span.Start, span.End, append(at.options(c), client.Snapshot())...)
+		if deleted.text != "" {
+			// The read refuses a time to come, for which a feed would wait.
+			page, err := c.Scan(ctx, span.Start, span.End, append(at.options(c), client.Snapshot(), client.ForPaging(), client.Limit(1))...)
+			if err != nil {
+				return err
+			}
+			from := deleted.resolve(c.Now())
+			if from > page.Timestamp && at.text != "" {
+				return invalid(errors.New("--deleted-from is later than --at"))
+			}
+			items = rows.Deleted(ctx, c, span, from, page.Timestamp)
+		}
+		for item, err := range items {
 			if errors.Is(err, client.ErrTooOld) {
 				err = fmt.Errorf(`%w; "seam pin create" keeps a snapshot for longer`, err)
 			}

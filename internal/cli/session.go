@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -84,12 +83,8 @@ func (s *session) configure() (err error) {
 	if s.timeout < 0 {
 		return errors.New("--timeout is negative; 0 means none")
 	}
-	for i, e := range s.endpoints {
-		// etcd's tools write endpoints as URLs.
-		s.endpoints[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(e), "http://"), "https://"), "/")
-		if _, _, err := net.SplitHostPort(s.endpoints[i]); err != nil {
-			return fmt.Errorf("endpoint %q is not HOST:PORT", e)
-		}
+	if err := cleanAddrs("endpoint", s.endpoints); err != nil {
+		return err
 	}
 	if s.certsDir == "" && !s.insecure {
 		s.certsDir = os.Getenv("SEAM_CERTS")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 			if cfg.Logger, err = newLogger(log, logFormat, logLevel); err != nil {
 				return invalid(err)
 			}
-			if err := cfg.Validate(); err != nil {
+			if err := cmp.Or(cleanAddrs("--join", cfg.Join), cfg.Validate()); err != nil {
 				return invalid(err)
 			}
 			cfg.Version = version()

@@ -11,20 +11,11 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/ops/rows"
 )
 
 // idleCheckpointEvery is how often a checkpoint is printed while nothing changes.
 const idleCheckpointEvery = time.Second
-
-type deletionJSON struct {
-	Key       string `json:"key"`
-	Deleted   bool   `json:"deleted"`
-	Timestamp stamp  `json:"timestamp"`
-}
-
-type checkpointJSON struct {
-	Checkpoint stamp `json:"checkpoint"`
-}
 
 func newWatch() *cobra.Command {
 	cmd := &cobra.Command{
@@ -37,7 +28,10 @@ deletion of each key that had a value. The command waits out any failure of node
 A checkpoint says that all changes through its timestamp have been printed, so no
 transaction is half there. The first line is one. To go on later, give the last
 checkpoint as --from, and drop any lines that came after it. That works for
-history.keep, or for as long as a pin keeps it.`,
+history.keep, or for as long as a pin keeps it.
+
+With --json, keys and values are spelled as "seam export" spells them: as text, or in
+"key_base64" and "value_base64" if they are not UTF-8. Without it, unprintable bytes are \xNN.`,
 		Example: "  seam watch --prefix acct/\n  seam watch '' '' --from -1m --json",
 	}
 	from := new(moment)
@@ -72,25 +66,21 @@ type changePrinter struct {
 // print leaves any error in writing for Flush to return.
 func (p *changePrinter) print(batch client.ChangeBatch) error {
 	for _, c := range batch.Changes {
-		if p.checkpoint = 0; c.Deleted {
-			key := keys.Escape(c.Key)
-			p.line(deletionJSON{key, true, stamp(c.Modified)}, "%d\tdelete\t%s\n", c.Modified, key)
-		} else {
-			item := describeItem(c.Key, c.Item)
-			p.line(item, "%d\tput\t%s\t%s\n", c.Modified, item.Key, item.Value)
+		switch p.checkpoint = 0; {
+		case p.json:
+			p.Write(rows.AppendChange(p.AvailableBuffer(), c))
+		case c.Deleted:
+			fmt.Fprintf(p, "%d\tdelete\t%s\n", c.Modified, keys.Escape(c.Key))
+		default:
+			fmt.Fprintf(p, "%d\tput\t%s\t%s\n", c.Modified, keys.Escape(c.Key), keys.Escape(c.Value))
 		}
 	}
 	if batch.Checkpoint != 0 && (p.checkpoint == 0 || batch.Checkpoint-p.checkpoint >= int64(idleCheckpointEvery)) {
-		p.checkpoint = batch.Checkpoint
-		p.line(checkpointJSON{stamp(batch.Checkpoint)}, "%d\tcheckpoint\n", batch.Checkpoint)
+		if p.checkpoint = batch.Checkpoint; p.json {
+			fmt.Fprintf(p, `{"checkpoint":"%d"}`+"\n", p.checkpoint)
+		} else {
+			fmt.Fprintf(p, "%d\tcheckpoint\n", p.checkpoint)
+		}
 	}
 	return p.Flush()
-}
-
-func (p *changePrinter) line(v any, format string, args ...any) {
-	if p.json {
-		_ = printJSON(p, v)
-	} else {
-		fmt.Fprintf(p, format, args...)
-	}
 }

@@ -239,7 +239,9 @@ func RequestID(id string) WriteOption {
 // A date that is not in Unix nanoseconds, or is more than a minute ahead of the cluster's clock, is [ErrInvalid].
 func DatedRequestID(id string, date int64) WriteOption {
 	o := RequestID(id)
-	if o.date = date; date == 0 {
+	if o.date = date; id == "" {
+		o.err = invalid("a date needs a request ID")
+	} else if date == 0 {
 		o.err = invalid("the request ID's date is 0: give one, or use RequestID")
 	}
 	o.err = cmp.Or(o.err, checkDate(date))

@@ -18,7 +18,7 @@ var (
 	ErrRefused         = errors.New("refused")
 	ErrUnknownOutcome  = errors.New("outcome unknown")
 	ErrForgotten       = fmt.Errorf("%w", ErrUnknownOutcome)
-	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different request", ErrInvalid)
+	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction or write", ErrInvalid)
 )
 
 const (

@@ -37,10 +37,20 @@ type line struct {
 }
 
 // Append appends an item's line.
-func Append(to []byte, item client.Item) []byte {
+func Append(to []byte, item client.Item) []byte { return append(appendItem(to, item), "}\n"...) }
+
+// AppendChange appends a line of a feed. It spells keys and values as Append does, so that a feed can keep an export up to date.
+func AppendChange(to []byte, c client.Change) []byte {
+	if c.Deleted {
+		return fmt.Appendf(appendField(append(to, '{'), "key", c.Key), `,"deleted":true,"timestamp":"%d"}`+"\n", c.Modified)
+	}
+	return fmt.Appendf(appendItem(to, c.Item), `,"created":"%d","version":%d}`+"\n", c.Created, c.Version)
+}
+
+func appendItem(to []byte, item client.Item) []byte {
 	to = appendField(append(to, '{'), "key", item.Key)
 	to = appendField(append(to, ','), "value", item.Value)
-	return append(strconv.AppendInt(append(to, `,"timestamp":"`...), item.Modified, 10), "\"}\n"...)
+	return append(strconv.AppendInt(append(to, `,"timestamp":"`...), item.Modified, 10), '"')
 }
 
 func appendField(to []byte, name string, b []byte) []byte {

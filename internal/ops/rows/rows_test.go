@@ -79,3 +79,15 @@ func FuzzEveryItemComesBack(f *testing.F) {
 		}
 	})
 }
+
+func TestFeedSpellsWhatExportDoes(t *testing.T) {
+	for _, text := range []string{"Café\u00a0Nord", "rent\n", `\x41`, "\xff"} {
+		item := client.Item{Key: []byte(text), Value: []byte(text)}
+		exported := string(Append(nil, item))
+		key, _, _ := strings.Cut(exported, `"value`)
+		put, deleted := string(AppendChange(nil, client.Change{Item: item})), string(AppendChange(nil, client.Change{Item: item, Deleted: true}))
+		if !strings.HasPrefix(put, strings.TrimSuffix(exported, "}\n")) || !strings.HasPrefix(deleted, key+`"deleted":true`) {
+			t.Errorf("an export has %sand a feed %s%s", exported, put, deleted)
+		}
+	}
+}
