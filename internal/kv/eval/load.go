@@ -53,6 +53,9 @@ func (a *attempt) loadVersion(v *seampb.Item) error {
 	if !a.bounds.Contains(v.Key) {
 		return nil
 	}
+	if a.proposed.Strict { // or the key's next write could be out of order, whatever the restore says is its latest time
+		a.s.Closed = max(a.s.Closed, v.Modified)
+	}
 	err := a.b.Put(v.Key, mvcc.Version{Timestamp: v.Modified, Created: v.Created, Count: v.Version, Value: v.Value})
 	if errors.Is(err, mvcc.ErrOutOfOrder) { // a repeat
 		return nil
@@ -65,23 +68,39 @@ func (a *attempt) loadRecord(r *seampb.RequestRecord) error {
 	if !a.bounds.Contains(r.Key) {
 		return nil
 	}
-	id := mvcc.RecordID{Kind: mvcc.NamedRecord, ID: [seampb.RecordIDSize]byte(r.Id)}
-	_, repeat, err := a.b.Record(r.Key, id, r.Timestamp-1)
+	record := loadedRecord(r)
+	_, repeat, err := a.b.Record(r.Key, record.ID, r.Timestamp-1)
 	if err == nil && !repeat {
-		a.s.putRecord(a.b, mvcc.Record{Key: r.Key, ID: id, Timestamp: r.Timestamp, Data: r.Data})
+		a.s.putRecord(a.b, record)
 	}
 	return err
 }
 
-func validateLoad(w *seampb.Write) *seampb.Error {
-	switch {
-	case len(w.RequestId) > 0, w.Mutation.SizeVT() > 0:
-		return invalid("a load is no other kind of write as well")
-	case slices.ContainsFunc(w.Load.Versions, func(v *seampb.Item) bool { return !v.Loadable() }),
-		slices.ContainsFunc(w.Load.Records, func(r *seampb.RequestRecord) bool { return !r.Loadable() }):
-		return invalid("the load holds something that no write could have left")
+const whyUnloadable = "the load holds something that no write could have left"
+
+func validateLoad(l *seampb.Load) *seampb.Error {
+	if slices.ContainsFunc(l.Versions, func(v *seampb.Item) bool { return !v.Loadable() }) ||
+		slices.ContainsFunc(l.Records, func(r *seampb.RequestRecord) bool { return !r.Loadable() }) {
+		return invalid(whyUnloadable)
 	}
 	return nil
+}
+
+// validateLoaded refuses what could be loaded, and would then fail whichever store next used it.
+func validateLoaded(l *seampb.Load) *seampb.Error {
+	if slices.ContainsFunc(l.Versions, func(v *seampb.Item) bool { return max(v.Modified, v.Version) > maxBorn }) {
+		return invalid(whyUnloadable)
+	}
+	for _, r := range l.Records {
+		if _, err := committedAt(loadedRecord(r)); err != nil || r.Timestamp > maxBorn {
+			return invalid(whyUnloadable)
+		}
+	}
+	return nil
+}
+
+func loadedRecord(r *seampb.RequestRecord) mvcc.Record {
+	return mvcc.Record{Key: r.Key, ID: mvcc.RecordID{Kind: mvcc.NamedRecord, ID: [seampb.RecordIDSize]byte(r.Id)}, Timestamp: r.Timestamp, Data: r.Data}
 }
 
 func validateRestoreStep(op *seampb.RangeOp) *seampb.Error {

@@ -13,12 +13,12 @@ import (
 func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *seampb.Write) error {
 	a := attempt{w: w}
 	var err error
-	switch {
-	case !bounds.Contains(w.Key), w.Load != nil:
+	switch kind := w.Kind(); {
+	case !bounds.Contains(w.Key), kind == seampb.LoadWrite, kind == seampb.MixedWrite:
 		return nil
-	case w.Step != nil:
+	case kind == seampb.StepWrite:
 		return prereadLocks(b, tombstones, bounds, w.Step.Locks)
-	case len(w.RequestId) > 0, w.Asks:
+	case len(w.RequestId) > 0, kind == seampb.QuestionWrite:
 		_, _, err = b.Record(w.Key, requestRecordID(w.RequestId), 0)
 	case w.Replay || a.deletesSpan():
 		if _, _, err = b.Record(w.Key, attemptRecord(w.Born, w.Nonce), 0); err == nil && !a.deletesSpan() {

@@ -134,8 +134,6 @@ func validateStep(w *seampb.Write) *seampb.Error {
 	switch exchange := step.Kind == seampb.SessionStep_EXCHANGE; {
 	case step.Kind < seampb.SessionStep_EXCHANGE || step.Kind > seampb.SessionStep_FORGET || step.Session == nil:
 		return invalid("the step is of no known kind, or has no session")
-	case len(w.RequestId) > 0 || w.Asks || w.Load != nil || w.Mutation.SizeVT() > 0:
-		return invalid("a step of a session is no other kind of write as well")
 	case !exchange && !bytes.Equal(w.Key, step.Session.Home), len(step.Session.Home) > maxBound:
 		return invalid("the step is not sent to its session's home, or that is no key")
 	case len(step.Locks) > 0 && !exchange, step.Session.Legacy && (len(step.Locks) > 0 || step.Kind == seampb.SessionStep_OPEN):

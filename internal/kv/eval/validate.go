@@ -29,13 +29,14 @@ func invalid(format string, args ...any) *seampb.Error {
 // Validate returns what is wrong with a request, or nil. Nothing else in this
 // package may be given a request that it refused.
 func Validate(r *seampb.Request) *seampb.Error {
-	switch w, read, op := r.GetWrite(), r.GetRead(), r.GetRangeOp(); {
-	case w != nil && read == nil && op == nil:
-		return ValidateWrite(w)
-	case w == nil && read != nil && op == nil:
-		return validateRead(read)
-	case w == nil && read == nil && op != nil:
-		return validateRangeOp(op)
+	switch {
+	case r == nil || r.Mixed():
+	case r.Write != nil:
+		return ValidateWrite(r.Write)
+	case r.Read != nil:
+		return validateRead(r.Read)
+	case r.RangeOp != nil:
+		return validateRangeOp(r.RangeOp)
 	}
 	return invalid("a request must hold exactly one write, read or range operation")
 }
@@ -62,8 +63,28 @@ func validateSpan(start, end []byte) *seampb.Error {
 
 // ValidateWrite is Validate for a write alone.
 func ValidateWrite(w *seampb.Write) *seampb.Error {
+	if e := validateApplicable(w); e != nil || w.Kind() != seampb.LoadWrite {
+		return e
+	}
+	return validateLoaded(w.Load)
+}
+
+// ValidateLogged is ValidateWrite for one in a log, which an earlier release may have let in. It may change the write.
+//
+// Commit ef3e152a took a load that also asked for a question, and applied it as a load. If that is no valid one, it now loads nothing.
+func ValidateLogged(w *seampb.Write) *seampb.Error {
+	if w.Asks && w.Load != nil {
+		if w.Asks, w.RequestId, w.Date = false, nil, 0; validateLoad(w.Load) != nil {
+			w.Load = &seampb.Load{Backup: w.Load.Backup}
+		}
+	}
+	return validateApplicable(w)
+}
+
+// validateApplicable must never get stricter, or replicas would halt at entries that are in their logs already.
+func validateApplicable(w *seampb.Write) *seampb.Error {
 	m := w.Mutation
-	switch {
+	switch kind := w.Kind(); {
 	case m == nil && w.Step == nil:
 		return invalid("the write has no mutation")
 	case w.HasUnknownFields():
@@ -74,14 +95,14 @@ func ValidateWrite(w *seampb.Write) *seampb.Error {
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
 	case w.Date < 0 || w.Date > maxBorn || w.Date != 0 && len(w.RequestId) == 0 && !w.Asks:
 		return invalid("a date must be a timestamp, and needs a request ID")
-	case w.Step != nil:
+	case kind == seampb.MixedWrite:
+		return invalid("a write is only one of a mutation, a question about a request ID, a load and a step of a session")
+	case kind == seampb.StepWrite:
 		return validateStep(w)
-	case w.Asks && m.SizeVT() > 0:
-		return invalid("a write that asks about a request ID does nothing else")
-	case w.Asks:
+	case kind == seampb.QuestionWrite:
 		return validateSpan(w.Key, nil)
-	case w.Load != nil:
-		return validateLoad(w)
+	case kind == seampb.LoadWrite:
+		return validateLoad(w.Load)
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
 		return invalid("a write needs a request ID, or a nonce and the time of its birth")
 	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0:

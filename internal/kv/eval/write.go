@@ -56,11 +56,14 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	grown := b.Grown()
 	defer func() { s.grow(b.Grown() - grown) }()
 	a := attempt{b: b, s: s, bounds: bounds, proposed: proposed, w: w}
-	if w.Load != nil {
+	kind := w.Kind()
+	switch kind {
+	case seampb.LoadWrite:
 		return false, a.load(out)
-	}
-	if w.Step != nil {
+	case seampb.StepWrite:
 		return false, new(a).step(out) // a copy, or every write's would be on the heap
+	case seampb.MixedWrite:
+		return false, refuse(out, ValidateWrite(w))
 	}
 	if s.Locks != nil && s.Locks.Earliest(ExtentOf(w)) != nil {
 		if repeat, err := a.repeatsPiece(); !repeat {
@@ -68,7 +71,7 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 		}
 	}
 	s.Closed = proposed.after(max(s.Closed, w.Born))
-	if w.Asks {
+	if kind == seampb.QuestionWrite {
 		return false, a.tell(out)
 	} else if len(w.RequestId) > 0 {
 		return false, a.byRequestID(out)

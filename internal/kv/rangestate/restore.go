@@ -39,7 +39,7 @@ func (s State) restore(r *wire.Restore) State {
 
 // Takes reports whether a write in the log may be applied. It may have been admitted in an earlier phase.
 func (s State) Takes(w *seampb.Write) bool {
-	if w.Load != nil {
+	if w.Kind() == seampb.LoadWrite {
 		return s.Loading() && w.Load.Backup == s.Restoration.Backup
 	}
 	return !s.Restoring() || s.Phase() == seampb.Restoration_REVIEW
@@ -47,7 +47,7 @@ func (s State) Takes(w *seampb.Write) bool {
 
 // WhyClosed says why a restore keeps the range from serving a request, or returns "".
 func (s State) WhyClosed(r *seampb.Request) string {
-	switch load := r.Write.GetLoad() != nil; {
+	switch load := r.Write.Kind() == seampb.LoadWrite; {
 	case load && !s.Takes(r.Write):
 		return "it is not being loaded from this backup"
 	case load, !s.Restoring(), r.RangeOp != nil, r.Read.GetShape() == seampb.Read_BOUNDS && r.Read.Fix == nil:

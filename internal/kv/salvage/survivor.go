@@ -46,5 +46,5 @@ func (s *Source) Omits(e raftgroup.Entry) bool { return e.Index > s.Through }
 
 func applicable(entry []byte) bool {
 	writes, err := new(wire.WritesDecoder).Decode(entry)
-	return err == nil && wire.Intact(entry) && !slices.ContainsFunc(writes.Writes, func(w *seampb.Write) bool { return eval.ValidateWrite(w) != nil })
+	return err == nil && wire.Intact(entry) && !slices.ContainsFunc(writes.Writes, func(w *seampb.Write) bool { return eval.ValidateLogged(w) != nil })
 }

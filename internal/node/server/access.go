@@ -38,14 +38,12 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return errRecords
 	case changesRange(op) && g.Role != certs.Admin:
 		return errRangeOp
-	case req.Txn != nil && (op != nil || req.Read != nil || req.Write != nil || req.Reminder != nil):
+	case req.Mixed():
 		return errAmbiguous
 	case g.Unlimited():
 		return nil
 	case req.Txn != nil:
 		return permitTxn(g, req.Txn.Txn)
-	case op != nil && (req.Read != nil || req.Write != nil), req.Read != nil && req.Write != nil:
-		return errAmbiguous
 	case op.GetKind() == seampb.RangeOp_LOCKS && !g.SeesAll():
 		return errHolds
 	case req.Write != nil:

@@ -66,7 +66,7 @@ func (m *Machine) Decode(s *Scratch, encoded []byte) (*wire.Writes, error) {
 		return nil, err
 	}
 	for _, w := range writes.Writes {
-		if invalid := eval.ValidateWrite(w); invalid != nil {
+		if invalid := eval.ValidateLogged(w); invalid != nil {
 			return nil, errors.New(invalid.Message)
 		}
 	}
