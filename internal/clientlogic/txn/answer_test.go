@@ -31,3 +31,26 @@ func TestStepsThatReadOneValueAgainCannotMakeAHugeAnswer(t *testing.T) {
 		}
 	}
 }
+
+// No limit counts the scans of a branch that is not taken, or those after a step that declines.
+func TestScansThatDoNotRunGatherNoItems(t *testing.T) {
+	scans := slices.Repeat([]*seampb.Step{{Key: []byte("a"), End: []byte("b"), WantValue: true}}, 1000)
+	for name, request := range map[string]*seampb.Txn{
+		"the other branch": {Whole: true, Otherwise: scans},
+		"after a decline":  {Whole: true, Then: append([]*seampb.Step{{Kind: seampb.Step_FAIL}}, scans...)},
+	} {
+		var p Plan
+		if err := p.Make(request); err != nil {
+			t.Fatal(err)
+		}
+		var r Run
+		r.Begin(&p)
+		for i := range 100 {
+			r.See(0, []byte{'a', byte(i)}, &Cell{Version: 1})
+		}
+		r.Decide()
+		if made := testing.AllocsPerRun(3, func() { p.Result(&r.Outcome, false) }); made > 100 {
+			t.Errorf("%s: the answer took %v allocations", name, made)
+		}
+	}
+}

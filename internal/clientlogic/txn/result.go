@@ -63,6 +63,7 @@ func (r *reader) results(steps []*seampb.Step) []*seampb.StepResult {
 		case leg == noLeg:
 		case r.reportOf(s) == reportNothing:
 			result.ValueOmitted = s.WantValue
+		case s.End != nil && (r.obstacle != nil || !r.outcome.Takes(r.steps[number].guard)): // its result is dropped, and no limit has counted it
 		case s.End != nil:
 			result.Items = r.itemsOf(leg)
 		default:

@@ -96,6 +96,9 @@ func (l *Leg) NeedsValue() bool {
 		slices.ContainsFunc(l.checks, func(c check) bool { return c.Target == seampb.Condition_VALUE })
 }
 
+// Checks returns how many [Run.See] tries on each of the leg's keys.
+func (l *Leg) Checks() int { return len(l.checks) }
+
 // Wants reports whether more keys of a span could make a difference.
 func (r *Run) Wants(leg int) bool {
 	l := &r.plan.Legs[leg]

@@ -136,9 +136,11 @@ func (s *session) repeat(t *Transaction, r *record) {
 
 // run adds a transaction to a batch, unless that has no room.
 func (s *session) run(b *batch, t *Transaction) bool {
-	size := t.plan.Size + t.run.Seen()
-	for l := range t.slots {
-		size += legBytes + 2*(len(l.End)+len(l.cell.Value))
+	size := t.plan.Size + t.run.Seen() + t.pieceBytes()
+	for i := range t.uses {
+		if l := t.uses[i].slot; l != nil {
+			size += legBytes + 2*len(l.cell.Value)
+		}
 	}
 	if len(b.run) > 0 && b.bytes+size > batchBytes {
 		s.news = true

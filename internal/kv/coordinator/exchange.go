@@ -15,8 +15,8 @@ import (
 const (
 	// A step is closed at stepBytes, so only a single part makes a larger one.
 	stepBytes = 256 << 10
-	// Past mostHeldBytes of values, only the oldest transaction's are read.
-	mostHeldBytes = 32 << 20
+	// Past mostHeldBytes of values, only the oldest transaction's are read, and those of up to smallValue.
+	mostHeldBytes, smallValue = 32 << 20, 256
 )
 
 // A flight is an Exchange that is under way, or about to be.
@@ -105,7 +105,7 @@ func (s *session) prepare() {
 			s.join(t)
 		}
 	}
-	if s.committing != nil && s == s.session && !s.spans && !s.hasRoom() { // nobody who comes during the Commit could be in the round
+	if s.committing != nil && s == s.session && !s.spans && !s.room.isLeft() { // nobody who comes during the Commit could be in the round
 		s.draft()
 	} else if unsorted := len(s.slots) - s.inOrder; unsorted >= max(worthSorting, s.inOrder/4) {
 		s.sortSlots()
@@ -297,7 +297,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 	size := len(g.Value) + len(g.Record) + len(g.Generated)
 	switch {
 	case g.Status == steps.Unread:
-	case s.heldBytes+size > mostHeldBytes && !s.oldestNeeds(l):
+	case size > smallValue && s.heldBytes+size > mostHeldBytes && !s.oldestNeeds(l):
 		s.putOff(l)
 	default:
 		l.has, l.bytes, l.record, l.generated = l.asked, size, record{encoded: g.Record}, record{encoded: g.Generated}

@@ -5,16 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// A round takes in transactions until this many are under way, or they have this many bytes. With
-	// small values those fit in one batch, so that none is left holding its locks through a Commit.
-	mostActive      = 4 << 10
-	mostActiveBytes = batchBytes - batchBytes/16
-	// One that has lingered takes a part of a place.
-	lingeringPerPlace = 4
-	// One that has been kept out for longestQueue is refused. Its caller would soon give up, and the work be wasted.
-	longestQueue = time.Second
-)
+// One that has been kept out for longestQueue is refused. Its caller would soon give up, and the work be wasted.
+const longestQueue = time.Second
 
 // A queue has the transactions that have asked for no lock yet. It takes from each share in turn.
 type queue struct {
@@ -57,16 +49,17 @@ func (q *queue) pushFront(list []*Transaction) {
 	}
 }
 
-// pop returns the next of a queue that is not empty.
-func (q *queue) pop() *Transaction {
-	for {
+// pop returns the next transaction of a share that there is room for, or nil.
+func (q *queue) pop(r *room) *Transaction {
+	for range q.lines {
 		q.turn = (q.turn + 1) % len(q.lines)
-		if l := &q.lines[q.turn]; len(l.waiting) > 0 {
+		if l := &q.lines[q.turn]; len(l.waiting) > 0 && r.admits(l.share) {
 			t := l.waiting[0]
 			l.waiting[0], l.waiting, q.count = nil, l.waiting[1:], q.count-1
 			return t
 		}
 	}
+	return nil
 }
 
 // drop removes those for which fn is true.

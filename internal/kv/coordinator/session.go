@@ -32,9 +32,9 @@ type session struct {
 	active []*Transaction
 	// crowded is set if they left no room for all of the queue.
 	crowded bool
-	// count and size are of those that take room, and spans is set if any has spans.
-	count, size int
-	spans       bool
+	room    room
+	// spans is set if any has spans.
+	spans bool
 	// admin is set while the cluster serves only operators.
 	admin bool
 

@@ -14,11 +14,13 @@ import (
 // It then locks them in pieces that are its own, around its keys, and reads each piece at its grant.
 
 const (
-	// mostClaims bounds the transactions with spans that are under way.
+	// mostClaims bounds each share's transactions with spans that are under way.
 	mostClaims = 32
 	// A span is read in pages that grow, since a check may fail at its first key.
 	firstPage, pageGrowth, mostPage = 16, 8, 8 << 10
 	pageBytes                       = 256 << 10
+	// Nothing else runs while a page is looked at, so its keys times the checks of each are at most pageEffort.
+	pageEffort = 64 << 10
 )
 
 func extentOf(l *txn.Leg) steps.Extent { return steps.Extent{Key: l.Key, End: l.End} }
@@ -42,7 +44,21 @@ func (t *Transaction) isBehind(claims []*Transaction) bool {
 			}
 		}
 	}
-	return t.hasSpans && len(claims) == mostClaims
+	return t.hasSpans && !t.mayClaim(claims)
+}
+
+// mayClaim reports whether a transaction has spans, and its share has not had all its claims.
+func (t *Transaction) mayClaim(claims []*Transaction) bool {
+	if !t.hasSpans {
+		return false
+	}
+	own := 0
+	for _, older := range claims {
+		if older.Share == t.Share {
+			own++
+		}
+	}
+	return own < mostClaims
 }
 
 // takeSpans gives a transaction its pieces, once no other has any key of its spans. It reports whether the transaction may join.
@@ -127,6 +143,11 @@ func (s *session) survey(t *Transaction, piece int, from []byte, limit uint32) {
 	if from == nil {
 		from = l.Key
 	}
+	effort := 0
+	for _, leg := range readers {
+		effort += 1 + t.plan.Legs[leg].Checks()
+	}
+	limit = min(limit, uint32(max(pageEffort/effort, firstPage)))
 	read := &seampb.Read{Key: from, End: l.End, Mode: seampb.Read_AT, Timestamp: l.grant, Confirmed: true, Shape: shape, Limit: limit, MaxBytes: pageBytes}
 	s.cluster.Send(&seampb.Request{Read: read, Admin: s.admin}, nil, func(resp *seampb.Response) {
 		if s.over || t.done || t.attempt != attempt {

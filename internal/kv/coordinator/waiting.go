@@ -27,6 +27,8 @@ type waiting struct {
 	// joined is set while it wants locks, and narrowed if not all of its own. Otherwise it waits until notBefore, or for its turn.
 	joined, narrowed bool
 	notBefore        time.Duration
+	// behind is set while it waits for another's claim.
+	behind bool
 	// attempt changes whenever it lets go.
 	attempt int
 	passes  int
@@ -42,34 +44,34 @@ type waiting struct {
 }
 
 // countActive finds what room the active transactions take. Those that have lingered take little, and those that wait
-// for one key none, so they cannot keep out the rest.
+// for one key none, so they cannot keep out the rest. One that is behind a claim lingers for as long as that lasts.
 func (s *session) countActive() {
-	lately, lingering := s.now-s.patience(), 0
-	s.count, s.size, s.spans = 0, 0, false
+	lately := s.now - s.patience()
+	s.room.empty()
+	s.spans = false
 	ahead := fetchAhead(s.active, (*Transaction).fetchState)
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) bool {
 		ahead()
-		if s.spans = s.spans || t.hasSpans; !t.done && t.since > lately {
-			s.count, s.size = s.count+1, s.size+t.weight
-		} else if !t.done && t.joined && !t.narrowed {
-			lingering++
+		if s.spans = s.spans || t.hasSpans; !t.done && t.since > lately && !t.behind {
+			s.room.take(t.Share, lingeringPerPlace, t.weight)
+		} else if !t.done && (t.behind || t.joined && !t.narrowed) {
+			s.room.take(t.Share, 1, 0)
 		}
 		return t.done
 	})
-	s.count += lingering / lingeringPerPlace
 	s.admin = s.admin && len(s.active) > 0
 }
 
-func (s *session) hasRoom() bool { return s.count < mostActive && s.size < mostActiveBytes }
-
 // admit takes transactions from the queue while there is room.
 func (s *session) admit() {
-	for s == s.session && !s.admin && s.queue.count > 0 && s.hasRoom() {
-		if t := s.queue.pop(); s.crowded && t.Deadline-s.now < s.patience() { // it would take the place of one that can finish
+	for s == s.session && !s.admin && s.queue.count > 0 {
+		if t := s.queue.pop(&s.room); t == nil {
+			return
+		} else if s.crowded && t.Deadline-s.now < s.patience() { // it would take the place of one that can finish
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
-			s.active, t.since = append(s.active, t), s.now
-			s.count, s.size = s.count+1, s.size+t.weight
+			s.active, t.since, t.behind = append(s.active, t), s.now, false
+			s.room.take(t.Share, lingeringPerPlace, t.weight)
 		}
 	}
 }
@@ -94,14 +96,14 @@ func (s *session) markWanted() {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
 			continue
 		}
-		if !t.joined && t.isBehind(claims) {
+		if t.behind = !t.joined && t.isBehind(claims); t.behind {
 			t.since = s.now
 			continue
 		}
 		if !t.joined && s.takeSpans(t) {
 			s.join(t)
 		}
-		if t.hasSpans && len(claims) < mostClaims {
+		if t.mayClaim(claims) {
 			claims = append(claims, t)
 		}
 		var insists steps.Flags
