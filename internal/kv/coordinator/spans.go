@@ -20,7 +20,7 @@ const (
 	firstPage, pageGrowth, mostPage = 16, 8, 8 << 10
 	pageBytes                       = 256 << 10
 	// Nothing else runs while a page is looked at, so its keys times the checks of each are at most pageEffort.
-	pageEffort = 64 << 10
+	pageEffort = 1 << 20
 )
 
 func extentOf(l *txn.Leg) steps.Extent { return steps.Extent{Key: l.Key, End: l.End} }
