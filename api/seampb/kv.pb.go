@@ -2904,7 +2904,9 @@ type RoutesResponse struct {
 	Admitted  *bool      `protobuf:"varint,5,opt,name=admitted,proto3,oneof" json:"admitted,omitempty"`
 	HighWater *HighWater `protobuf:"bytes,20,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	// The node that answers.
-	Process       *Process `protobuf:"bytes,50,opt,name=process,proto3" json:"process,omitempty"`
+	Process *Process `protobuf:"bytes,50,opt,name=process,proto3" json:"process,omitempty"`
+	// Set by a node that a salvage has ended, which names no route and no other node.
+	Ended         bool `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2986,6 +2988,13 @@ func (x *RoutesResponse) GetProcess() *Process {
 		return x.Process
 	}
 	return nil
+}
+
+func (x *RoutesResponse) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 // HighWater says how far writes have got. Every acknowledged write is at or below the
@@ -3563,7 +3572,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\v_high_water\"G\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xa7\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xbd\x02\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
@@ -3572,7 +3581,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\badmitted\x18\x05 \x01(\bH\x00R\badmitted\x88\x01\x01\x121\n" +
 	"\n" +
 	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWater\x12*\n" +
-	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocessB\v\n" +
+	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocess\x12\x14\n" +
+	"\x05ended\x18\x06 \x01(\bR\x05endedB\v\n" +
 	"\t_admittedJ\x04\b\t\x10\n" +
 	"\"\xc5\x01\n" +
 	"\tHighWater\x12\x14\n" +

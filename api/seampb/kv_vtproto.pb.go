@@ -701,6 +701,7 @@ func (m *RoutesResponse) CloneVT() *RoutesResponse {
 	r.Cluster = m.Cluster
 	r.HighWater = m.HighWater.CloneVT()
 	r.Process = m.Process.CloneVT()
+	r.Ended = m.Ended
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -1928,6 +1929,9 @@ func (this *RoutesResponse) EqualVT(that *RoutesResponse) bool {
 		return false
 	}
 	if p, q := this.Admitted, that.Admitted; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Ended != that.Ended {
 		return false
 	}
 	if !this.HighWater.EqualVT(that.HighWater) {
@@ -4458,6 +4462,16 @@ func (m *RoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.Ended {
+		i--
+		if m.Ended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Admitted != nil {
 		i--
 		if *m.Admitted {
@@ -5683,6 +5697,9 @@ func (m *RoutesResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Admitted != nil {
+		n += 2
+	}
+	if m.Ended {
 		n += 2
 	}
 	if m.HighWater != nil {
@@ -11679,6 +11696,26 @@ func (m *RoutesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Admitted = &b
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
@@ -18337,6 +18374,26 @@ func (m *RoutesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Admitted = &b
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)

@@ -1,6 +1,13 @@
 package seampb
 
-import "github.com/seamkv/seam/internal/base/keys"
+import (
+	"errors"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// ErrEnded stops a store that a salvage has just ended, and is its answer to every request once it is opened again.
+var ErrEnded = errors.New(`the cluster was ended by "seam salvage": use the one that is restored from its files`)
 
 // RecordIDSize is the length of a RequestRecord's ID.
 const RecordIDSize = 16

@@ -21,7 +21,7 @@ type salvageReport struct {
 	Nodes      []listedNode
 	Missing    []string
 	SoundSpans int `json:"sound_spans"`
-	Doubtful   []struct{ Start, End, Support string }
+	Doubtful   []struct{ Start, End, Support, Until string }
 	Done       bool
 }
 
@@ -239,6 +239,7 @@ func TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients(t *test
 	_, err = db.Put(t.Context(), []byte("g"), []byte("new"))
 	must(t, err)
 
+	survivor.Kill() // or the originals would hear from it that the cluster has ended
 	must(t, errors.Join(old.Node(1).Start(t.Context()), old.Node(2).Start(t.Context())))
 	eventually(t, "the originals served", func() bool {
 		out, _, _ := through(t, old.Node(1)).run("get", "g")
@@ -248,6 +249,52 @@ func TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients(t *test
 	if got, err := db.Get(t.Context(), []byte("g")); err != nil || string(got.Value) != "new" {
 		t.Errorf("the new cluster's client got %q, %v", got.Value, err)
 	}
+	must(t, survivor.Start(t.Context()))
 	s.salvage(t.TempDir(), "--yes")
 	through(t, old.Node(1)).fails(1, hasEnded, "get", "g")
+}
+
+// The survivor had rebooted, so the others' ranges have no record of it, and they do not end on its word.
+func TestLostDisksThatTurnUpBesideAnEndedNodeServeNobody(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.fill()
+	a, b, survivor := c.Node(0), c.Node(1), c.Node(2)
+	a.Kill()
+	b.Kill()
+	survivor.Kill()
+	must(t, errors.Join(survivor.ForgetSyncCounter(), survivor.Start(t.Context())))
+	s.salvage(t.TempDir(), "--yes")
+
+	must(t, errors.Join(a.Start(t.Context()), b.Start(t.Context())))
+	for _, call := range [][]string{{"put", "g", "new"}, {"get", "g"}, {"transfer", "a", "z", "1"}} {
+		through(t, survivor).fails(1, hasEnded, call...)
+	}
+	for _, n := range []*local.Node{a, b} {
+		eventually(t, "a node that was away heard of the end", func() bool {
+			out, _, _ := through(t, n).run("status")
+			return strings.Contains(out, hasEnded)
+		})
+	}
+	if out, _, code := through(t, a).run("put", "g", "new", "--timeout", "2s"); code == 0 {
+		t.Errorf("the old cluster took a write: %s", out)
+	}
+}
+
+func TestSecondSalvageKeepsTheDoubtOfTheFirst(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	s.fill()
+	c.Node(0).Kill()
+	c.Node(1).Kill()
+	dir := t.TempDir()
+	first := s.salvage(dir, "--yes")
+
+	_, restored := startCluster(t, local.Config{Nodes: 1})
+	restored.restore(dir)
+	restored.ok("doubt", "clear", "m", "")
+	second := restored.salvage(t.TempDir(), "--yes")
+	if second.SoundSpans != 1 || !slices.Equal(second.Doubtful, first.Doubtful[:2]) {
+		t.Errorf("the first report is %+v, and after its last span was cleared the second is %+v", first, second)
+	}
 }

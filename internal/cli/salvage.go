@@ -78,7 +78,10 @@ func (s *session) offerSalvage(ctx context.Context, run *admin.Salvage, in io.Re
 	if err := run.NotePlan(ctx); err != nil {
 		return false, fmt.Errorf("nothing was changed: %w", err)
 	}
-	plan := describeSalvage(run, &salvage.Result{Sources: salvage.Plan(run.Survivors, nil)})
+	plan, err := describeSalvage(run, salvage.Forecast(run.Survivors, nil))
+	if err != nil {
+		return false, fmt.Errorf("nothing was changed: %w", err)
+	}
 	if !s.json {
 		plan.write(s.out)
 	}
@@ -105,7 +108,9 @@ func (s *session) salvage(ctx context.Context, run *admin.Salvage) (report salva
 	if err != nil {
 		return report, err
 	}
-	report = describeSalvage(run, result)
+	if report, err = describeSalvage(run, result); err != nil {
+		return report, err
+	}
 	report.Done = true
 	encoded, err := json.Marshal(report)
 	if err != nil {

@@ -2,16 +2,20 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/restore"
 )
 
 // salvageJSON is a salvage's plan or, once it is done, its report.
@@ -26,7 +30,9 @@ type salvageJSON struct {
 	Transactions []doubtJSON        `json:"transactions"`
 	// Unreadable describes the damaged replicas that were passed over.
 	Unreadable []string `json:"unreadable,omitempty"`
-	Done       bool     `json:"done"`
+	// SettingsLost is set if no replica of the first range is left, which keeps the settings and policies.
+	SettingsLost bool `json:"settings_lost,omitempty"`
+	Done         bool `json:"done"`
 }
 
 type survivorJSON struct {
@@ -71,13 +77,17 @@ type settledLegJSON struct {
 
 var fates = map[salvage.Fate]string{salvage.Undecided: "undecided", salvage.Presumed: "presumed", salvage.Partial: "partial"}
 
-func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
-	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []doubtJSON{}}
+func describeSalvage(run *admin.Salvage, result *salvage.Result) (salvageJSON, error) {
+	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []doubtJSON{}, SettingsLost: result.First == nil}
+	earlier, err := readEarlierSalvage(result.First.GetSalvageReport())
+	if err != nil {
+		return r, fmt.Errorf("the report of an earlier salvage: %w", err)
+	}
 	for _, v := range run.Survivors {
 		r.Nodes = append(r.Nodes, survivorJSON{v.Store, run.Addrs[v.Store]})
 	}
 	for _, s := range result.Sources {
-		if !s.Doubtful() {
+		if s = earlier.lower(s); !s.Doubtful() {
 			r.SoundSpans++
 			continue
 		}
@@ -85,6 +95,9 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
 			Start: keys.Escape(s.Start), End: keys.Escape(s.End), Support: strings.ToLower(s.Support.String()),
 			Reason: s.Reason, From: run.Addrs[s.Store], Until: s.Complete,
 		})
+	}
+	if slices.ContainsFunc(result.Sources, (*salvage.Source).GetInDoubt) {
+		r.Transactions = append(r.Transactions, earlier.transactions...)
 	}
 	for _, d := range result.Doubts {
 		ids := []string{}
@@ -99,7 +112,63 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) salvageJSON {
 	for _, s := range result.Unreadable {
 		r.Unreadable = append(r.Unreadable, fmt.Sprintf("range %d on %s: %s", s.Range, run.Addrs[s.Store], s.Reason))
 	}
-	return r
+	return r, nil
+}
+
+// earlierSalvage is what the report says of the salvage from which the cluster was restored, if it was.
+type earlierSalvage struct {
+	doubtful     *keys.Map[*salvage.Source]
+	transactions []doubtJSON
+}
+
+func readEarlierSalvage(packed []byte) (earlierSalvage, error) {
+	e := earlierSalvage{doubtful: keys.NewMap[*salvage.Source]()}
+	if len(packed) == 0 {
+		return e, nil
+	}
+	var report salvageJSON
+	encoded, err := restore.UnpackReport(packed)
+	if err = cmp.Or(err, json.Unmarshal(encoded, &report)); err != nil {
+		return e, err
+	}
+	for _, s := range report.Doubtful {
+		start, badStart := keys.Unescape(s.Start)
+		end, badEnd := keys.Unescape(s.End)
+		if err := cmp.Or(badStart, badEnd); err != nil {
+			return e, err
+		}
+		support := salvage.Support(salvage.Support_value[strings.ToUpper(s.Support)])
+		e.doubtful = e.doubtful.Assign(keys.Span{Start: start, End: end}, &salvage.Source{Support: support, Complete: s.Until})
+	}
+	e.transactions = report.Transactions
+	return e, nil
+}
+
+// lower returns a source that vouches for no more than the earlier salvage did, while that one's doubt lasts.
+func (e earlierSalvage) lower(s *salvage.Source) *salvage.Source {
+	if !s.InDoubt {
+		return s
+	}
+	support, until := salvage.Support_SOUND, s.Intact
+	for piece := range e.doubtful.Overlapping(s.Span()) {
+		if was := piece.Value; was != nil {
+			support, until = min(support, was.Support), min(until, was.Complete)
+		}
+	}
+	if support == salvage.Support_SOUND && s.Intact == 0 { // an upgrade lost no write
+		return s
+	} else if support == salvage.Support_SOUND { // the report is lost, or was too large to keep
+		support = salvage.Support_MINORITY
+	}
+	if until <= 1 { // which stands for any time
+		until = 0
+	}
+	s = proto.CloneOf(s)
+	if s.Doubtful() {
+		s.Reason += ", and "
+	}
+	s.Support, s.Complete, s.Reason = min(s.Support, support), min(s.Complete, until), s.Reason+"it is still in doubt from an earlier salvage"
+	return s
 }
 
 func describeLegs(legs []steps.Part, state string) (shown []settledLegJSON) {
@@ -130,6 +199,9 @@ func (r salvageJSON) write(w io.Writer) {
 	fmt.Fprintf(w, "Cluster %s has %s left: %s.\n", r.Cluster, plural(len(addrs), "node"), strings.Join(addrs, ", "))
 	for _, why := range slices.Concat(r.Missing, r.Unreadable) {
 		fmt.Fprintf(w, "Left out: %s\n", why)
+	}
+	if r.SettingsLost {
+		fmt.Fprintln(w, "The settings and policies are lost with the first range. Set them again before the restore, above all request.keep.")
 	}
 	fmt.Fprintf(w, "%s, with every acknowledged write. %s.\n", plural(r.SoundSpans, "sound span"), plural(len(r.Doubtful), "doubtful span"))
 	if len(r.Doubtful) == 0 {

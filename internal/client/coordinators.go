@@ -94,10 +94,10 @@ func (c *Client) awaitCoordinator(k *call) {
 	}
 }
 
-// lookForCoordinator lets all who wait go if there is one, and otherwise those that have expired.
+// lookForCoordinator lets all who wait go if there is one or will be none, and otherwise those that have expired.
 func (c *Client) lookForCoordinator() {
 	cs, now := &c.candidates, c.mono()
-	found := c.coordinator(now, 0) != nil
+	found := c.coordinator(now, 0) != nil || c.search.salvaged.Load()
 	var out []*call
 	cs.mu.Lock()
 	cs.waiting = slices.DeleteFunc(cs.waiting, func(k *call) bool {

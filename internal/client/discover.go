@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -159,9 +160,19 @@ func (b *addressBook) inOrder(skip int) []*node {
 type search struct {
 	running atomic.Bool
 	failure atomic.Pointer[seampb.Error] // why the last one found no route
+	// salvaged is set if no node answered the last question, except to say that a salvage has ended it.
+	salvaged atomic.Bool
 	// Owned by whoever set running.
 	barren int // searches in a row that found nothing new
 	ended  time.Duration
+}
+
+// stranded returns why a call has no node to go to: the usual reason, unless there is no hope of one.
+func (c *Client) stranded(usual *seampb.Error) *seampb.Error {
+	if c.search.salvaged.Load() {
+		return &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.ErrEnded.Error()}
+	}
+	return usual
 }
 
 // searchSoon asks around for key's route and its replicas' addresses, unless a
@@ -223,8 +234,9 @@ func (c *Client) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (
 	resp, failures := hedge.First(ctx, len(nodes), hedgeAfter, func(ctx context.Context, i int) (*seampb.RoutesResponse, error) {
 		return nodes[i].routes(ctx, req)
 	})
-	if failures != nil {
-		return false, failures[0]
+	ended := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, seampb.ErrEnded) })
+	if c.search.salvaged.Store(ended >= 0); failures != nil {
+		return false, failures[max(ended, 0)]
 	}
 	if news = c.learn(resp); req.Everyone {
 		c.candidates.learn(&c.nodes, resp.Addresses)

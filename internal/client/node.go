@@ -111,6 +111,9 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 	if err == nil {
 		err = n.c.recognize(resp.Cluster)
 	}
+	if err == nil && resp.Ended {
+		err = seampb.ErrEnded
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.addr, err)
 	}

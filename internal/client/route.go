@@ -25,7 +25,7 @@ func (k *call) pick() (*node, *seampb.Error) {
 	key := k.req.Key()
 	if k.route = c.routes.Lookup(key); k.route == nil {
 		c.searchSoon(key)
-		return nil, errNoRoute
+		return nil, c.stranded(errNoRoute)
 	}
 	stores := c.nodes.stores()
 	turn := k.turn
@@ -41,7 +41,7 @@ func (k *call) pick() (*node, *seampb.Error) {
 	chosen, next := k.choose(turn)
 	if chosen.node == nil {
 		c.searchSoon(key)
-		return nil, errNoAddress
+		return nil, c.stranded(errNoAddress)
 	}
 	if k.store = chosen.id; next.id != chosen.id && k.isFollowerGet() {
 		k.fallback = fallbackOf(chosen.node, next.node)

@@ -91,7 +91,7 @@ var errNoCoordinator = &seampb.Error{}
 // pickCoordinator is pick for a transaction. One that a node has left unanswered goes to the next.
 func (k *call) pickCoordinator() (*node, *seampb.Error) {
 	if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
-		return nil, errNoCoordinator
+		return nil, k.c.stranded(errNoCoordinator)
 	}
 	return k.coordinator, nil
 }

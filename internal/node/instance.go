@@ -18,7 +18,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/room"
-	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -123,7 +122,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	}
 	in.links.Store(l)
 	if n.server.SetEnded(in.store.Ended()); in.store.Ended() {
-		cfg.Logger.Warn("refusing all requests", "why", salvage.ErrEnded)
+		cfg.Logger.Warn("refusing all requests", "why", seampb.ErrEnded)
 	} else {
 		in.startUpkeep()
 	}
@@ -238,6 +237,7 @@ func (in *instance) facts() *membership.Facts {
 	return &membership.Facts{
 		Build: in.n.cfg.Version, Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
 		Draining: in.n.server.Draining() || in.store.Damaged(), Shut: in.n.server.Shut(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
+		Ended: in.store.Ended(),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -46,6 +47,9 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 	if d.Survivor, err = in.store.Survivor(); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
+	var heard []*wire.Reach
+	d.Survivor.Trusted, d.Survivor.TrustedAlone, heard = in.members().Evidence()
+	d.Survivor.Heard = append(d.Survivor.Heard, heard...)
 	view := in.members().View()
 	for _, m := range view.Members {
 		if addr := m.Facts.GetAddr(); addr != "" && m.Status != placement.Gone {

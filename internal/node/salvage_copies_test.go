@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -66,6 +65,31 @@ func TestSalvageDoubtsARangeThatSplitAfterItsBackups(t *testing.T) {
 	}
 }
 
+// The three voters are put back, record each other and serve. Only the fourth node, which they never meet, has heard them get further.
+func TestSalvageDoubtsOldCopiesThatNoNodeAloneKnowsToBeOld(t *testing.T) {
+	t.Parallel()
+	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
+	all := slices.Concat(voters, witnesses)
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	witnesses[0].hearGoOn(voters...)
+	s.isolate(witnesses...)
+	s.restoreTogether(voters, backups)
+	s.expect("old", voters...)
+
+	for _, run := range []string{"the first run", "a second run"} {
+		found, err := s.operator(all...).FindSurvivors(t.Context(), t.TempDir())
+		must(t, err)
+		must(t, found.End(t.Context()))
+		for _, source := range salvage.Plan(found.Survivors, nil) {
+			if !source.Doubtful() || source.Complete != 0 {
+				t.Errorf("%s vouches for a span that lacks a write: %v", run, source)
+			}
+		}
+	}
+}
+
 // The copy runs at another address, and is the command's only endpoint. It names the originals, which are in use.
 func TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals(t *testing.T) {
 	t.Parallel()
@@ -98,18 +122,9 @@ func TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals(t *testing.T) {
 			}
 			must(t, err)
 			isOriginal := func(v *salvage.Survivor) bool { return slices.Contains(addrsOf(originals...), run.Addrs[v.Store]) }
-			if !slices.ContainsFunc(run.Survivors, isOriginal) {
-				return
-			} else if name != "with a new node" {
+			if slices.ContainsFunc(run.Survivors, isOriginal) {
 				t.Fatal("it would end an original")
 			}
-			// A copy that a node let in while its original was off may take that one's place. There is then only one cluster.
-			for _, m := range originals[1:] {
-				m.awaitNode("the copy to be a member, since its salvage would end the originals", func(n *seampb.NodeStatus) bool {
-					return n.Addr == stray.addr && n.State == seampb.NodeStatus_LIVE && n.Replicas > 0
-				})
-			}
-			s.expect("new", stray)
 		})
 	}
 }

@@ -68,17 +68,29 @@ func TestSalvageOfTwoOldDisksTakesTheThird(t *testing.T) {
 // The originals may be a cluster that is in use, of which someone has only tried to salvage a backup.
 func TestSalvageOfACopyDoesNotEndItsOriginals(t *testing.T) {
 	t.Parallel()
-	s, all, _, backups := stoppedWithWitnesses(t, 0)
-	s.start(all...)
-	s.put("before", all...)
-	s.kill(all...)
-	s.startOn(backups, all[0])
-	s.salvage(all[0], "old", salvage.Support_MINORITY)
+	for name, known := range map[string]bool{"known to be old": true, "like a disk that has rebooted": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, all, _, backups := stoppedWithWitnesses(t, 0)
+			s.start(all...)
+			s.put("before", all...)
+			if known {
+				s.powerOff(all[0]) // its peers remember a reboot through a restart, and tell the copy by it
+				s.start(all[0])
+				s.awaitWhole(all...)
+			}
+			s.kill(all...)
+			s.startOn(backups, all[0])
+			s.salvage(all[0], "old", salvage.Support_MINORITY)
 
-	s.start(all[1:]...)
-	time.Sleep(3 * time.Second) // for them to meet
-	s.expect("before", all[1:]...)
-	s.expectOnly("before", time.Second, all[0])
+			s.start(all[1:]...)
+			time.Sleep(3 * time.Second) // for them to meet
+			if s.expectOnly("no answer", time.Second, all[0]); !known {
+				s.kill(all[0]) // while it runs, they may take themselves for lost disks that have turned up, and wait
+			}
+			s.expect("before", all[1:]...)
+		})
+	}
 }
 
 // The command reaches every node. One of them hears from no other, just as a copy that is kept out.

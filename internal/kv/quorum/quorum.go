@@ -184,6 +184,9 @@ const (
 	Sole
 )
 
+// Misled reports whether quorums may have lost writes by taking so many old disks for sound. The others make up for one, unless the reliance was Sole.
+func Misled(disks int, sole bool) bool { return disks > 1 || sole }
+
 // Verdict is what some words amount to.
 type Verdict int
 

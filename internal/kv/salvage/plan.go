@@ -48,14 +48,11 @@ func Plan(survivors []*Survivor, unreadable []*Source) (sources []*Source) {
 	return sources
 }
 
-type process struct{ store, incarnation uint64 }
-
 type planner struct {
 	stores     map[uint64]*Survivor
 	unreadable []*Source
 	outdated   bool
-	// reached is the most syncs that each process was heard to make.
-	reached map[process]uint64
+	reached    reaches
 	// known has the newest committed descriptors.
 	known *directory.Table
 	// These are by range.
@@ -67,18 +64,15 @@ type planner struct {
 
 func newPlanner(survivors []*Survivor, unreadable []*Source) *planner {
 	p := &planner{
-		stores: map[uint64]*Survivor{}, unreadable: unreadable, reached: map[process]uint64{}, known: directory.New(),
+		stores: map[uint64]*Survivor{}, unreadable: unreadable, reached: pool(survivors), known: directory.New(),
 		replicas: map[uint64][]*candidate{}, elected: map[uint64]*candidate{}, work: map[uint64]int64{},
 	}
 	for _, s := range survivors {
-		p.stores[s.Store], p.outdated = s, p.outdated || s.Outdated
+		p.stores[s.Store] = s
 	}
+	p.outdated = p.reached.outdated(survivors)
 	for _, store := range slices.Sorted(maps.Keys(p.stores)) {
 		s := p.stores[store]
-		for _, r := range s.Heard {
-			of := process{r.Store, r.Incarnation}
-			p.reached[of] = max(p.reached[of], r.Syncs)
-		}
 		for _, d := range s.Known {
 			p.known.Learn(&seampb.Route{Range: d})
 		}
@@ -148,7 +142,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 		offers = append(offers, offer{
 			&Source{
 				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
-				Through: through, Committed: c.known, Complete: c.Complete, LiveBytes: c.LiveBytes,
+				Through: through, Committed: c.known, Complete: p.complete(c), LiveBytes: c.LiveBytes, InDoubt: c.InDoubt, Intact: c.Intact,
 			},
 			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})

@@ -109,6 +109,66 @@ func TestPlanOfOneRange(t *testing.T) {
 	expectPlan(t, "it is disputed", "- UNRECORDED s1 r1 @10", store(1, copyOf(disputed, 2)), store(2, copyOf(disputed, 2)))
 }
 
+// Stores 1 to 3 run on copies that held 50 syncs, and their range has recorded them.
+func TestOldDisksAreFoundByWhatSurvivorsKnowTogether(t *testing.T) {
+	trusted := func(stores ...uint64) (ends []*wire.Reach) {
+		for _, id := range stores {
+			ends = append(ends, &wire.Reach{Store: id, Incarnation: 7, Syncs: 50})
+		}
+		return ends
+	}
+	for name, c := range map[string]struct {
+		trusted, alone []*wire.Reach
+		heard          uint64
+		want           Support
+	}{
+		"a power cut":            {trusted(1, 2), trusted(1), 50, Support_SOUND},
+		"one old disk":           {trusted(1), nil, 51, Support_SOUND},
+		"one that was relied on": {trusted(1), trusted(1), 51, Support_UNRECORDED},
+		"two old disks":          {trusted(1, 2), nil, 51, Support_UNRECORDED},
+	} {
+		all := rangeOf(1, "", "", 5)
+		leader, witness := store(1, copyOf(all, 2)), store(4)
+		leader.Trusted, leader.TrustedAlone = c.trusted, c.alone
+		for id := range uint64(3) {
+			witness.Heard = append(witness.Heard, &wire.Reach{Store: id + 1, Incarnation: 7, Syncs: c.heard})
+		}
+		if got := Plan([]*Survivor{leader, store(2, copyOf(all, 2)), witness}, nil)[0].Support; got != c.want {
+			t.Errorf("after %s the support is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyAReplicaThatIsMerelyBehindSaysUntilWhenItIsComplete(t *testing.T) {
+	replica := func(change func(*wire.RangeState)) *Replica {
+		state := rangeOf(1, "", "", 5)
+		if change != nil {
+			change(state.RangeState)
+		}
+		r := copyOf(state, 2)
+		r.Complete = 1000
+		return r
+	}
+	moved := store(4).with(func(s *Survivor) { s.Known = []*seampb.Descriptor{rangeOf(1, "", "", 9).Range} })
+	loading := &seampb.Restoration{Phase: seampb.Restoration_LOADING}
+	for name, c := range map[string]struct {
+		survivors []*Survivor
+		want      int64
+	}{
+		"it is alone":                    {[]*Survivor{store(1, replica(nil))}, 1000},
+		"it has missed a move":           {[]*Survivor{store(1, replica(nil)), moved}, 1000},
+		"a majority has missed a move":   {[]*Survivor{store(1, replica(nil)), store(2, replica(nil)), moved}, 0},
+		"old copies have served":         {[]*Survivor{store(1, replica(nil)).with(func(s *Survivor) { s.Outdated = true })}, 0},
+		"it was loading":                 {[]*Survivor{store(1, replica(func(s *wire.RangeState) { s.Restoration = loading }))}, 0},
+		"it has failed a check":          {[]*Survivor{store(1, replica(func(s *wire.RangeState) { s.Diverged = []uint64{1} }))}, 0},
+		"it differs from the other ones": {[]*Survivor{store(1, replica(func(s *wire.RangeState) { s.Disputed = true }))}, 0},
+	} {
+		if got := Plan(c.survivors, nil)[0]; got.Complete != c.want || !got.Doubtful() {
+			t.Errorf("%s: the source is %v, want one that is complete up to %d", name, got, c.want)
+		}
+	}
+}
+
 func TestPlanDuringASplit(t *testing.T) {
 	all, split := rangeOf(1, "", "", 5), &wire.Change{Generation: 5, Split: &wire.Split{Key: []byte("m"), Right: 2}}
 	left := all.Apply(split, rangestate.Position{Index: 12, Term: 2})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -25,8 +26,14 @@ type Result struct {
 	Files   []string
 	// Unreadable are the sources that were passed over for damage.
 	Unreadable []*Source
-	// System is the system keyspace, if a replica of the first range is left.
-	System []*seampb.SystemRecord
+	// First is the state of the first range, if a replica of it is left. It has the settings, and any earlier salvage's report.
+	First *wire.RangeState
+}
+
+// Forecast returns the part of a result that the plan gives.
+func Forecast(survivors []*Survivor, unreadable []*Source) *Result {
+	sources := Plan(survivors, unreadable)
+	return &Result{Sources: sources, Unreadable: unreadable, First: firstRange(sources[0], survivors)}
 }
 
 var errUnreadable = errors.New("a source is unreadable")
@@ -38,14 +45,13 @@ func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 	}
 	r, err := &Result{}, errUnreadable
 	for errors.Is(err, errUnreadable) {
-		r = &Result{Sources: Plan(survivors, r.Unreadable), Unreadable: r.Unreadable}
+		r = Forecast(survivors, r.Unreadable)
 		err = r.carryOut(survivors, stores)
 	}
 	return r, err
 }
 
 func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
-	r.System = systemOf(r.Sources[0], survivors)
 	requests := assign(r.Sources, survivors)
 	if err := r.settle(requests, stores); err != nil {
 		return err
@@ -57,26 +63,26 @@ func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
 	return err
 }
 
-// systemOf returns the system records as of the last entry that is taken from a source.
-func systemOf(source *Source, survivors []*Survivor) (records []*seampb.SystemRecord) {
+// firstRange returns the state as of the last entry that is taken from a source.
+func firstRange(source *Source, survivors []*Survivor) (state *wire.RangeState) {
 	for _, s := range survivors {
 		for _, r := range s.Replicas {
 			for _, stage := range r.Stages {
 				if s.Store == source.Store && stage.State.Range.Id == source.Range && stage.Index <= source.Through {
-					records = stage.State.System
+					state = stage.State
 				}
 			}
 		}
 	}
-	return records
+	return state
 }
 
 // Finishing returns the request that writes the manifest.
 func (r *Result) Finishing(cluster string, about *backup.Salvage) *FinishRequest {
-	m := &backup.Manifest{Cluster: cluster, Salvage: about, System: r.System}
+	m := &backup.Manifest{Cluster: cluster, Salvage: about, System: r.First.GetSystem()}
 	for _, s := range r.Sources {
 		if s.Support == Support_NONE {
-			m.Spans = append(m.Spans, &backup.Span{Start: s.Start, End: s.End, Doubtful: true})
+			m.Spans = append(m.Spans, &backup.Span{Start: s.Start, End: s.End, Doubtful: true, Intact: 1}) // 0 would be an upgrade's doubt, which lost no write
 		}
 	}
 	return &FinishRequest{Manifest: m, Files: r.Files}

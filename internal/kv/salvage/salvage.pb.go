@@ -102,7 +102,10 @@ type Survivor struct {
 	Past      []*wire.Reach `protobuf:"bytes,9,rep,name=past,proto3" json:"past,omitempty"`
 	RewoundAt uint64        `protobuf:"varint,10,opt,name=rewound_at,json=rewoundAt,proto3" json:"rewound_at,omitempty"`
 	// How far it has heard the incarnations get that its ranges have recorded.
-	Heard         []*wire.Reach `protobuf:"bytes,11,rep,name=heard,proto3" json:"heard,omitempty"`
+	Heard []*wire.Reach `protobuf:"bytes,11,rep,name=heard,proto3" json:"heard,omitempty"`
+	// Where disks ended that its node knows a quorum to have taken for sound, and those of them for which no others could make up.
+	Trusted       []*wire.Reach `protobuf:"bytes,12,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	TrustedAlone  []*wire.Reach `protobuf:"bytes,13,rep,name=trusted_alone,json=trustedAlone,proto3" json:"trusted_alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +217,20 @@ func (x *Survivor) GetHeard() []*wire.Reach {
 	return nil
 }
 
+func (x *Survivor) GetTrusted() []*wire.Reach {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+func (x *Survivor) GetTrustedAlone() []*wire.Reach {
+	if x != nil {
+		return x.TrustedAlone
+	}
+	return nil
+}
+
 // Replica is one that has data.
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -225,8 +242,11 @@ type Replica struct {
 	Usable    uint64         `protobuf:"varint,4,opt,name=usable,proto3" json:"usable,omitempty"`
 	Last      *wire.Position `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	// Its applied state has every write up to this.
-	Complete      int64 `protobuf:"fixed64,6,opt,name=complete,proto3" json:"complete,omitempty"`
-	LiveBytes     int64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	Complete  int64 `protobuf:"fixed64,6,opt,name=complete,proto3" json:"complete,omitempty"`
+	LiveBytes int64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// It is still in doubt from an earlier salvage or an upgrade. A salvage lost no write up to intact, which is 0 for an upgrade.
+	InDoubt       bool  `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Intact        int64 `protobuf:"fixed64,9,opt,name=intact,proto3" json:"intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +330,20 @@ func (x *Replica) GetLiveBytes() int64 {
 	return 0
 }
 
+func (x *Replica) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Replica) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
+	}
+	return 0
+}
+
 // Stage is a range's state as of an entry.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,9 +419,12 @@ type Source struct {
 	Through uint64 `protobuf:"varint,7,opt,name=through,proto3" json:"through,omitempty"`
 	// The last entry that any survivor knows to be committed.
 	Committed uint64 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	// No write up to this is missing. It is 0 if the history may have a hole anywhere.
+	Complete int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	// As in the Replica.
-	Complete      int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	LiveBytes     int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	InDoubt       bool  `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Intact        int64 `protobuf:"fixed64,12,opt,name=intact,proto3" json:"intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +525,20 @@ func (x *Source) GetComplete() int64 {
 func (x *Source) GetLiveBytes() int64 {
 	if x != nil {
 		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *Source) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Source) GetIntact() int64 {
+	if x != nil {
+		return x.Intact
 	}
 	return 0
 }
@@ -681,7 +732,7 @@ var File_internal_kv_salvage_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1cinternal/kv/wire/state.proto\"\xe0\x03\n" +
+	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1cinternal/kv/wire/state.proto\"\xc9\x04\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -695,10 +746,12 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
 	"rewound_at\x18\n" +
 	" \x01(\x04R\trewoundAt\x12)\n" +
-	"\x05heard\x18\v \x03(\v2\x13.seam.wire.v1.ReachR\x05heard\x1a:\n" +
+	"\x05heard\x18\v \x03(\v2\x13.seam.wire.v1.ReachR\x05heard\x12-\n" +
+	"\atrusted\x18\f \x03(\v2\x13.seam.wire.v1.ReachR\atrusted\x128\n" +
+	"\rtrusted_alone\x18\r \x03(\v2\x13.seam.wire.v1.ReachR\ftrustedAlone\x1a:\n" +
 	"\fRemovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe6\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x06stages\x18\x02 \x03(\v2\x16.seam.salvage.v1.StageR\x06stages\x12\x1c\n" +
@@ -707,11 +760,13 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\v2\x16.seam.wire.v1.PositionR\x04last\x12\x1a\n" +
 	"\bcomplete\x18\x06 \x01(\x10R\bcomplete\x12\x1d\n" +
 	"\n" +
-	"live_bytes\x18\a \x01(\x03R\tliveBytes\"a\n" +
+	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12\x19\n" +
+	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x16\n" +
+	"\x06intact\x18\t \x01(\x10R\x06intact\"a\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\x9b\x02\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xce\x02\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -724,7 +779,9 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\bcomplete\x18\t \x01(\x10R\bcomplete\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\n" +
-	" \x01(\x03R\tliveBytes\"\xad\x01\n" +
+	" \x01(\x03R\tliveBytes\x12\x19\n" +
+	"\bin_doubt\x18\v \x01(\bR\ainDoubt\x12\x16\n" +
+	"\x06intact\x18\f \x01(\x10R\x06intact\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
@@ -781,20 +838,22 @@ var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	9,  // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
 	10, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
 	10, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
-	3,  // 5: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
-	11, // 6: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
-	12, // 7: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
-	0,  // 8: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
-	6,  // 9: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
-	7,  // 10: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
-	13, // 11: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
-	14, // 12: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
-	13, // 13: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 5: seam.salvage.v1.Survivor.trusted:type_name -> seam.wire.v1.Reach
+	10, // 6: seam.salvage.v1.Survivor.trusted_alone:type_name -> seam.wire.v1.Reach
+	3,  // 7: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
+	11, // 8: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
+	12, // 9: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
+	0,  // 10: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
+	6,  // 11: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	7,  // 12: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	13, // 13: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	14, // 14: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	13, // 15: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }

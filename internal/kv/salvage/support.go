@@ -84,6 +84,24 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 	return verdict{support: Support_SOUND}
 }
 
+// complete returns the time up to which a candidate has every write. A replica can vouch for that only if it has
+// right data, and is merely behind. One that has gone on from an old copy lacks writes from before its newest.
+func (p *planner) complete(c *candidate) int64 {
+	state := c.final()
+	missed := func(m *seampb.Member) bool {
+		return slices.ContainsFunc(p.replicas[state.Range.Id], func(r *candidate) bool {
+			return r.on.Store == m.Store && r.final().Range.Generation <= state.Range.Generation
+		})
+	}
+	// Only old copies make a majority that has missed a change, unless that is a merge for which they froze.
+	forked := state.Frozen == nil && p.superseded(state.Range) && state.Range.HasMajority(missed)
+	loading := c.Stages[0].State.Restoration.GetPhase() == seampb.Restoration_LOADING || state.Restoration.GetPhase() == seampb.Restoration_LOADING
+	if p.outdated || forked || loading || c.wrong || state.Disputed || len(state.Differing) > 0 {
+		return 0
+	}
+	return c.Complete
+}
+
 // records returns a member's committed incarnation, which may be 0, and any that are logged in its place.
 func (c *candidate) records(m *seampb.Member) (incarnations []uint64) {
 	for _, s := range c.fromKnown() {

@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -10,9 +9,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
-
-// ErrEnded stops a store that has just ended, and is its answer to every request once it is opened again.
-var ErrEnded = errors.New(`the cluster was ended by "seam salvage": use the one that is restored from its files`)
 
 // AddTombstone notes a replica that the store no longer has.
 func (s *Survivor) AddTombstone(rangeID uint64, t *wire.ReplicaTombstone) {

@@ -39,7 +39,7 @@ func (s *Store) readEnded() error {
 // Ended reports whether the store had ended before it was opened.
 func (s *Store) Ended() bool { return s.endedIn != 0 }
 
-// End records that the cluster has ended, and fails the store with salvage.ErrEnded. It does nothing to one that has Ended.
+// End records that the cluster has ended, and fails the store with seampb.ErrEnded. It does nothing to one that has Ended.
 func (s *Store) End() error {
 	return s.whileOpen(func() error {
 		s.world.Lock()
@@ -57,7 +57,7 @@ func (s *Store) End() error {
 			s.fail(err)
 			return err
 		}
-		s.fail(salvage.ErrEnded)
+		s.fail(seampb.ErrEnded)
 		return nil
 	})
 }
@@ -135,7 +135,7 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 	}
 	described := &salvage.Replica{
 		Id: r.ID(), Committed: raft.Committed(), Last: &wire.Position{}, LiveBytes: view.Sizes().Live,
-		Complete: view.Locks.Resolved(view.Closed()),
+		Complete: view.Locks.Resolved(view.Closed()), InDoubt: view.Recall.InDoubt(), Intact: view.Recall.Intact,
 	}
 	described.Last.Term, described.Last.Index = raft.LogEnd()
 	tail, err := raft.Unapplied()

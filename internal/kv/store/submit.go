@@ -9,7 +9,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/room"
-	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -46,7 +45,7 @@ func (s *Store) SubmitIn(requests []room.Request, to Responder) {
 		if invalid := eval.Validate(c.Request); invalid != nil {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {
-			c.Refuse(seampb.Error_REFUSED, nil, "%v", salvage.ErrEnded)
+			c.Refuse(seampb.Error_REFUSED, nil, "%v", seampb.ErrEnded)
 		} else {
 			r.add(c)
 		}

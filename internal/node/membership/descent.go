@@ -45,7 +45,7 @@ func (s *Protocol) overhear(p Peer, endings []*Record) {
 		return
 	}
 	for _, r := range endings {
-		for _, e := range slices.Concat(r.Tenure.GetEnded(), r.Lost, []*Ended{{Incarnation: r.Facts.GetIncarnation(), Syncs: r.Facts.GetUsage().GetSyncs()}}) {
+		for _, e := range r.counts() {
 			if kept := noteOf(e.Incarnation, s.overheard[r.Store]); kept != nil {
 				kept.Syncs = max(kept.Syncs, e.Syncs)
 			} else {
@@ -54,6 +54,11 @@ func (s *Protocol) overhear(p Peer, endings []*Record) {
 		}
 		s.weighOverheard(r.Store)
 	}
+}
+
+// counts returns every count of syncs in a record.
+func (r *Record) counts() []*Ended {
+	return slices.Concat(r.Tenure.GetEnded(), r.Lost, []*Ended{{Incarnation: r.Facts.GetIncarnation(), Syncs: r.Facts.GetUsage().GetSyncs()}})
 }
 
 // weighOverheard is called again whenever the store has a new incarnation.

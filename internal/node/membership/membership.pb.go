@@ -255,7 +255,9 @@ type Facts struct {
 	// What "seam version" calls its program.
 	Build string `protobuf:"bytes,111,opt,name=build,proto3" json:"build,omitempty"`
 	// Its node has no place for more clients, so it is treated as one that drains.
-	Shut          bool `protobuf:"varint,440,opt,name=shut,proto3" json:"shut,omitempty"`
+	Shut bool `protobuf:"varint,440,opt,name=shut,proto3" json:"shut,omitempty"`
+	// A salvage has ended it.
+	Ended         bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *Facts) GetBuild() string {
 func (x *Facts) GetShut() bool {
 	if x != nil {
 		return x.Shut
+	}
+	return false
+}
+
+func (x *Facts) GetEnded() bool {
+	if x != nil {
+		return x.Ended
 	}
 	return false
 }
@@ -1871,7 +1880,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
 	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
-	"\alineage\x18\x06 \x03(\x06R\alineageJ\x04\b\a\x10\b\"\xb2\x03\n" +
+	"\alineage\x18\x06 \x03(\x06R\alineageJ\x04\b\a\x10\b\"\xc8\x03\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1888,7 +1897,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0efolder_version\x18n \x01(\rR\rfolderVersion\x12\x14\n" +
 	"\x05build\x18o \x01(\tR\x05build\x12\x13\n" +
-	"\x04shut\x18\xb8\x03 \x01(\bR\x04shut\"\xf4\x06\n" +
+	"\x04shut\x18\xb8\x03 \x01(\bR\x04shut\x12\x14\n" +
+	"\x05ended\x18\r \x01(\bR\x05ended\"\xf4\x06\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12)\n" +

@@ -72,6 +72,7 @@ func (m *Facts) CloneVT() *Facts {
 	r.FolderVersion = m.FolderVersion
 	r.Build = m.Build
 	r.Shut = m.Shut
+	r.Ended = m.Ended
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -627,6 +628,9 @@ func (this *Facts) EqualVT(that *Facts) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.Ended != that.Ended {
 		return false
 	}
 	if this.FolderVersion != that.FolderVersion {
@@ -1542,6 +1546,16 @@ func (m *Facts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Ended {
+		i--
+		if m.Ended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -3161,6 +3175,9 @@ func (m *Facts) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.Ended {
+		n += 2
+	}
 	if m.FolderVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FolderVersion))
 	}
@@ -4282,6 +4299,26 @@ func (m *Facts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FolderVersion", wireType)
@@ -8412,6 +8449,26 @@ func (m *Facts) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FolderVersion", wireType)

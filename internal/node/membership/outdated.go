@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Backups that are started together after a reboot look like a power cut, so their ranges take them for sound,
@@ -79,25 +81,65 @@ func (r *roster) outdated() (stores []uint64) {
 			sole = sole || slices.ContainsFunc(trusts, func(t *Trust) bool { return t.Kind == Trust_SOLE })
 		}
 	}
-	if len(stores) == 1 && !sole {
+	if !quorum.Misled(len(stores), sole) {
 		return nil
 	}
 	slices.Sort(stores)
 	return stores
 }
 
+// Evidence returns where the disks ended that quorums took for sound, those of them that no others could
+// make up for, and how far every known incarnation was heard to get. A salvage pools it with that of other nodes.
+func (m *Membership) Evidence() (trusted, alone, heard []*wire.Reach) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for store, r := range m.roster.entries {
+		for _, t := range r.Trusts {
+			end := &wire.Reach{Store: store, Incarnation: t.Incarnation, Syncs: t.Syncs}
+			if t.Kind == Trust_SHARED || t.Kind == Trust_SOLE {
+				trusted = append(trusted, end)
+			}
+			if t.Kind == Trust_SOLE {
+				alone = append(alone, end)
+			}
+		}
+		for _, e := range slices.Concat(r.counts(), m.protocol.overheard[store]) {
+			heard = append(heard, &wire.Reach{Store: store, Incarnation: e.Incarnation, Syncs: e.Syncs})
+		}
+	}
+	return trusted, alone, heard
+}
+
 // Refusal says why the node answers no client, and what ends that, or returns "".
 func (v *View) Refusal() string {
-	if v.Outdated == nil {
-		return ""
+	switch {
+	case v.Ended != nil:
+		return fmt.Sprintf("%s says that %v; or stop that node, if it runs on a stray copy", v.names(v.Ended[:1]), seampb.ErrEnded)
+	case v.Outdated != nil:
+		return fmt.Sprintf("old copies of disks were taken for sound, for %s, so acknowledged writes may be missing; "+
+			`start those nodes on their newest disks, or move what survives to a new cluster with "seam salvage"`, v.names(v.Outdated))
 	}
+	return ""
+}
+
+func (v *View) names(stores []uint64) string {
 	var names []string
-	for _, store := range v.Outdated {
+	for _, store := range stores {
 		m, _ := v.Member(store)
 		names = append(names, fmt.Sprintf("store %d (%s)", store, m.Facts.GetAddr()))
 	}
-	return fmt.Sprintf("old copies of disks were taken for sound, for %s, so acknowledged writes may be missing; "+
-		`start those nodes on their newest disks, or move what survives to a new cluster with "seam salvage"`, strings.Join(names, " and "))
+	return strings.Join(names, " and ")
+}
+
+// ended returns the running peers that a salvage has ended. It leaves out old copies, whose originals may be in use.
+func (r *roster) ended() (stores []uint64) {
+	for store, e := range r.entries {
+		if store != r.self.store && e.Facts.GetEnded() && r.live(e) && !e.gone() && len(e.Lost) == 0 && e.Tenure.GetRewoundAt() == 0 {
+			stores = append(stores, store)
+		}
+	}
+	slices.Sort(stores)
+	return stores
 }
 
 // mergeTrusts keeps the highest kind of each.

@@ -155,8 +155,8 @@ func differs(now, was *Usage) bool {
 
 // logChanges reports stores that fall silent and what becomes of them, and those that turn out to be outdated.
 func (m *Membership) logChanges(old, view *View) {
-	if view.Outdated != nil && !slices.Equal(view.Outdated, old.Outdated) {
-		m.cfg.Logger.Error("refusing all requests", "why", view.Refusal())
+	if why := view.Refusal(); why != "" && why != old.Refusal() {
+		m.cfg.Logger.Error("refusing all requests", "why", why)
 	}
 	words := map[placement.Status]string{placement.Live: "live", placement.Silent: "silent", placement.Dead: "dead", placement.Gone: "gone"}
 	for _, member := range view.Members {

@@ -133,7 +133,7 @@ func (r *roster) merge(heard *Record) urgency {
 
 func sameButForUsage(a, b *Facts) bool {
 	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
-		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full && a.Shut == b.Shut &&
+		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full && a.Shut == b.Shut && a.Ended == b.Ended &&
 		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion && a.FolderVersion == b.FolderVersion && a.Build == b.Build
 }
 
@@ -197,6 +197,8 @@ type View struct {
 	// Outdated are the stores that ranges took for sound, and that ran on old copies of their disks. The node
 	// answers no client while there are any.
 	Outdated []uint64
+	// Ended are the running peers that a salvage has ended. The node answers no client while there are any, either.
+	Ended []uint64
 	// expires is when time alone will next change it, or zero.
 	expires time.Time
 }
@@ -268,7 +270,7 @@ func (r *roster) view(now time.Time) *View {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
 		}
 	}
-	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version, Outdated: r.outdated()}
+	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version, Outdated: r.outdated(), Ended: r.ended()}
 	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Excluded: e.gone(), Leaving: e.Mark.GetKind() == Mark_LEAVING}

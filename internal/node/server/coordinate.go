@@ -6,7 +6,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/room"
-	"github.com/seamkv/seam/internal/kv/salvage"
 )
 
 // While it is coordinated, a transaction takes about txnBytes, and txnWeight times what its request does.
@@ -26,7 +25,7 @@ func (st *stream) coordinate(req *seampb.Request) {
 	}
 	switch {
 	case st.s.ended.Load():
-		st.s.refuse(reqs, out, seampb.Error_REFUSED, salvage.ErrEnded.Error())
+		st.s.refuse(reqs, out, seampb.Error_REFUSED, seampb.ErrEnded.Error())
 	case why != "":
 		out.Respond(&seampb.Response{Tag: req.Tag, Error: &seampb.Error{Message: why, Unfit: true}})
 	case req.Reminder != nil:

@@ -7,12 +7,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/membership"
 )
 
-var errEnded = status.Error(codes.Unavailable, salvage.ErrEnded.Error())
+var errEnded = status.Error(codes.Unavailable, seampb.ErrEnded.Error())
 
 // SetEnded says whether a salvage has ended the node's store.
 func (s *Server) SetEnded(ended bool) { s.ended.Store(ended) }
@@ -20,7 +20,7 @@ func (s *Server) SetEnded(ended bool) { s.ended.Store(ended) }
 // refusal says why the node answers no client, or returns "".
 func (s *Server) refusal(view *membership.View) string {
 	if s.ended.Load() {
-		return salvage.ErrEnded.Error()
+		return seampb.ErrEnded.Error()
 	}
 	return view.Refusal()
 }

@@ -287,6 +287,9 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 	if err != nil {
 		return nil, err
 	}
+	if s.ended.Load() { // nodes that the salvage did not reach may still serve
+		return &seampb.RoutesResponse{Cluster: members.ClusterID(), Ended: true}, nil
+	}
 	s.noteFeed(ctx, req.SlowestFeed)
 	span := keys.Span{Start: req.Start, End: req.End}
 	if req.FromEnd && req.Limit > 0 {

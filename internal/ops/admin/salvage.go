@@ -60,6 +60,10 @@ func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error)
 		if err != nil {
 			return nil, err
 		}
+		if healthy := s.originals(); len(healthy) > 0 {
+			return nil, fmt.Errorf("nothing was changed: the endpoints include old copies of folders, and %s have a majority of every range without them; "+
+				"to end them too, name them in --endpoints", strings.Join(healthy, ", "))
+		}
 		apart := s.unlinked()
 		if len(apart) == 0 {
 			return s, nil
@@ -68,6 +72,23 @@ func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error)
 				"to end both sides, name them all in --endpoints", strings.Join(apart, ", "))
 		}
 	}
+}
+
+// originals returns the addresses of the survivors that were not named, if they need no salvage and were found through an old copy.
+func (s *Salvage) originals() (addrs []string) {
+	old, throughCopy := salvage.OldCopies(s.Survivors), false
+	var others []*salvage.Survivor
+	for _, v := range s.Survivors {
+		if addr := s.reachedAt[v.Store]; slices.Contains(s.client.endpoints, addr) {
+			throughCopy = throughCopy || old[v.Store]
+		} else if !old[v.Store] && !v.Ended {
+			others, addrs = append(others, v), append(addrs, addr)
+		}
+	}
+	if !throughCopy || slices.ContainsFunc(salvage.Plan(others, nil), func(s *salvage.Source) bool { return s.Support < salvage.Support_UNRECORDED }) {
+		return nil
+	}
+	return addrs
 }
 
 // unlinked returns the addresses of the survivors with running replicas that no endpoint hears from, even through others.
@@ -117,7 +138,7 @@ func (c *Client) findSurvivors(ctx context.Context, to string) (*Salvage, error)
 			}
 		}
 		asked = append(asked, next...)
-		next = slices.DeleteFunc(s.addresses(), func(addr string) bool { return slices.Contains(asked, addr) })
+		next = slices.DeleteFunc(s.named(), func(addr string) bool { return slices.Contains(asked, addr) })
 	}
 	if len(s.Survivors) == 0 {
 		return nil, fmt.Errorf("no endpoint has a store to salvage: %s", strings.Join(s.Missing(), "; "))
@@ -130,12 +151,23 @@ func (c *Client) findSurvivors(ctx context.Context, to string) (*Salvage, error)
 func (s *Salvage) Missing() []string {
 	reasons := []string{}
 	for _, addr := range slices.Sorted(maps.Keys(s.silent)) {
-		reasons = append(reasons, s.silent[addr].Error())
+		if slices.Contains(s.client.endpoints, addr) || slices.Contains(s.addresses(), addr) { // or its store has moved since
+			reasons = append(reasons, s.silent[addr].Error())
+		}
 	}
 	return reasons
 }
 
 func (s *Salvage) addresses() []string { return slices.Compact(slices.Sorted(maps.Values(s.Addrs))) }
+
+// named returns every address in any answer. Two may be of one store, if its folder was copied.
+func (s *Salvage) named() (addrs []string) {
+	for _, d := range s.answers {
+		addrs = slices.AppendSeq(addrs, maps.Values(d.Members))
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
 
 func (s *Salvage) take(addr string, d *salvage.Description, isEndpoint bool) error {
 	store := d.Survivor.Store
@@ -236,7 +268,7 @@ func (s *Salvage) End(ctx context.Context) error {
 		for {
 			d, err := s.describe(ctx, addr)
 			if v := d.GetSurvivor(); v.GetEnded() && v.Store == store {
-				v.Outdated = v.Outdated || s.Survivors[i].Outdated
+				v.Outdated, v.Heard = v.Outdated || s.Survivors[i].Outdated, append(v.Heard, s.Survivors[i].Heard...)
 				s.Survivors[i] = v
 				return nil
 			} else if err == nil {

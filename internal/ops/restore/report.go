@@ -32,7 +32,12 @@ func (send Send) Report(ctx context.Context) ([]byte, error) {
 	} else if len(first.Report) == 0 {
 		return nil, ErrNoReport
 	}
-	r, err := gzip.NewReader(bytes.NewReader(first.Report))
+	return UnpackReport(first.Report)
+}
+
+// UnpackReport reads a report as the first range keeps it.
+func UnpackReport(packed []byte) ([]byte, error) {
+	r, err := gzip.NewReader(bytes.NewReader(packed))
 	if err != nil {
 		return nil, err
 	}

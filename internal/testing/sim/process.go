@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/recovery"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
@@ -174,7 +174,7 @@ func (n *Node) crashed() {
 // store the chance to say something that it should not.
 func (p *process) giveUp(err error) {
 	n := p.node
-	if errors.Is(err, salvage.ErrEnded) {
+	if errors.Is(err, seampb.ErrEnded) {
 		p.reopenEnded()
 		return
 	}
