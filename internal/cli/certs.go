@@ -60,12 +60,21 @@ it replaces stay valid. They are kept as ROLE.oldN.crt, so that you can revoke t
 // guessedCommands are words that people try after "seam certs", and that must not replace the folder's keys.
 var guessedCommands = strings.Fields("add check create delete gen generate get help info init inspect list ls new remove renew rm rotate show status unrevoke verify view")
 
+// looksLikeCommand is true of such a word, and of "revoke-client" and its like. A host has a dot or a port, or another name.
+func looksLikeCommand(word string) bool {
+	word = strings.ToLower(word)
+	verb, _, _ := strings.Cut(strings.ReplaceAll(word, "_", "-"), "-")
+	return !strings.ContainsAny(word, ".:") && (slices.Contains(guessedCommands, word) ||
+		strings.Contains(word, "revoke") || strings.HasPrefix(word, "issue") && !strings.HasPrefix(word, "issuer") ||
+		slices.Contains(guessedCommands, verb) && strings.Contains(word, "cert"))
+}
+
 // parseHosts also takes hosts with commas between them, as --join does.
 func parseHosts(cmd *cobra.Command, args []string) (hosts []string, _ error) {
 	const ifHost = "If it is a host, give it with its port"
 	if like := cmd.SuggestionsFor(args[0]); len(like) > 0 && len(args[0]) > 2 {
 		return nil, fmt.Errorf("unknown command %q: did you mean %q? %s", args[0], like[0], ifHost)
-	} else if slices.Contains(guessedCommands, strings.ToLower(args[0])) {
+	} else if looksLikeCommand(args[0]) {
 		return nil, fmt.Errorf(`unknown command %q: there are "issue" and "revoke". %s`, args[0], ifHost)
 	}
 	for _, text := range strings.FieldsFunc(strings.Join(args, ","), func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
@@ -116,7 +125,9 @@ you can revoke it.`,
 		} else if g.Role == certs.Admin && !g.SeesAll() {
 			return invalid(errors.New("an admin cannot be limited to some keys"))
 		}
-		if *out == "" {
+		if ext := filepath.Ext(g.Name); *out == "" && (g.Name[0] == '.' || ext == ".crt" || ext == ".key") {
+			return invalid(fmt.Errorf("a folder named %q would be in the way of the authority's own files: give --out", g.Name))
+		} else if *out == "" {
 			*out = filepath.Join(*dir, g.Name)
 		}
 		if err := certs.Issue(*dir, *out, g); err != nil {

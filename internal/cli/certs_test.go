@@ -31,7 +31,7 @@ func TestMistypedCertsCommandChangesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	before, _ := os.ReadFile(filepath.Join(dir, "node.key"))
-	for _, line := range []string{"revok client.crt", "revok", "isue ann", "list", "db1 certs/ann/client.crt", "undo client.crt", "https://db1", ","} {
+	for _, line := range []string{"revok client.crt", "revok", "isue ann", "list", "db1 certs/ann/client.crt", "undo client.crt", "https://db1", ",", "revoke-client ann", "revoke_all", "new-cert ann", "issue revoked.crt"} {
 		code := Main(append([]string{"certs", "--dir", dir}, strings.Fields(line)...), io.Discard, io.Discard)
 		if after, _ := os.ReadFile(filepath.Join(dir, "node.key")); code != exitInvalid || string(after) != string(before) {
 			t.Fatalf("seam certs %s: exit code %d, or the node's key was replaced", line, code)

@@ -26,7 +26,7 @@ func firstPresent(dir string, names ...string) string {
 
 // lock keeps other commands from changing a folder. Two revocations at once would otherwise keep only one.
 func lock(dir string) (unlock func(), _ error) {
-	path := filepath.Join(dir, "lock")
+	path := filepath.Join(dir, ".lock")
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		f, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
 		if err == nil {
@@ -41,6 +41,9 @@ func lock(dir string) (unlock func(), _ error) {
 
 // replaceFile does so in one durable step, as a running node may be reading it, and reads it back.
 func replaceFile(path string, data []byte, mode os.FileMode) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target // others may read it there
+	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

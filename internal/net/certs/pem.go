@@ -8,8 +8,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -24,6 +26,9 @@ type pemFile struct {
 
 func readFile(path string) pemFile {
 	data, err := os.ReadFile(path)
+	if target, notLink := os.Readlink(path); notLink == nil && errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s is a link to %s, which is missing", path, target) // and must not pass for no file
+	}
 	return pemFile{path, string(data), err}
 }
 
@@ -32,6 +37,9 @@ var (
 	pemBlock = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END ([A-Z0-9 ]+)-----`)
 	// pemRemains tells what is left of a block from the remarks that may stand between blocks.
 	pemRemains = regexp.MustCompile(`\x00|-\s*(BEGIN|END) |(BEGIN|END) CERT|(?m:^\s*[A-Za-z0-9+/]{60,}=*\s*$)|-----[A-Z]*\s*\z|-\z`)
+	// pemComment is a line that begins with #, whatever follows. pemDigest is a fingerprint on a line of its own.
+	pemComment = regexp.MustCompile(`(?m)(^|\r)[ \t]*#[^\r\n]*`)
+	pemDigest  = regexp.MustCompile(`(?m)^[ \t]*[0-9a-fA-F]+[ \t\r]*$`)
 )
 
 // blocks returns every block that can be read, and an error unless the rest of the file is remarks.
@@ -41,13 +49,17 @@ func (f pemFile) blocks() (blocks []*pem.Block, _ error) {
 		return nil, f.err
 	}
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), f.data)
+	mixed := (strings.HasPrefix(f.data, "\xff\xfe") || strings.HasPrefix(f.data, "\xfe\xff")) && strings.Contains(f.data, "-----") // plain text that follows UTF-16 decodes to remarks
+	swallowed := slices.ContainsFunc(pemComment.FindAllString(text, -1), pemBlock.MatchString)
+	text = pemComment.ReplaceAllString(text, "")
 	damaged := func(at int) {
 		if err == nil {
 			err = fmt.Errorf("the block near line %d is damaged or cut short", 1+strings.Count(text[:at], "\n"))
 		}
 	}
 	remarks := func(from, to int) {
-		if at := pemRemains.FindStringIndex(text[from:to]); at != nil {
+		blank := func(digest string) string { return strings.Repeat(" ", len(digest)) }
+		if at := pemRemains.FindStringIndex(pemDigest.ReplaceAllStringFunc(text[from:to], blank)); at != nil {
 			damaged(from + at[0])
 		}
 	}
@@ -66,7 +78,11 @@ func (f pemFile) blocks() (blocks []*pem.Block, _ error) {
 	switch {
 	case strings.Contains(text, "\x00"):
 		err = errors.New("it has zero bytes, as DER and UTF-16 do: save all of it as PEM text in UTF-8")
-	case strings.Contains(text, "ENCRYPTED"):
+	case swallowed:
+		err = errors.New("a line that begins with # holds a whole block: delete it, or put back its line ends")
+	case mixed:
+		err = errors.New("it begins in UTF-16 and goes on in another encoding: save all of it as PEM text in UTF-8")
+	case strings.Contains(text, "BEGIN ENCRYPTED"), strings.Contains(text, "4,ENCRYPTED"):
 		err = errors.New("the key is encrypted: save it without a passphrase")
 	case err == nil && len(blocks) == 0:
 		err = errors.New(`it has no block that opens with "-----BEGIN"`)

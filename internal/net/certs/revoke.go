@@ -38,6 +38,14 @@ func Revoke(dir, path string) (names []string, _ error) {
 		return nil, err
 	}
 	nodes, _ := readFile(certPath(dir, string(Node))).certificates()
+	issuers := slices.Clone(authorities)
+	for range given { // the chain may be in any order
+		for _, cert := range given {
+			if cert.IsCA && !sharesKey(issuers, cert) && issuerOf(cert, issuers) != nil {
+				issuers = append(issuers, cert)
+			}
+		}
+	}
 	for _, cert := range given {
 		name := cert.Subject.CommonName
 		switch {
@@ -48,7 +56,7 @@ func Revoke(dir, path string) (names []string, _ error) {
 		case sharesKey(nodes, cert):
 			return nil, fmt.Errorf(`%q is the certificate in %s, and revoking it would stop the nodes that share it: first make another with "seam certs", and install that`,
 				name, certPath(dir, string(Node)))
-		case issuerOf(cert, slices.Concat(authorities, given)) == nil:
+		case issuerOf(cert, issuers) == nil:
 			return nil, fmt.Errorf("%q was not issued by the authority in %s: give its authority's folder as --dir", name, dir)
 		case !sharesKey(list, cert):
 			list = append(list, cert)

@@ -2,6 +2,7 @@ package certs
 
 import (
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -117,7 +118,11 @@ func TestRevocationsAtOnceAreAllKept(t *testing.T) {
 
 func TestSlipInARevocationChangesNothing(t *testing.T) {
 	a, other := newAuthority(t, "ann"), newAuthority(t, "bob")
+	chain := filepath.Join(t.TempDir(), "chain.pem")
+	save(t, chain, readFile(other.cert("bob")).data+readFile(certPath(other.dir, authority)).data)
 	for name, c := range map[string]struct{ dir, file string }{
+		"of another's chain":     {a.dir, chain},
+		"of another authority":   {a.dir, certPath(other.dir, authority)},
 		"in the holder's folder": {filepath.Join(a.dir, "ann"), a.cert("ann")},
 		"in an empty folder":     {t.TempDir(), a.cert("ann")},
 		"of another authority's": {a.dir, other.cert("bob")},
@@ -128,5 +133,25 @@ func TestSlipInARevocationChangesNothing(t *testing.T) {
 		if _, err := Revoke(c.dir, c.file); err == nil || firstPresent(c.dir, revoked) != "" {
 			t.Errorf("a revocation %s: %v", name, err)
 		}
+	}
+}
+
+func TestListBehindALinkIsKeptThereAndMissedWhenItIsGone(t *testing.T) {
+	a, shared := newAuthority(t, "ann", "bob", "lock"), filepath.Join(t.TempDir(), "revoked.crt")
+	a.revoke("ann")
+	path := certPath(a.dir, revoked)
+	if err := errors.Join(os.Rename(path, shared), os.Symlink(shared, path)); err != nil {
+		t.Fatal(err)
+	}
+	a.revoke("bob")
+	if list, err := readFile(shared).certificates(); len(list) != 2 {
+		t.Errorf("the list has %d certificates: %v", len(list), err)
+	}
+	os.Remove(shared)
+	if _, err := Load(a.dir, Node); err == nil || !strings.Contains(err.Error(), shared) {
+		t.Errorf("a node starts without its list, or does not name it: %v", err)
+	}
+	if _, err := Revoke(a.dir, a.cert("lock")); err == nil {
+		t.Error("a new list was begun")
 	}
 }
