@@ -64,6 +64,8 @@ type callState struct {
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
 	// uncovered is set once a round has failed to bring enough of them.
 	covering, uncovered bool
+	// future is a replica's word that the read's timestamp is in the future, while the marks are asked about that.
+	future *seampb.Error
 	// batch is the one that started it, if any.
 	batch *Batch
 

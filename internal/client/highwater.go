@@ -70,6 +70,8 @@ func (m *markRounds) run(c *Client) {
 		var ready, again []*call
 		for _, k := range calls {
 			switch read := k.req.Read; {
+			case k.future != nil:
+				go k.judgeFuture(round.mark, covered)
 			case covered:
 				read.NotBefore, ready = round.mark, append(ready, k)
 			case k.uncovered && round.now != 0:
@@ -104,6 +106,28 @@ func (m *markRounds) find(c *Client, meanwhile func()) (round *markRound, covere
 func (m *markRounds) rejoin(calls []*call) {
 	for _, k := range endExpired(calls) {
 		m.join(k)
+	}
+}
+
+var errClockBehind = &seampb.Error{Message: "the replica's clock has yet to reach the timestamp"}
+
+// judgeFuture ends a read as being of the future only if the marks agree. A replica goes by its
+// clock, which is behind what others have committed if it has missed that and clocks were set back.
+func (k *call) judgeFuture(mark int64, covered bool) {
+	k.mu.Lock()
+	e, reached := k.future, k.req.Read.Timestamp <= mark
+	if k.future = nil; reached {
+		k.last = errClockBehind
+		k.turn++
+	}
+	k.mu.Unlock()
+	switch {
+	case reached:
+		time.AfterFunc(maxBackoff, k.attempt)
+	case covered:
+		k.finish(nil, errorOf(e))
+	default:
+		k.finish(nil, errorOf(errNoMarks))
 	}
 }
 

@@ -79,6 +79,11 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if k.inFlight = false; k.req.Txn != nil {
 		return k.judgeTxn(e)
 	}
+	if e.Code == seampb.Error_FUTURE && k.req.Read != nil && !k.target.only {
+		k.future, k.last = e, errNoMarks
+		go k.c.marks.join(k)
+		return false, nil
+	}
 	if err := k.verdict(e); err != nil {
 		return false, err
 	}
@@ -160,6 +165,11 @@ func (k *call) verdict(e *seampb.Error) error {
 	}
 	switch e.Code {
 	case seampb.Error_BAD_BIRTH:
+		if late := k.req.Write.GetAsks() && e.GoodBirth != 0; late && k.redated { // only the first refusal may be for a clock that is behind
+			return fmt.Errorf("%w: request IDs have expired while the question was under way", ErrUnavailable)
+		} else if late {
+			k.redated = true
+		}
 		t, now := k.req.Txn.GetTxn(), max(k.c.estimate(), k.c.clock.floor.Load())
 		if ahead := time.Duration(max(k.req.Write.GetDate(), t.GetDate()) - now); ahead > maxDateAhead && !t.GetGenerated() && !k.retry.InDoubt() {
 			return invalid("the request ID's date is ahead of the cluster's clock by %v", ahead.Round(time.Second))

@@ -112,8 +112,8 @@ func TestBirthFollowsAJumpOfTheClock(t *testing.T) {
 
 func TestReadErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFake(t, 3)
-		c := f.warm(Config{})
+		one := [][]uint64{{1, 2, 3}}
+		f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one, one, one, one})
 		for code, want := range map[seampb.Error_Code]error{
 			seampb.Error_TOO_OLD: ErrTooOld, seampb.Error_FUTURE: ErrFuture, seampb.Error_UNKNOWN_OUTCOME: nil,
 		} {

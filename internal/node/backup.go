@@ -33,7 +33,7 @@ func (n *Node) clusterID() string {
 func (s scrape) backups(n *Node, jobs []*seampb.BackupJob) {
 	var latest int64
 	var age, lag time.Duration
-	failing, now := 0, n.server.Now()
+	failing, now := 0, n.timeForAges()
 	for _, j := range jobs {
 		if latest = max(latest, j.Latest); j.Follow && j.Latest != 0 {
 			lag = max(lag, time.Duration(now-j.Latest))

@@ -71,10 +71,28 @@ func (n *Node) systemStatus() *seampb.SystemStatus {
 	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Backups: c.Backups, Stale: n.system.PollFailed() && in.store.SystemStale()}
 }
 
+// sureTime is the cluster's clock, or 0 while the node is unsure of it.
+func (n *Node) sureTime() int64 {
+	if in := n.instance.Load(); in != nil {
+		if now, sure := in.store.Time(); sure {
+			return now
+		}
+	}
+	return 0
+}
+
+// timeForAges goes on by the machine's clock while the node is unsure, or a backup would seem to stop ageing.
+func (n *Node) timeForAges() int64 {
+	if now := n.sureTime(); now != 0 {
+		return now
+	}
+	return max(n.server.Now(), time.Now().UnixNano())
+}
+
 func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 	var oldest time.Duration
 	if len(st.GetPins()) > 0 {
-		oldest = time.Duration(n.server.Now() - st.Pins[0].Timestamp)
+		oldest = time.Duration(n.timeForAges() - st.Pins[0].Timestamp)
 	}
 	s.gauge("policies", "Spans that have a policy.", float64(len(st.GetPolicies())))
 	s.gauge("replicas_of_five", "Replicas of ranges that should have five.", float64(stats.ReplicasOfFive))

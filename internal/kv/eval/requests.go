@@ -178,6 +178,8 @@ func (a *attempt) tell(out *seampb.Response) error {
 		return err
 	case spilled:
 		return refuse(out, &seampb.Error{Code: seampb.Error_SPILL, Message: "the key has had its request IDs kept by transactions"})
+	case f == steps.Late: // its node's clock may only be behind
+		return a.refuseAsTooOld(out)
 	case f == steps.Unseen:
 		out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_ABSENT}
 	default:

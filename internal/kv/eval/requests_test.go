@@ -260,3 +260,17 @@ func TestPieceOfASpanDeleteIsUnknownOnlyWhileItsTimeIsInDoubt(t *testing.T) {
 	r.ClearDoubt()
 	same(t, r.request("late", 0, deleteUpTo("l")), late)
 }
+
+// A node that has just woken dates a question by a clock that is behind.
+func TestLateQuestionIsToldWhenToBeBorn(t *testing.T) {
+	r := newReplica(t)
+	r.Closed, r.CallThreshold = 100, 90
+	question := &seampb.Write{Key: []byte("k"), Mutation: new(seampb.Mutation), RequestId: []byte("rent"), Asks: true, Born: 50}
+	late := r.apply(question)
+	if late.Request != nil || late.Error.GetCode() != seampb.Error_BAD_BIRTH {
+		t.Fatalf("got %v", late)
+	}
+	if question.Born = late.Error.GoodBirth; r.apply(question).Request.GetState() != seampb.RequestStatus_ABSENT {
+		t.Errorf("born at %d, it is not told that the ID is absent", question.Born)
+	}
+}

@@ -34,6 +34,34 @@ func (old witnesses) confirm(own time.Duration, others []word) (confirmed time.D
 	return confirmed, now
 }
 
+// quickest returns the time since the last vote, by the faster of this machine and another.
+func (old witnesses) quickest(own time.Duration, other word) time.Duration {
+	if before, ok := old[other.store]; ok {
+		return max(own, time.Duration(other.mono-before.clock))
+	}
+	return own
+}
+
+// Of two machines the slower sets the time, since a right clock cannot tell a slow one from being fast itself.
+// What seems recent may then be old. The clock is slow if it takes longer than paceLimit to advance by paceStep.
+const paceStep, paceLimit = 5 * time.Second, 20 * time.Second
+
+// A pace is how long the clock's last step took, and how long it has been since, when the clock showed from.
+type pace struct {
+	from        int64
+	took, since time.Duration
+}
+
+func (p pace) after(d time.Duration, now int64) pace {
+	p.since += d
+	if steps := time.Duration(apart(now, p.from)) / paceStep; steps > 0 {
+		return pace{from: now, took: p.since / steps}
+	}
+	return p
+}
+
+func (p pace) slow() bool { return max(p.took, p.since) > paceLimit }
+
 // An age relates the cluster's clock to the time witnessed.
 type age struct {
 	witnessed time.Duration
@@ -59,7 +87,8 @@ func (a age) after(d time.Duration, now int64) age {
 
 // Witnessed counts the time that this store and another machine have seen pass, so neither a pause, nor a leap,
 // nor what one clock gains. Only differences have a meaning, and they may be up to Overrun too long.
-func (t *Table) Witnessed() time.Duration { return t.clock.last.Load().witnessed }
+// A machine that serves a range alone is its own witness for history. Here it is that only if the cluster has no other.
+func (t *Table) Witnessed() time.Duration { return t.clock.last.Load().seconded }
 
 // Ago is no later than what Now was so long ago, so nothing ages by a jump. For a time before
 // the store started, it takes the word of the votes that it has known since.
@@ -76,7 +105,7 @@ func (t *Table) Ago(d time.Duration) int64 {
 // The clock may have leapt while the store was down, so starting counts as a leap,
 // though for no longer than any jump is doubted.
 func (t *Table) Expired(keep time.Duration) int64 {
-	if t.Witnessed() < min(keep, doubtLasts) {
+	if t.clock.last.Load().witnessed < min(keep, doubtLasts) {
 		return 0
 	}
 	return t.Ago(keep)

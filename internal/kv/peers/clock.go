@@ -45,6 +45,8 @@ type clock struct {
 	// wallLead is the wall clock less the monotonic one, as last seen.
 	wallLead     int64
 	doubtedUntil time.Duration
+	// wokeAt is when the wall clock was last seen to have jumped forwards, as it does after a suspend that stops the monotonic one.
+	wokeAt time.Duration
 	// settled is set once another machine's wall clock has agreed with this one, until this one jumps.
 	settled   bool
 	witnesses witnesses
@@ -55,8 +57,9 @@ type reading struct {
 	// At a reading of the monotonic clock the time was now. It runs on until it gets to stop.
 	at        time.Duration
 	now, stop int64
-	// The store is sure of it until then.
+	// The store is sure of it until then, unless its wall clock jumps ahead of wallLead.
 	sureUntil time.Duration
+	wallLead  int64
 	// walls is the wall clocks' vote, which is now unless ranges were left in the future.
 	walls int64
 	// The true time may be later by dispute, if clocks disagree and none can be outvoted,
@@ -67,6 +70,9 @@ type reading struct {
 	// alone is set if the store's own word was the only one. vouched is as in a tally.
 	alone, vouched bool
 	age
+	pace pace
+	// seconded is the part of witnessed in which another machine was heard, or the cluster had no other.
+	seconded time.Duration
 }
 
 func (c *clock) start(source Source) {
@@ -79,10 +85,16 @@ func (c *clock) at(r *reading, mono time.Duration) int64 {
 }
 
 // read returns the last reading, and the time by it.
-func (c *clock) read() (r *reading, now int64, sure bool) {
+func (c *clock) read() (r *reading, now int64) {
 	r = c.last.Load()
-	mono := c.source.Mono()
-	return r, c.at(r, mono), mono < r.sureUntil
+	return r, c.at(r, c.source.Mono())
+}
+
+// readSurely is read, and says whether the store is sure of the time.
+func (c *clock) readSurely() (r *reading, now int64, sure bool) {
+	r = c.last.Load()
+	wall, mono := c.source.Wall(), c.source.Mono()
+	return r, c.at(r, mono), mono < r.sureUntil && wall-int64(mono)-r.wallLead <= jump
 }
 
 func (c *clock) raiseFloor(to int64) {
@@ -107,7 +119,9 @@ func (c *clock) ownWord(store uint64) word {
 	if c.kept += int64(passed(c.keptAt, mono)); r.at == 0 {
 		c.kept = wall // it has no time so far to go by
 	} else if apart(lead, c.wallLead) > jump {
-		c.doubtedUntil, c.settled = mono+doubtLasts, false
+		if c.doubtedUntil, c.settled = mono+doubtLasts, false; lead > c.wallLead {
+			c.wokeAt = mono
+		}
 	}
 	c.keptAt, c.wallLead = mono, lead
 	if c.machine == 0 && c.site != nil {
@@ -132,7 +146,10 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 		known, reach, heardAt, askedAt = max(known, w.now), max(reach, w.reach()), max(heardAt, w.heardAt), min(askedAt, w.askedAt)
 	}
 	t := count(words, known)
-	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, sureUntil: heardAt + wordLasts, alone: len(words) == 1, vouched: t.vouched}
+	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, sureUntil: heardAt + wordLasts, wallLead: c.wallLead, alone: len(words) == 1, vouched: t.vouched}
+	if askedAt < c.wokeAt { // a word from before that is of any age
+		r.sureUntil = 0
+	}
 	if c.floor.Load() > t.walls+int64(Overrun) {
 		// Ranges were left in the future. They go on as ever, but slowly enough for the wall clocks to catch up.
 		r.now = t.kept - int64(passed(old.at, r.at)/8)
@@ -147,9 +164,15 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 	if r.alone {
 		others[0].mono = own.wall // its only second opinion
 	}
+	if len(others) == 1 && !r.alone { // among more, the vote leaves out a slow one
+		r.pace = old.pace.after(c.witnesses.quickest(r.at-old.at, others[0]), c.at(r, r.at))
+	}
 	var witnessed time.Duration
 	witnessed, c.witnesses = c.witnesses.confirm(passed(old.at, r.at), others)
 	r.age = old.after(witnessed, c.at(r, r.at))
+	if r.seconded = old.seconded; !r.alone && (own.machine == 0 || others[0].machine != own.machine) || c.site.OnlyMachine() {
+		r.seconded += r.witnessed - old.witnessed
+	}
 	c.last.Store(r)
 	return true
 }
@@ -172,14 +195,20 @@ func (t *Table) Vote() bool {
 // Now is the cluster's clock, in Unix nanoseconds. It is always safe to log, but says
 // that something is recent or in the future only if the store is sure of it.
 func (t *Table) Now() int64 {
-	_, now, _ := t.clock.read()
+	_, now := t.clock.read()
 	return now
 }
 
 // Time is Now, and whether the store is sure of it.
 func (t *Table) Time() (now int64, sure bool) {
-	_, now, sure = t.clock.read()
+	_, now, sure = t.clock.readSurely()
 	return now, sure
+}
+
+// RecentTime is Time for judging what is recent, which a clock that runs far too slowly cannot do.
+func (t *Table) RecentTime() (now int64, sure bool) {
+	r, now, sure := t.clock.readSurely()
+	return now, sure && !r.pace.slow()
 }
 
 // Guess is the time that the store has kept, which may rest on its own clocks alone. It
@@ -194,7 +223,7 @@ func (t *Table) Guess() int64 {
 // Limit is the latest time to which a range may be raised. A machine that has only
 // its own clock cannot tell a jump from a correction, and lets a reader side with it.
 func (t *Table) Limit() int64 {
-	r, now, _ := t.clock.read()
+	r, now := t.clock.read()
 	if r.alone {
 		now += r.dispute
 	}
@@ -204,7 +233,7 @@ func (t *Table) Limit() int64 {
 // Latest is the time for what must not seem older than it is. It is Now, unless
 // clocks disagree, none can be outvoted, and no settled one shows Now.
 func (t *Table) Latest() int64 {
-	r, now, _ := t.clock.read()
+	r, now := t.clock.read()
 	if r.vouched {
 		return now
 	}
@@ -214,7 +243,7 @@ func (t *Table) Latest() int64 {
 // Future reports whether a timestamp is surely more than Margin ahead of the true time, and
 // of any store that goes by its own clock, which may just have given that timestamp out.
 func (t *Table) Future(timestamp int64) bool {
-	r, now, sure := t.clock.read()
+	r, now, sure := t.clock.readSurely()
 	return sure && timestamp > now+r.dispute+r.delay+tolerance+Margin+r.spread
 }
 
@@ -227,7 +256,7 @@ func (t *Table) Committed(timestamp int64) int64 {
 // Floor returns the clock if its floor holds it ahead of the wall clocks, and otherwise
 // 0. Gossip takes it to RaiseFloor, on the stores that heartbeats do not reach.
 func (t *Table) Floor() int64 {
-	if r, now, sure := t.clock.read(); sure && t.clock.floor.Load() > r.walls+int64(wordLasts) {
+	if r, now, sure := t.clock.readSurely(); sure && t.clock.floor.Load() > r.walls+int64(wordLasts) {
 		return now
 	}
 	return 0

@@ -25,7 +25,9 @@ type store struct {
 	// gained is how far its monotonic clock has got ahead.
 	gained       time.Duration
 	sick, paused bool
-	changes      []Change
+	// servesAlone is set if its machine has a range's majority.
+	servesAlone bool
+	changes     []Change
 }
 
 const noon = 1000 * time.Hour
@@ -33,7 +35,8 @@ const noon = 1000 * time.Hour
 func (s *store) Wall() int64           { return int64(noon + s.w.now + s.skew) }
 func (s *store) Mono() time.Duration   { return s.w.now - s.born + s.gained + 1 }
 func (s *store) Machine() string       { return s.w.machines[s.self] }
-func (s *store) Suffice([]uint64) bool { return len(s.w.stores) == 1 }
+func (s *store) Suffice([]uint64) bool { return s.OnlyMachine() || s.servesAlone }
+func (s *store) OnlyMachine() bool     { return len(s.w.stores) == 1 }
 
 // newWorld numbers its stores from 1, and lets them meet.
 func newWorld(skews ...time.Duration) *world {

@@ -29,6 +29,8 @@ type Site interface {
 	// Suffice reports whether some stores of that machine must go by their own clocks,
 	// because they serve a range without any other machine, or there is none.
 	Suffice(stores []uint64) bool
+	// OnlyMachine reports whether the cluster is known to have no other.
+	OnlyMachine() bool
 }
 
 // A word is what a store says of the time, at a reading of our monotonic clock.

@@ -27,6 +27,8 @@ const (
 	// campaignStagger separates the voters' first campaigns, to avoid split votes.
 	campaignStagger = 60 * time.Millisecond
 	maxBackoffShift = 4
+	// timeWithin is how long awaitsTime waits.
+	timeWithin = 3 * time.Second
 )
 
 type election struct {
@@ -41,6 +43,8 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
+	// unsureSince is when awaitsTime first put one off.
+	unsureSince time.Duration
 	// yieldedIn is the last term that it left to a rival. It does so once, since that one may be unable to win.
 	yieldedIn uint64
 	patience
@@ -155,7 +159,7 @@ func (g *Group) campaign() {
 	switch {
 	case !g.votes() || !g.quorumReachable():
 		g.pokeMembers()
-	case g.mayCampaign():
+	case g.mayCampaign() && !g.awaitsTime():
 		g.seekPreVotes()
 	}
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -64,11 +65,20 @@ func (g *Group) conversion() *wire.Convert {
 	if g.state.Legacy == nil {
 		return nil
 	}
-	c := &wire.Convert{Rebuilt: g.env.Rebuilt}
-	if now, sure := g.env.Peers.Time(); sure {
-		c.Forgotten = now - int64(g.env.Settings().RequestKeep)
+	now := g.env.Peers.Guess() // with no vote, this machine has the range's majority, and will go by its own clocks
+	if g.env.Peers.Vote() {
+		now = g.env.Peers.Now()
 	}
-	return c
+	return &wire.Convert{Rebuilt: g.env.Rebuilt, Forgotten: now - int64(g.env.Settings().RequestKeep)}
+}
+
+// awaitsTime puts off a campaign whose first entry would judge by the time what doubt is left, while another machine may yet tell it.
+func (g *Group) awaitsTime() bool {
+	if g.state.Legacy == nil || len(g.desc().Members) == 1 || g.env.Peers.Vote() {
+		return false
+	}
+	g.unsureSince = cmp.Or(g.unsureSince, g.clock.Now())
+	return g.clock.Now() < g.unsureSince+timeWithin
 }
 
 func (g *Group) propose(data []byte) (index uint64, ok bool) {

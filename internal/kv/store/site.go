@@ -24,13 +24,17 @@ func (s site) Machine() string {
 	return own.Machine
 }
 
-func (s site) Suffice(stores []uint64) bool {
+func (s site) OnlyMachine() bool {
 	cluster := s.env.Cluster()
 	own, known := cluster.Store(s.env.Store)
-	only := known && !slices.ContainsFunc(cluster.IDs(), func(id uint64) bool {
+	return known && !slices.ContainsFunc(cluster.IDs(), func(id uint64) bool {
 		other, _ := cluster.Store(id)
 		return other.Status != placement.Gone && other.Machine != own.Machine
 	})
+}
+
+func (s site) Suffice(stores []uint64) bool {
+	only := s.OnlyMachine()
 	if !only && s.runtime.Mono() < s.opened+meetWithin {
 		return false
 	}

@@ -57,14 +57,11 @@ func TestNoArchiveIsMissingOrChanged(t *testing.T) {
 const forever = 50 * 365 * 24 * time.Hour
 
 // start runs three nodes on the folders in dir, at new addresses and as after a reboot.
-func start(t *testing.T, fs vfs.FS, dir string, requestKeep time.Duration, machines ...string) *testcluster.Cluster {
+func start(t *testing.T, fs vfs.FS, dir string, requestKeep time.Duration) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Config{NoInit: true, Prepare: func(i int, cfg *node.Config) {
 		cfg.FS, cfg.Dir = fs, path.Join(dir, fmt.Sprint("node", i))
 		cfg.Settings.HistoryKeep, cfg.Settings.RequestKeep, cfg.Settings.RangeMergeAfter = forever, requestKeep, forever
 		cfg.Settings.RangeCheckEvery = time.Second
-		if machines != nil {
-			cfg.Machine = machines[i]
-		}
 	}})
 }
 
@@ -110,8 +107,7 @@ func TestRecoveryOlderThanRequestKeepLeavesNoDoubt(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	want := unpack(t, "9dd52c34/forced", vfs.Default, dir)
-	// A first leader must know the time. Nodes that share a machine know it only once gossip has said that they do.
-	c := start(t, nil, dir, time.Minute, "a", "b", "c")
+	c := start(t, nil, dir, time.Minute)
 	c.WaitHealthy()
 	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
 	must(t, err)

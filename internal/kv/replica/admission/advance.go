@@ -29,7 +29,7 @@ func (q *Queue) handleCurrentRead(c Call) {
 
 func (q *Queue) handleFollowerRead(c Call) {
 	read := c.Request.Read
-	now, sure := q.env.Peers.Time()
+	now, sure := q.env.Peers.RecentTime()
 	if _, hopeless := q.check(q.gate.View(), read, now); hopeless != "" {
 		q.host.Resubmit(c)
 		return

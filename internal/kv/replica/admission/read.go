@@ -148,7 +148,7 @@ func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint6
 	case seampb.Read_AT:
 		return read.Timestamp, read.Timestamp <= v.Closed()
 	case seampb.Read_RECENT:
-		now, sure := r.env.Peers.Time()
+		now, sure := r.env.Peers.RecentTime()
 		fresh := v.Fresh()
 		return v.Closed(), sure && max(now-fresh, fresh-now) <= recentAge
 	}
