@@ -98,7 +98,7 @@ func (d *Draft) Grow(bytes int64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if bytes < 0 { // it keeps the room, but its caller is not stuck
-		d.account.noteProgress()
+		d.account.NoteProgress()
 	}
 	size := d.used + bytes
 	if size > d.charged && !d.take(size) {

@@ -298,8 +298,11 @@ func (a *Account) NoteRefusal() { a.pool.refused.Store(true) }
 
 // TakeSpare is Take for work that can be done without. It never makes the pool tight,
 // unless the connection holds little.
-func (a *Account) TakeSpare(bytes int64) bool {
-	if used := a.pool.Used() + bytes; used > a.pool.limit/2 && (used > Overdraft*a.pool.limit || a.Held()+bytes > allowance) {
+func (a *Account) TakeSpare(bytes int64) bool { return a.TakeSpareBeside(0, bytes) }
+
+// TakeSpareBeside is TakeSpare for a call whose request takes own of the account.
+func (a *Account) TakeSpareBeside(own, bytes int64) bool {
+	if p := a.pool; !p.spares(own, bytes) && (p.Used()+bytes > Overdraft*p.limit || a.Held()+bytes > allowance) {
 		return false
 	}
 	a.add(bytes)
@@ -312,7 +315,8 @@ func (p *Pool) Largest() int64 { return p.limit * 3 / 2 }
 // Release gives bytes back, which shows that the connection makes progress.
 func (a *Account) Release(bytes int64) { a.add(-bytes) }
 
-func (a *Account) noteProgress() {
+// NoteProgress says that the connection is not stuck, although it gives nothing back.
+func (a *Account) NoteProgress() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.progressed = true

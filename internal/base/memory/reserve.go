@@ -30,14 +30,21 @@ func (a *Account) Reserve(bytes int64) (Reservation, bool) {
 }
 
 // ReserveSpare is Reserve for a caller that could find out how much less it needs.
-func (a *Account) ReserveSpare(bytes int64) (Reservation, bool) {
+// own is what its request takes, as in TakeSpareBeside.
+func (a *Account) ReserveSpare(own, bytes int64) (Reservation, bool) {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.Used()+bytes > p.limit/2 {
+	if !p.spares(own, bytes) {
 		return Reservation{}, false
 	}
 	return a.reserve(bytes), true
+}
+
+// spares leaves out what the call's own request takes, or a large one would wait for itself, however often it was repeated.
+func (p *Pool) spares(own, bytes int64) bool {
+	used := p.Used() + bytes
+	return used-own <= p.limit/2 && used <= Overdraft*p.limit
 }
 
 func (a *Account) reserve(bytes int64) Reservation {

@@ -43,7 +43,7 @@ func TestSmallResponseHasRoomWhateverItsConnectionWasSpared(t *testing.T) {
 	const limit = 32 << 20
 	pool := NewPool(limit, 2)
 	modest, greedy := pool.Open("modest", false, nil, time.Now()), pool.Open("greedy", false, nil, time.Now())
-	_, spared := modest.ReserveSpare(2 * allowance)
+	_, spared := modest.ReserveSpare(0, 2*allowance)
 	greedy.Charge(limit)
 	if _, ok := modest.Reserve(100); !spared || !ok {
 		t.Error("a small write was refused beside another of its connection")

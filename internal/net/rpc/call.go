@@ -188,13 +188,14 @@ func (call *Call) decode(data []byte, message any) error {
 		}
 	}
 	weight, err := c.s.codec.Weigh(data, message)
-	if err == nil {
-		c.mu.Lock()
-		call.holdWhileRunning(goroutineBytes + int(weight) - call.weight)
-		c.mu.Unlock()
-		if err = c.ctx.Err(); err == nil { // it may have been dropped for that
-			err = c.s.codec.Decode(data, message)
-		}
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	c.mu.Lock()
+	call.holdWhileRunning(goroutineBytes + int(weight) - call.weight)
+	c.mu.Unlock()
+	if err = c.ctx.Err(); err == nil { // it may have been dropped for that
+		err = c.s.codec.Decode(data, message)
 	}
 	if err != nil {
 		return status.Errorf(codes.Internal, "cannot decode the request: %v", err)

@@ -32,7 +32,19 @@ func Reserve(ctx context.Context, bytes int) bool {
 
 // ReserveSpare is Reserve, if the room can easily be spared.
 func ReserveSpare(ctx context.Context, bytes int) bool {
-	return reserve(ctx, bytes, (*memory.Account).ReserveSpare)
+	own := Weight(ctx)
+	return reserve(ctx, bytes, func(a *memory.Account, bytes int64) (memory.Reservation, bool) { return a.ReserveSpare(own, bytes) })
+}
+
+// Weight is what a call's request takes of its connection's account. It is 0 for a context that is no call's.
+func Weight(ctx context.Context) int64 {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	if call == nil {
+		return 0
+	}
+	call.c.mu.Lock()
+	defer call.c.mu.Unlock()
+	return int64(call.weight)
 }
 
 func reserve(ctx context.Context, bytes int, take func(*memory.Account, int64) (memory.Reservation, bool)) (ok bool) {

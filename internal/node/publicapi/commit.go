@@ -58,7 +58,7 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 		parsed[i] = parseTransaction(ctx, r)
 		reads += parsed[i].room
 	}
-	if err := promiseAnswer(ctx, min(reads, maxAnswer)+int64(len(requests))*outcomeBytes); err != nil {
+	if err := promiseAnswer(ctx, min(reads, maxAnswer+seampb.MaxSeen)+int64(len(requests))*outcomeBytes); err != nil {
 		return nil, err
 	}
 	var wg sync.WaitGroup
@@ -77,9 +77,8 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 		wg.Add(1)
 		s.c.GoCommit(ctx, t.txn, func(got client.TxnResult, err error) {
 			defer wg.Done()
-			if outcomes[i] = outcomeOf(requests[i], got, err); t.room > 0 {
-				held.giveBack(max(t.room-int64(outcomes[i].SizeVT()), 0))
-			}
+			outcomes[i] = outcomeOf(requests[i], got, err)
+			held.settle(t.room, int64(outcomes[i].SizeVT()))
 		}, t.id)
 	}
 	wg.Wait()

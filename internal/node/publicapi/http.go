@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/apipb"
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 )
@@ -42,6 +41,11 @@ func Handler(c *client.Client, seat func(*http.Request) (context.Context, error)
 	gateway := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
 		runtime.WithDisablePathLengthFallback(),
+		runtime.WithForwardResponseOption(func(_ context.Context, w http.ResponseWriter, m proto.Message) error {
+			w.(*answer).message = m
+			return nil
+		}),
+		runtime.WithForwardResponseRewriter(func(context.Context, proto.Message) (any, error) { return nil, nil }), // the answer encodes it
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
 			if _, ours := errors.AsType[failure](err); !ours && status.Code(err) == codes.InvalidArgument {
 				err = invalid("%s", strings.TrimSpace(strings.TrimPrefix(status.Convert(err).Message(), "proto:")))
@@ -89,11 +93,14 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	} else if r.Header.Get("Idempotency-Key") != "" { // whose sender takes a repeat to be safe, as does Go's net/http
 		return invalid(`the header Idempotency-Key has no effect: leave it out, and give its value as "request_id"`)
 	}
-	r = r.WithContext(ctx)
+	r = r.WithContext(context.WithValue(ctx, bodyKey{}, held))
 	if err := loadBody(r, held); err != nil {
 		return err
 	}
-	h.gateway.ServeHTTP(charged{w, held.account}, r)
+	out := &answer{ResponseWriter: w, account: held.account}
+	h.gateway.ServeHTTP(out, r)
+	held.release()
+	out.send()
 	return nil
 }
 
@@ -119,18 +126,6 @@ func checkQuery(u *url.URL) error {
 		given[field] = true
 	}
 	return nil
-}
-
-// charged counts a response, and the message that it was made from, for as long as the caller takes to read it.
-type charged struct {
-	http.ResponseWriter
-	account *memory.Account
-}
-
-func (c charged) Write(b []byte) (int, error) {
-	c.account.Charge(2 * int64(len(b)))
-	defer c.account.Release(2 * int64(len(b)))
-	return c.ResponseWriter.Write(b)
 }
 
 func refuse(w http.ResponseWriter, err error) {

@@ -25,6 +25,8 @@ const (
 
 var errNoMemory = fail(apipb.Error_OVERLOADED, "the node has no room for so large a request or answer now; try again")
 
+var errBatchHasRead = fail(apipb.Error_OVERLOADED, "the batch's earlier transactions have read over %d MiB, so this one was not run; send it in another", maxAnswer>>20)
+
 func sizeOf(item client.Item) int64 { return int64(len(item.Key) + len(item.Value) + itemBytes) }
 
 // hold counts an item of the response that a read is composing.
@@ -39,9 +41,21 @@ func hold(ctx context.Context, item client.Item) error {
 type claim struct {
 	account *memory.Account
 	bytes   atomic.Int64
+	// read is the part of that which answers take, and is not only kept for them.
+	read atomic.Int64
 }
 
 func claimFor(ctx context.Context) *claim { return &claim{account: memory.AccountOf(ctx)} }
+
+// bodyKey has the claim for an HTTP request's body.
+type bodyKey struct{}
+
+func requestBytes(ctx context.Context) int64 {
+	if body, ok := ctx.Value(bodyKey{}).(*claim); ok {
+		return body.bytes.Load()
+	}
+	return rpc.Weight(ctx)
+}
 
 // take counts bytes that a call can still give up, since it has changed nothing.
 func (c *claim) take(bytes int64) error {
@@ -52,14 +66,27 @@ func (c *claim) take(bytes int64) error {
 	return nil
 }
 
-// reserve comes before a write, and makes room for the most that it could read, within maxAnswer for the call.
+// reserve comes before a write, and makes room for the most that it could read, unless the call is past maxAnswer.
 // Most need far less, so it waits for memory that is spare, and pushes nobody out.
 func (c *claim) reserve(ctx context.Context, bytes int64) error {
-	err := await(ctx, func() bool { return c.bytes.Load()+bytes <= maxAnswer && c.account.TakeSpare(bytes) })
-	if err == nil {
+	var past bool
+	err := await(ctx, func() bool {
+		past = c.read.Load() > maxAnswer
+		return past || c.bytes.Load() <= maxAnswer && c.account.TakeSpareBeside(requestBytes(ctx), bytes)
+	})
+	if past {
+		return errBatchHasRead
+	} else if err == nil {
 		c.bytes.Add(bytes)
 	}
 	return err
+}
+
+// settle keeps of a reservation what its answer takes.
+func (c *claim) settle(reserved, answer int64) {
+	c.read.Add(min(reserved, answer))
+	c.giveBack(max(reserved-answer, 0))
+	c.account.NoteProgress()
 }
 
 // promiseAnswer comes before a call's first write, so that its response is not dropped once the claim has ended.

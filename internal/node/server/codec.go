@@ -1,7 +1,7 @@
 package server
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -62,7 +62,7 @@ const (
 	maxDepth  = 1000
 )
 
-var errMisshapen = errors.New("the request is malformed, has too many parts, or is nested too deeply")
+var errMisshapen = fmt.Errorf("the request is malformed, has too many parts (the limit is %d), or is nested too deeply", maxParts)
 
 func (codec) Weigh(data []byte, v any) (int64, error) {
 	if _, batch := v.(*seampb.RequestBatch); len(data) <= tiny || batch && len(data) <= shallow {
