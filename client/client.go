@@ -136,8 +136,8 @@ var (
 var ErrAbsent = impl.ErrAbsent
 
 var (
-	// ErrReadsTooLarge means that a transaction with a [RequestID] would read more than can be kept for its
-	// repeats: 2 MiB, counting both branches and 256 bytes for each key, or 3.6 MiB with its own size. It is also an ErrInvalid.
+	// ErrReadsTooLarge means that a transaction with a [RequestID] or [Txn.LimitReads], or one over HTTP or gRPC, would read more than can be
+	// kept for its repeats: 2 MiB, counting both branches and 256 bytes for each key, or 3.6 MiB with its own size. It is also an ErrInvalid.
 	ErrReadsTooLarge = impl.ErrReadsTooLarge
 	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
 	// which it read could not be fetched. The message says when, and which branch ran. It is also an
@@ -265,8 +265,8 @@ var (
 	ErrFuture = impl.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = impl.ErrInvalid
-	// ErrRefused means that a range cannot be changed in that way as things stand,
-	// or that a range has no room for another [RequestID].
+	// ErrRefused means that the certificate does not allow the request, that a range cannot be changed in that way as
+	// things stand, or that a whole range has no room for another [RequestID]. One busy key spills in its place.
 	ErrRefused = impl.ErrRefused
 	// ErrClosed means that the client was closed.
 	ErrClosed = impl.ErrClosed
@@ -686,7 +686,8 @@ func (c *Client) Describe(ctx context.Context, key []byte) (Range, error) {
 }
 
 // Split makes key the first key of a range, if it is not already. Like Merge and
-// TransferLeader it changes no key, and may still take effect after it has run out of time.
+// TransferLeader it changes no key. If it runs out of time, it may still
+// take effect, and the error is [ErrUnknownOutcome]. Split and TransferLeader are safe to repeat.
 func (c *Client) Split(ctx context.Context, key []byte) error {
 	return (*impl.Client)(c).Split(ctx, key)
 }

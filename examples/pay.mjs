@@ -22,12 +22,13 @@ async function post(url, request) {
   return { status: response.statusCode, body: await text(response) };
 }
 
-// The request ID makes it safe to ask again after a broken connection, a 429 or any 5xx.
+// The request ID makes it safe to ask again. Only Seam's own 400 or 422 is a no: after anything else, the payment may have been made.
 async function call(path, request) {
   for (const deadline = Date.now() + 60_000; Date.now() < deadline; await sleep(500)) {
     for (const url of SEAM_URLS.split(",")) {
-      const answer = await post(url + path, request).catch((error) => ({ body: error.message }));
-      if (answer.status !== 429 && answer.status < 500) return answer;
+      const answer = await post(url.trim().replace(/\/$/, "") + path, request).catch((error) => ({ body: error.message }));
+      if (answer.status === 200 && answer.body.includes('"timestamp"')) return answer;
+      if ([400, 422].includes(answer.status) && answer.body.includes('"reason"')) return answer;
       console.error(`${url}: ${answer.body}`);
     }
   }

@@ -29,15 +29,15 @@ def post(url, request):
 
 
 def call(path, request):
-    """The request ID makes it safe to ask again after a broken connection, a 429 or any 5xx."""
+    """The request ID makes it safe to ask again. Only Seam's own 400 or 422 is a no: after anything else, the payment may have been made."""
     deadline = time.monotonic() + 60
     while time.monotonic() < deadline:
         for url in os.environ["SEAM_URLS"].split(","):
             try:
-                status, body = post(url + path, request)
+                status, body = post(url.strip().rstrip("/") + path, request)
             except (OSError, http.client.HTTPException) as error:
                 status, body = None, error
-            if status and status != 429 and status < 500:
+            if (status == 200 and '"timestamp"' in body) or (status in (400, 422) and '"reason"' in body):
                 return status, body
             print(f"{url}: {body}", file=sys.stderr)
         time.sleep(0.5)

@@ -13,12 +13,12 @@ set --
 deadline=$(($(date +%s) + 60))
 while [ "$(date +%s)" -lt "$deadline" ]; do
 	for url in $(echo "$SEAM_URLS" | tr , ' '); do
-		# The request ID makes it safe to ask again after a broken connection, a 429 or any 5xx.
-		answer=$(curl -sS "$@" --max-time 20 -w ' %{http_code}' -d "$body" "$url/v1/transfer") || continue
-		case ${answer##* } in
-		200) printf %s "${answer% *}" | jq -r '"paid at " + .timestamp'; exit 0 ;;
-		429 | 5*) printf '%s: %s\n' "$url" "$answer" >&2 ;;
-		*) printf 'not paid: %s\n' "${answer% *}" >&2; exit 3 ;;
+		# The request ID makes it safe to ask again. Only Seam's own 400 or 422 is a no: after anything else, the payment may have been made.
+		answer=$(curl -sS "$@" --max-time 20 -w ' %{http_code}' -d "$body" "${url%/}/v1/transfer") || continue
+		case $answer in
+		*'"timestamp"'*' 200') printf %s "${answer% *}" | jq -r '"paid at " + .timestamp'; exit 0 ;;
+		*'"reason"'*' 400' | *'"reason"'*' 422') printf 'not paid: %s\n' "${answer% *}" >&2; exit 3 ;;
+		*) printf '%s: %s\n' "$url" "$answer" >&2 ;;
 		esac
 	done
 	sleep 0.5

@@ -107,3 +107,13 @@ func TestEachExamplePaysAndIsDeclinedOverTLS(t *testing.T) {
 		pay(t, env, 3, "BELOW_MIN", program, "alice", "bob", "70", program+"/2")
 	}
 }
+
+func TestNoExampleTakesAnothersAnswerForSeamsNo(t *testing.T) {
+	c := localtest.Start(t, local.Config{Nodes: 1})
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	for _, program := range programs {
+		seam(t, c, "put", "alice", "100")
+		pay(t, []string{"SEAM_URLS=" + proxy.URL + "," + c.Node(0).URL() + "/"}, 0, "paid at 1", program, "alice", "bob", "70", program)
+	}
+}

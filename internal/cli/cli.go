@@ -4,6 +4,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	context.AfterFunc(ctx, stop)
 
 	root := newRoot()
-	if err := checkEarlyFlags(root, args); err != nil {
+	if err := cmp.Or(checkEarlyFlags(root, args), checkFlagValues(root, args)); err != nil {
 		fmt.Fprintln(stderr, "seam:", err)
 		return exitInvalid
 	}
@@ -170,6 +171,26 @@ func checkEarlyFlags(root *cobra.Command, args []string) error {
 			i++
 		default:
 			return fmt.Errorf("%s must come after the command's name", arg)
+		}
+	}
+	return nil
+}
+
+// checkFlagValues refuses a flag that would take the next flag for its value, as after a variable that was never set.
+func checkFlagValues(root *cobra.Command, args []string) error {
+	cmd, _, _ := root.Find(args)
+	flagIn := func(arg string) *pflag.Flag {
+		if name, ok := strings.CutPrefix(arg, "--"); ok {
+			return cmd.Flag(name)
+		}
+		return nil
+	}
+	for i := 0; i+1 < len(args) && args[i] != "--"; i++ {
+		if f := flagIn(args[i]); f != nil && f.NoOptDefVal == "" {
+			i++
+			if next, _, _ := strings.Cut(args[i], "="); flagIn(next) != nil || next == "--" {
+				return fmt.Errorf("--%s has no value, but is followed by %s; if that is its value, write --%[1]s=%[2]s", f.Name, args[i])
+			}
 		}
 	}
 	return nil

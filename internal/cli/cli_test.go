@@ -35,6 +35,9 @@ func TestFlagBeforeACommandNeverRunsAnother(t *testing.T) {
 
 func TestNoArgumentIsDroppedInSilence(t *testing.T) {
 	for line, want := range map[string]string{
+		"add a 70 --request-id --json":            "--request-id has no value",
+		"put a 1 --if-value --timeout=1s":         "--if-value has no value",
+		"put a 1 --if-value=--json":               `"nowhere" is not HOST:PORT`,
 		"put option -h":                           "nothing was done",
 		"transfer a b --help":                     "nothing was done",
 		"add a -5 --min 0 --min -9":               "only one could count",

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"os/signal"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -17,6 +19,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/term"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // print writes a result: v as JSON if that was asked for, or else a line of text.
@@ -77,16 +81,16 @@ func newTable(w io.Writer, headings ...any) table {
 	return t
 }
 
-// row shows an empty cell as a dash, so that every line has as many fields.
+// row shows an empty cell as a dash, so that every line has as many fields. No cell can begin a line, or steer a terminal.
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, c := range cells {
-		if texts[i] = fmt.Sprint(c); texts[i] == "" {
-			texts[i] = "-"
-		}
+		texts[i] = controls.ReplaceAllStringFunc(cmp.Or(fmt.Sprint(c), "-"), func(c string) string { return keys.Escape([]byte(c)) })
 	}
 	fmt.Fprintln(t, strings.Join(texts, "\t"))
 }
+
+var controls = regexp.MustCompile(`\p{Cc}`)
 
 // plural returns, say, "1 range" or "8,000 ranges".
 func plural[N int | uint32 | uint64](n N, noun string) string {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"strings"
 	"testing"
 )
 
@@ -13,5 +14,14 @@ func TestUnreportedWriteHasItsOwnExitCode(t *testing.T) {
 		if err := s.printApplied(1, "done"); exitCode(err) != exitUnreported {
 			t.Errorf("it exits with %d, for %v", exitCode(err), err)
 		}
+	}
+}
+
+func TestNoCellPassesForALineOfItsOwn(t *testing.T) {
+	var out strings.Builder
+	table := newTable(&out)
+	table.row("split", "key=k\nadmin action\t\x1b[2J")
+	if table.Flush(); out.String() != `split  key=k\x0aadmin action\x09\x1b[2J`+"\n" {
+		t.Errorf("it printed %q", out.String())
 	}
 }

@@ -25,7 +25,7 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 		return nil
 	})
 	date := new(int64)
-	cmd.Flags().Func("request-date", "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late is then refused", func(text string) (err error) {
+	cmd.Flags().Func("request-date", "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late then does not apply, and exits with 4", func(text string) (err error) {
 		*date, err = parseTimestamp(text)
 		return err
 	})

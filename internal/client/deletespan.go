@@ -56,10 +56,7 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 	}
 	// Pieces that are still running can no longer start, so the count is final.
 	if d.effective.Add(stopped) != stopped && !errors.Is(err, ErrUnknownOutcome) {
-		if ctx.Err() != nil {
-			return 0, fmt.Errorf("%w: a part of the span may be deleted (%w)", ErrUnknownOutcome, ctx.Err())
-		}
-		return 0, fmt.Errorf("%w: a part of the span may be deleted: %v", ErrUnknownOutcome, err)
+		return 0, unknownAfter(ctx, "a part of the span may be deleted", err)
 	}
 	return 0, err
 }

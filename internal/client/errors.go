@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -45,8 +46,8 @@ var (
 	ErrFuture = scan.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = txn.ErrInvalid
-	// ErrRefused means that a range cannot be changed in that way as things stand,
-	// or that a range has no room for another [RequestID].
+	// ErrRefused means that the certificate does not allow the request, that a range cannot be changed in that way as
+	// things stand, or that a whole range has no room for another [RequestID]. One busy key spills in its place.
 	ErrRefused = txn.ErrRefused
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("client closed")
@@ -66,8 +67,8 @@ func errorOf(e *seampb.Error) error {
 	if e.GetReused() {
 		return ErrRequestIDReused
 	}
-	if why, ok := declines[e.GetDeclined()]; ok {
-		return declinedWrite{e.Message, why}
+	if why, ok := declines[e.GetDeclined()]; ok { // it is an ErrInvalid, and what a transaction's leg would have met
+		return wordedError{ErrInvalid.Error() + ": " + e.Message, []error{why, ErrInvalid}}
 	}
 	kind := ErrUnavailable
 	for _, w := range wireCodes {
@@ -108,14 +109,25 @@ func wireError(err error) *seampb.Error {
 	return &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: err.Error()}
 }
 
-// A declinedWrite is one that its key's value did not allow. It is an ErrInvalid, and what a transaction's leg would have met.
-type declinedWrite struct {
-	message string
-	why     error
+// unknownAfter keeps of a failure its words and what ended the call, but not its kind, which would say that nothing has changed.
+func unknownAfter(ctx context.Context, doubt string, err error) error {
+	kinds := []error{ErrUnknownOutcome}
+	for _, end := range []error{context.Canceled, context.DeadlineExceeded, ErrClosed} {
+		if errors.Is(err, end) || ctx.Err() == end {
+			kinds = append(kinds, end)
+		}
+	}
+	return wordedError{fmt.Sprintf("%v: %s: %v", ErrUnknownOutcome, doubt, err), kinds}
 }
 
-func (d declinedWrite) Error() string   { return ErrInvalid.Error() + ": " + d.message }
-func (d declinedWrite) Unwrap() []error { return []error{d.why, ErrInvalid} }
+// A wordedError is each of some errors, in words of its own.
+type wordedError struct {
+	text  string
+	kinds []error
+}
+
+func (e wordedError) Error() string   { return e.text }
+func (e wordedError) Unwrap() []error { return e.kinds }
 
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))

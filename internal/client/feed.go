@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,9 +119,22 @@ func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBat
 				return fmt.Errorf("the feed has fallen behind, at %d: %w", f.cursor.Through(), err)
 			} else if errors.Is(err, errNoRoomForFeed) || !IsRetryable(err) && !errors.Is(err, ErrFuture) { // a clock may have been set back
 				return err
+			} else if err := f.c.shutOut(ctx); err != nil {
+				return err
 			}
 			sleep.For(ctx, feedRetryAfter)
 		}
+	}
+	return nil
+}
+
+// shutOut returns an error if no node answers, and one refuses the client's certificate. No wait would mend that.
+func (c *Client) shutOut(ctx context.Context) error {
+	if c.config.Local != nil || c.config.TLS == nil {
+		return nil
+	}
+	if err := c.Connect(ctx); err != nil && strings.Contains(err.Error(), "remote error: tls: bad certificate") {
+		return fmt.Errorf("%w: the nodes no longer take this certificate, which may be revoked or expired: %v", ErrRefused, err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -50,7 +51,8 @@ func (c *Client) Describe(ctx context.Context, key []byte) (Range, error) {
 }
 
 // Split makes key the first key of a range, if it is not already. Like Merge and
-// TransferLeader it changes no key, and may still take effect after it has run out of time.
+// TransferLeader it changes no key. If it runs out of time, it may still
+// take effect, and the error is [ErrUnknownOutcome]. Split and TransferLeader are safe to repeat.
 func (c *Client) Split(ctx context.Context, key []byte) error {
 	_, err := c.askRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: key})
 	return err
@@ -163,7 +165,9 @@ func (c *Client) askRange(ctx context.Context, op *seampb.RangeOp) (*seampb.Repl
 	k := c.newCall(ctx)
 	k.req.RangeOp, k.target = op, target{leader: true}
 	resp, err := k.wait()
-	if err != nil {
+	if op.Kind != seampb.RangeOp_DESCRIBE && IsRetryable(err) && !errors.Is(err, errRestoring) { // a range goes on with a change, whatever it answers meanwhile
+		return nil, unknownAfter(ctx, "the range may yet be changed", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if resp.Replica.GetRoute().GetRange() == nil {

@@ -415,3 +415,49 @@ func TestScanSaysWhenItIsForALimitedCaller(t *testing.T) {
 		}
 	})
 }
+
+func TestChangeOfARangeThatMayYetHappenIsNotCalledUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := filled(t, 50)
+		c := f.warm(Config{})
+		f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+			if req.RangeOp.GetKind() == seampb.RangeOp_DESCRIBE {
+				return nil
+			}
+			return failure(seampb.Error_UNAVAILABLE)
+		})
+		_, merge := c.Merge(briefly(t, time.Second), nil)
+		key := []byte("k010")
+		for _, err := range []error{merge, c.Split(briefly(t, time.Second), key), c.TransferLeader(briefly(t, time.Second), key, 2), c.KeepReplica(briefly(t, time.Second), key, 2)} {
+			if !errors.Is(err, ErrUnknownOutcome) || IsRetryable(err) {
+				t.Errorf("the error is %v", err)
+			}
+		}
+	})
+}
+
+func TestReadWithinTheHistoryFailsOnlyWithARetryableError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := filled(t, 50)
+		c := f.warm(Config{})
+		for _, code := range []seampb.Error_Code{seampb.Error_UNAVAILABLE, seampb.Error_REDIRECT, seampb.Error_OVERLOADED, seampb.Error_UNKNOWN_OUTCOME, seampb.Error_CLOSED} {
+			f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return failure(code) })
+			_, get := c.Get(briefly(t, time.Second), []byte("k010"), At(1))
+			_, scan := c.Scan(briefly(t, time.Second), nil, nil, At(1))
+			if !IsRetryable(get) || !IsRetryable(scan) {
+				t.Errorf("after %v, a get has %v, and a scan %v", code, get, scan)
+			}
+		}
+	})
+}
+
+func TestHalfDoneSpanDeleteSaysWhatEndedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := filled(t, 50)
+		c := f.warm(Config{})
+		_, err := c.DeleteSpan(testContext(t), []byte("a"), []byte("z"), RequestID("purge"), EachPiece(func(Piece) error { return c.Close() }))
+		if !errors.Is(err, ErrUnknownOutcome) || !errors.Is(err, ErrClosed) {
+			t.Errorf("the error is %v", err)
+		}
+	})
+}
