@@ -252,7 +252,7 @@ func (d *disaster) pay() *payment {
 	for _, i := range d.rnd.Perm(len(lanes))[:1+d.rnd.IntN(3)] {
 		key := fmt.Appendf(nil, "%c/%d", lanes[i], len(d.payments))
 		p.own = append(p.own, string(key))
-		p.Then = append(p.Then, &seampb.Step{Kind: pick(d.Cluster, seampb.Step_PUT, seampb.Step_ADD), Key: key, Delta: 1})
+		p.Then = append(p.Then, pick(d.Cluster, &seampb.Step{Kind: seampb.Step_PUT, Key: key}, &seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: 1}))
 		if d.chance(0.2) {
 			p.Then = append(p.Then, &seampb.Step{Kind: seampb.Step_ADD, Key: fmt.Appendf(nil, "%c/account", lanes[i]), Delta: 1})
 		} else if d.chance(0.05) {
