@@ -104,7 +104,7 @@ func (n *Node) serveClients() error {
 			return 0, 0
 		},
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
-		History:   n.system, Stopping: n.server.Stopping(), CutOff: n.server.CutOff,
+		History:   n.system, Stopping: n.server.Stopping(), CutOff: n.server.CutOff, SureTime: n.sureTime,
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
 	restore.RegisterRestoreServer(n.server.ForAdmins(), &restoreService{n: n})

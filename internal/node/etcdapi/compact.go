@@ -20,6 +20,9 @@ type History interface {
 
 // Compact has this API refuse older revisions. It deletes nothing, so pins, backups and the other APIs are unaffected.
 func (s *kvServer) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	if err := s.node.awaitTime(ctx); err != nil {
+		return nil, err
+	}
 	latest := s.c.Now()
 	if r.Revision > latest { // another node's clock may have given it
 		var err error

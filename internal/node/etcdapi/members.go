@@ -7,8 +7,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/seamkv/seam/internal/client"
 )
 
 // apiVersion is the version of etcd whose KV API is served.
@@ -16,24 +14,32 @@ const apiVersion = "3.7.0"
 
 type maintenanceServer struct {
 	pb.UnimplementedMaintenanceServer
-	c    *client.Client
+	c    interface{ Now() int64 }
 	node Node
 }
 
 // Status describes this node. The cluster has no one leader, and tools take a
 // missing one for an outage, so each node names itself.
-func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	err := s.node.awaitTime(ctx)
 	header, size := s.node.header(s.c.Now()), s.node.DiskBytes()
-	return &pb.StatusResponse{
+	resp := &pb.StatusResponse{
 		Header: header, Version: apiVersion, Leader: header.MemberId, RaftTerm: raftTerm,
 		DbSize: size, DbSizeInUse: size,
-	}, nil
+	}
+	if err != nil { // as an etcd without a leader does
+		resp.Errors = []string{status.Convert(err).Message()}
+	}
+	return resp, nil
 }
 
 // Alarm lists none, which is what "etcdctl endpoint health" looks for. A full disk shows in "seam status".
-func (s *maintenanceServer) Alarm(_ context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+func (s *maintenanceServer) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if r.Action == pb.AlarmRequest_ACTIVATE {
 		return nil, status.Error(codes.Unimplemented, "seam: there are no alarms to raise")
+	}
+	if err := s.node.awaitTime(ctx); err != nil {
+		return nil, err
 	}
 	return &pb.AlarmResponse{Header: s.node.header(s.c.Now())}, nil
 }

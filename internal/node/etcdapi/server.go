@@ -6,6 +6,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/rpc"
@@ -34,6 +36,8 @@ type Node struct {
 	History   History
 	// Stopping is closed when the node takes no more requests.
 	Stopping <-chan struct{}
+	// SureTime is the cluster's clock, or 0 while the node is unsure of it.
+	SureTime func() int64
 	// CutOff says why the node cannot serve, where another might, or returns nil.
 	CutOff func() error
 }
@@ -67,6 +71,21 @@ type kvServer struct {
 // raftTerm stands in for what each range has its own of. Clients expect a term
 // to be positive and never to fall.
 const raftTerm = 1
+
+// unsureFor is how long a call waits for a node that has just started or woken to learn the time.
+const unsureFor = time.Second
+
+var errUnsure = status.Error(codes.Unavailable, "seam: the node hears no other, and is unsure of the time")
+
+// awaitTime fails if the node's clock may be behind by any amount.
+func (n Node) awaitTime(ctx context.Context) error {
+	for began := time.Now(); n.SureTime() == 0; {
+		if time.Since(began) > unsureFor || !sleep.For(ctx, 10*time.Millisecond) {
+			return errUnsure
+		}
+	}
+	return nil
+}
 
 func (n Node) header(revision int64) *pb.ResponseHeader {
 	return n.headerIn(new(pb.ResponseHeader), revision)

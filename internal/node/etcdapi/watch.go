@@ -16,12 +16,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 )
@@ -31,6 +33,8 @@ const (
 	noWatch = -1
 	// watchBytes is what a watch takes, besides its keys and its events.
 	watchBytes = 512
+	// roomWithin is how long a new watch waits for memory, of which a burst of others may leave none for a moment.
+	roomWithin = 10 * time.Second
 )
 
 // The first two are worded as in etcd.
@@ -48,6 +52,8 @@ type Watches struct {
 	node    Node
 	// unfinished is the size of the events that readers have yet to deliver.
 	unfinished atomic.Int64
+	// presents has presentsAtOnce places. turn has one, for the reader that may finish a large revision.
+	presents, turn *semaphore.Weighted
 
 	// mu guards all streams, watches and readers. Nothing waits while it is held.
 	mu      sync.Mutex
@@ -59,13 +65,15 @@ type Watches struct {
 }
 
 func newWatches(cluster watchedCluster, node Node) *Watches {
-	return &Watches{cluster: cluster, node: node, readers: map[topic][]*reader{}, unsent: map[*memory.Account]int64{}}
+	return &Watches{
+		cluster: cluster, node: node, presents: semaphore.NewWeighted(presentsAtOnce), turn: semaphore.NewWeighted(1),
+		readers: map[topic][]*reader{}, unsent: map[*memory.Account]int64{},
+	}
 }
 
 // watchedCluster is the node's own client.
 type watchedCluster interface {
 	Watch(ctx context.Context, start, end []byte, options client.WatchOptions) iter.Seq2[client.ChangeBatch, error]
-	Now() int64
 	CoveringTimestamp(context.Context) (int64, error)
 	CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor
 }
@@ -170,38 +178,41 @@ func (st *watchStream) create(r *pb.WatchCreateRequest) (err error) {
 	if err := certs.GrantIn(st.ctx).Allows(w.span, false); err != nil {
 		return errors.New("seam: " + err.Error())
 	}
-	if w.proven = r.StartRevision == 0; w.proven {
-		if w.cursor, err = st.s.present(st.ctx, w.span); err != nil {
+	if r.StartRevision == 0 {
+		if w.cursor, w.proven, err = st.s.startOf(st.ctx, w.span); err != nil {
 			return errors.New("seam: " + err.Error())
 		}
 	}
-	return st.add(w)
+	err = st.add(w)
+	for began := time.Now(); errors.Is(err, errNoRoomForWatch) && !st.crowded && time.Since(began) < roomWithin && sleep.For(st.ctx, retryAfter); {
+		err = st.add(w)
+	}
+	st.crowded = errors.Is(err, errNoRoomForWatch)
+	return err
 }
 
 func (st *watchStream) add(w *watch) error {
 	s := st.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	switch {
+	case st.ctx.Err() != nil:
+		return st.ctx.Err()
+	case w.id == noWatch || w.id != 0 && st.watches[w.id] != nil:
+		return errDuplicateWatch
+	case !st.account.TakeSpare(w.footprint()):
+		return errNoRoomForWatch
+	}
 	if w.id == 0 {
 		for st.watches[st.nextID] != nil {
 			st.nextID++
 		}
 		w.id, st.nextID = st.nextID, st.nextID+1
 	}
-	switch {
-	case st.ctx.Err() != nil:
-		return st.ctx.Err()
-	case w.id == noWatch || st.watches[w.id] != nil:
-		return errDuplicateWatch
-	case !st.account.TakeSpare(w.footprint()):
-		return errNoRoomForWatch
-	}
 	st.watches[w.id] = w
 	s.count++
-	// Some clients resume after this revision, so it is never past the cursor, where etcd gives its latest.
-	if w.told = w.cursor; !w.proven {
-		w.told = min(w.cursor, s.cluster.Now())
-	}
+	// Some clients resume after this revision, so it is the cursor, where etcd gives its latest.
+	w.told = w.cursor
 	st.post(&pb.WatchResponse{Header: s.node.header(w.told), WatchId: w.id, Created: true})
 	if floor := s.node.History.Compacted(); !w.proven && w.cursor+1 < floor {
 		w.compacted(floor)
@@ -243,15 +254,4 @@ func (w *watch) remove() {
 	st.s.count--
 	delete(st.watches, w.id)
 	st.account.Release(w.footprint())
-}
-
-// askProgress has progress sent once it covers every write that has been acknowledged. If that cannot be known, any will do.
-func (st *watchStream) askProgress() {
-	ctx, cancel := context.WithTimeout(st.ctx, 3*time.Second)
-	defer cancel()
-	target, _ := st.s.cluster.CoveringTimestamp(ctx)
-	st.s.mu.Lock()
-	defer st.s.mu.Unlock()
-	// The oldest request keeps its target, so that a stream of them cannot put off the answer. The rest share one.
-	st.asked = append(st.asked[:min(len(st.asked), 1)], target)
 }

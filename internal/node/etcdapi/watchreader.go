@@ -30,7 +30,12 @@ const (
 	retryAfter = 200 * time.Millisecond
 	// overloadPatience is how long a reader may be refused before a client is sent elsewhere.
 	overloadPatience = 30 * time.Second
+	// A reader loses its turn if its feed gives nothing for turnLasts, since its range may have no majority.
+	turnLasts = 5 * time.Second
 )
+
+// errLargeRevision ends a feed that must be opened again in its turn.
+var errLargeRevision = errors.New("the readers' unfinished revisions are too large")
 
 // A topic is what a reader asks the feed for.
 type topic struct {
@@ -44,17 +49,8 @@ type reader struct {
 	stop    context.CancelFunc
 	cursor  int64
 	watches map[*watch]bool
-}
-
-// present returns a timestamp that parts the writes to a span that have been acknowledged from those that have yet to be sent.
-func (s *Watches) present(ctx context.Context, span keys.Span) (int64, error) {
-	for {
-		for batch, err := range s.cluster.Watch(ctx, span.Start, span.End, client.WatchOptions{}) {
-			if !errors.Is(err, client.ErrUnavailable) || !sleep.For(ctx, retryAfter) {
-				return batch.Checkpoint, err
-			}
-		}
-	}
+	// large is the revision for which it has last needed its turn.
+	large int64
 }
 
 // topicFor, join, leave and readerNear run under mu.
@@ -110,7 +106,10 @@ func (s *Watches) read(ctx context.Context, r *reader) {
 		if payer == nil {
 			return
 		}
-		err := s.follow(ctx, r, payer)
+		err := s.follow(ctx, r, payer, nil)
+		if errors.Is(err, errLargeRevision) {
+			err = s.followInTurn(ctx, r)
+		}
 		if r.cursor > from || !errors.Is(err, client.ErrOverloaded) {
 			admitted = time.Now()
 		}
@@ -121,7 +120,9 @@ func (s *Watches) read(ctx context.Context, r *reader) {
 			payer.stream.end(status.Error(codes.Unavailable, "seam: "+err.Error()))
 		case client.IsRetryable(err), errors.Is(err, client.ErrFuture), ctx.Err() != nil:
 		case errors.Is(err, client.ErrTooOld): // history goes all the time, so the revision to name is well inside it
-			s.giveUp(r, max(r.cursor+2, s.cluster.Now()-int64(s.node.History.Kept()/2)))
+			if now := s.node.SureTime(); now != 0 {
+				s.giveUp(r, max(r.cursor+2, now-int64(s.node.History.Kept()/2)))
+			}
 		default:
 			payer.stream.end(statusOf(ctx, err))
 		}
@@ -157,10 +158,30 @@ func (s *Watches) giveUp(r *reader, revision int64) {
 	}
 }
 
-// follow gives a reader's watches whole revisions. Those that come in parts may take half of the largest response, in all readers together.
-// It returns nil if the reader should open the feed anew.
-func (s *Watches) follow(ctx context.Context, r *reader, payer *watch) error {
-	if r.cursor-s.cluster.Now() > int64(time.Minute) {
+// followInTurn takes a reader past a large revision. Readers do that one by one, or each would crowd out the others.
+func (s *Watches) followInTurn(ctx context.Context, r *reader) error {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.turn.Release(1)
+	payer := s.anyWatchOf(r)
+	if payer == nil {
+		return nil
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	turn := time.AfterFunc(turnLasts, end)
+	defer turn.Stop()
+	if err := s.follow(ctx, r, payer, turn); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// follow gives a reader's watches whole revisions, and returns nil if the reader should open the feed anew. A revision that comes in parts
+// may take half of the largest response if the reader has the turn. The other readers' may take a quarter of that together.
+func (s *Watches) follow(ctx context.Context, r *reader, payer *watch, turn *time.Timer) error {
+	if now := s.node.SureTime(); now != 0 && r.cursor-now > int64(time.Minute) {
 		return client.ErrFuture
 	}
 	var events []*mvccpb.Event
@@ -176,17 +197,25 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch) error {
 			events = append(events, eventOf(change))
 			size += footprintOf(events[len(events)-1])
 		}
-		held += size
+		if held += size; turn != nil {
+			turn.Reset(turnLasts)
+		}
 		switch all, most := s.unfinished.Add(size), s.node.MaxResponse/2; {
 		case batch.Checkpoint != 0:
-			s.deliver(r, events, batch.Checkpoint)
+			if s.deliver(r, events, batch.Checkpoint); turn != nil && batch.Checkpoint >= r.large {
+				return nil
+			}
 			s.unfinished.Add(-held)
 			events, held = nil, 0
 		case held > most:
 			s.giveUp(r, events[len(events)-1].Kv.ModRevision+1)
 			return nil
-		case all > most:
-			return client.ErrUnavailable
+		case all > most/4 && turn == nil:
+			r.large = r.cursor + 1
+			if len(events) > 0 {
+				r.large = events[len(events)-1].Kv.ModRevision
+			}
+			return errLargeRevision
 		}
 		if !s.serves(r, payer) { // if it has stalled, its connection has no room
 			return nil

@@ -47,6 +47,10 @@ type watchStream struct {
 	pausedAt time.Time
 	// asked has the revisions that requests for progress wait for.
 	asked []int64
+	// untargeted is set while a request for progress has no such revision yet, and targeting while findTargets runs.
+	untargeted, targeting bool
+	// crowded is set if the last watch found no memory, even after a wait. Only receive uses it.
+	crowded bool
 }
 
 // An outgoing is a response, or one revision of a watch, or a mark that is closed when its turn comes.

@@ -40,6 +40,10 @@ type fakeFeed struct {
 	stuck      atomic.Value
 	collected  atomic.Int64
 	overloaded atomic.Bool
+	// lost is a key whose range has no majority.
+	lost atomic.Value
+	// unsure is set while the node is unsure of the time.
+	unsure atomic.Bool
 	// split is set once the range has split at "m".
 	split atomic.Bool
 	// payer is the account of the feed that last got on.
@@ -56,9 +60,11 @@ func withFakeFeed(t *testing.T, test func(t *testing.T, f *fakeFeed)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeFeed{t: t, pool: memory.NewPool(fakePool, 1000), stop: make(chan struct{})}
 		f.stuck.Store("")
+		f.lost.Store("")
 		f.watches = newWatches(f, Node{
 			History: allHistory{}, MaxResponse: f.pool.Largest(), Stopping: f.stop, IDs: func() (_, _ uint64) { return 1, 1 },
-			CutOff: func() error { return map[bool]error{true: io.EOF}[f.cutOff.Load()] },
+			CutOff:   func() error { return map[bool]error{true: io.EOF}[f.cutOff.Load()] },
+			SureTime: func() int64 { return map[bool]int64{false: f.Now()}[f.unsure.Load()] },
 		})
 		t.Cleanup(func() {
 			if synctest.Wait(); f.pool.Used() != 0 || f.open.Load() != 0 || f.watches.Count() != 0 || len(f.watches.readers)+len(f.watches.unsent) != 0 || f.watches.unfinished.Load() != 0 {
@@ -69,8 +75,13 @@ func withFakeFeed(t *testing.T, test func(t *testing.T, f *fakeFeed)) {
 	})
 }
 
-func (f *fakeFeed) Now() int64                                       { return time.Now().UnixNano() }
-func (f *fakeFeed) CoveringTimestamp(context.Context) (int64, error) { return f.Now(), nil }
+func (f *fakeFeed) Now() int64 { return time.Now().UnixNano() }
+func (f *fakeFeed) CoveringTimestamp(context.Context) (int64, error) {
+	if f.lost.Load() != "" {
+		return 0, client.ErrUnavailable
+	}
+	return f.Now(), nil
+}
 func (f *fakeFeed) CachedRange(key []byte, _ *seampb.Route) *seampb.Descriptor {
 	if !f.split.Load() {
 		return &seampb.Descriptor{}
@@ -98,7 +109,14 @@ func (f *fakeFeed) Watch(ctx context.Context, start, end []byte, o client.WatchO
 		f.opened.Add(1)
 		defer f.open.Add(-1)
 		span, after := keys.Span{Start: start, End: end}, o.After
-		switch {
+		switch lost := f.lost.Load().(string); {
+		case lost != "" && span.Contains([]byte(lost)):
+			sleep.For(ctx, 15*time.Second)
+			yield(client.ChangeBatch{}, client.ErrUnavailable)
+			return
+		case after == 0 && f.overloaded.Load():
+			yield(client.ChangeBatch{}, client.ErrOverloaded)
+			return
 		case after == 0:
 			after = f.Now()
 		case after < f.collected.Load():
