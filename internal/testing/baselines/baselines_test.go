@@ -33,12 +33,17 @@ import (
 // archives only grows. Never replace one or take it out: users have folders like it.
 var archives = []struct {
 	name, sum string
-	has       []string
+	// has is empty if the archive has a place, and so tests of its own.
+	has []string
 }{
 	{"9dd52c34/killed", "aa39abb3a05d8ed8", []string{"holds", "decisions", "open merges", "frozen ranges", "staged files", "unapplied entries"}},
 	{"9dd52c34/frozen", "34c6cb7e82a4c1bc", []string{"holds", "decisions", "open merges", "frozen ranges", "unapplied entries"}},
 	{"9dd52c34/recovered", "6d39da080cd09609", []string{"replicas with gaps", "replicas with traces"}},
 	{"9dd52c34/forced", "f5e8b7c7d3691d8f", []string{"replicas with gaps", "replicas with traces"}},
+	{"ef3e152a/spans", "baa168adf3a9aa08", []string{"locks", "span locks", "batches", "open merges", "frozen ranges", "unapplied entries"}},
+	{"ef3e152a/following", "99d16750999679bb", nil},
+	{"ef3e152a/backups", "ffc940edf9655abe", nil},
+	{"ef3e152a/salvaged", "1d9be19c6f8297d5", nil},
 }
 
 func TestNoArchiveIsMissingOrChanged(t *testing.T) {
@@ -67,6 +72,9 @@ func start(t *testing.T, fs vfs.FS, dir string, requestKeep time.Duration) *test
 
 func TestOldFoldersOpenWhole(t *testing.T) {
 	for _, a := range archives {
+		if a.has == nil {
+			continue
+		}
 		t.Run(a.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

@@ -28,6 +28,14 @@ type contents struct {
 	Versions []version
 	// Final is every key, once each request that is not lost has applied.
 	Final map[string]string
+	// Earlier has times that a place can restore.
+	Earlier []moment
+}
+
+// A moment is every key at a timestamp.
+type moment struct {
+	At    int64
+	Final map[string]string
 }
 
 // A request has an ID, and perhaps a date.
@@ -38,6 +46,8 @@ type request struct {
 	Timestamp int64
 	// Lost means that a recovery gave it up.
 	Declined, Lost bool
+	// Doubted means that the release itself answered its repeat with "outcome unknown", after a salvage.
+	Doubted bool
 	// unconfirmed marks a transaction from before a recovery. Its record cannot show that all its writes were kept.
 	unconfirmed bool
 }
@@ -83,7 +93,9 @@ func unpack(t *testing.T, archive string, disk vfs.FS, dir string) (c contents) 
 			folders = append(folders, name)
 		case path.Base(name) == "contents.json":
 			must(t, json.NewDecoder(files).Decode(&c))
-			c.markUnconfirmed()
+			if path.Dir(archive) == "9dd52c34" {
+				c.markUnconfirmed()
+			}
 		default:
 			out, err := disk.Create(name, vfs.WriteCategoryUnspecified)
 			must(t, err)
@@ -129,13 +141,15 @@ func (q request) answered(timestamp int64, err error) bool {
 	switch {
 	case q.Lost, q.unconfirmed:
 		return errors.Is(err, client.ErrUnknownOutcome)
+	case q.Doubted && errors.Is(err, client.ErrUnknownOutcome):
+		return true
 	case q.Declined:
 		return errors.Is(err, client.ErrBelowFloor)
 	}
 	return err == nil && (q.Timestamp == 0 || q.Timestamp == timestamp)
 }
 
-// verify repeats every request, and then requires every version and key, on replicas that agree.
+// verify repeats every request, and then requires every version and key, on replicas that agree. It adds some keys to Final.
 func (c contents) verify(t *testing.T, endpoints []string) {
 	db, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute})
 	must(t, err)
@@ -167,6 +181,7 @@ func (c contents) verify(t *testing.T, endpoints []string) {
 		key := append(slices.Clone(r.Start), "\x00new"...)
 		_, err := db.Commit(t.Context(), client.NewTxn().Put(key, key))
 		must(t, err)
+		c.Final[string(key)] = string(key)
 	}
 	operator := admin.New(endpoints, nil)
 	defer operator.Close()

@@ -1,0 +1,133 @@
+package baselines
+
+import (
+	"fmt"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/cli"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// seam runs a command, on a cluster unless that is nil. It must succeed, and print a match of want.
+func seam(t *testing.T, c *testcluster.Cluster, want string, args ...string) {
+	t.Helper()
+	if c != nil {
+		args = append(args, "--insecure", "--timeout", "2m", "--endpoints", strings.Join(c.Endpoints(), ","))
+	}
+	var out strings.Builder
+	if code := cli.Main(args, &out, &out); code != 0 || !regexp.MustCompile(want).MatchString(out.String()) {
+		t.Fatalf("seam %q exits with %d, and prints this, where %q is wanted:\n%s", args, code, want, &out)
+	}
+}
+
+// requireRecords requires the settings, the policy and the audit trail that every archive of ef3e152a has.
+func requireRecords(t *testing.T, c *testcluster.Cluster) {
+	t.Helper()
+	seam(t, c, `snapshot.rate +77MiB +cluster`, "config", "get")
+	seam(t, c, `doc/ +doc0 +3`, "policy", "list")
+	seam(t, c, `77MiB`, "audit")
+}
+
+func restoredFrom(t *testing.T, place string, flags ...string) *testcluster.Cluster {
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.Settings.RequestKeep = forever }})
+	seam(t, c, "Restored", append([]string{"restore", "--from", place}, flags...)...)
+	requireRecords(t, c)
+	return c
+}
+
+func TestOldClusterKeepsItsRecordsThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	want := unpack(t, "ef3e152a/spans", vfs.Default, dir)
+	c := start(t, nil, dir, forever)
+	c.WaitHealthy()
+	if made := time.Unix(0, want.Versions[0].At); time.Since(made) < 22*time.Hour { // no pin lasts over a day
+		seam(t, c, "month-end", "pin", "list")
+	}
+	seam(t, c, "version", "upgrade")
+	requireRecords(t, c)
+	want.verify(t, c.Endpoints())
+	requireEqualReplicas(t, c, want.Found["replicas"])
+}
+
+func TestOldBackupsRestoreWhole(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	want := unpack(t, "ef3e152a/backups", vfs.Default, dir)
+	seam(t, nil, "Nothing is damaged", "backup", "verify", dir+"/place")
+	for _, m := range want.Earlier {
+		t.Run(fmt.Sprint(m.At), func(t *testing.T) {
+			then := contents{Final: m.Final}
+			then.Requests = want.Requests[:slices.IndexFunc(want.Requests, func(q request) bool { return q.Timestamp > m.At })]
+			then.verify(t, restoredFrom(t, dir+"/place", "--at", fmt.Sprint(m.At)).Endpoints())
+		})
+	}
+	seam(t, nil, "", "backup", "prune", dir+"/place", "--before", fmt.Sprint(want.Earlier[2].At))
+	want.verify(t, restoredFrom(t, dir+"/place").Endpoints())
+}
+
+// The saved job writes to /proc/self/cwd/place.
+func TestOldFollowingBackupGoesOn(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the job's place is under /proc")
+	}
+	dir := t.TempDir()
+	want := unpack(t, "ef3e152a/following", vfs.Default, dir)
+	t.Chdir(dir)
+	c := start(t, nil, dir, forever)
+	c.WaitHealthy()
+	requireRecords(t, c)
+	want.verify(t, c.Endpoints())
+	requireEqualReplicas(t, c, want.Found["replicas"])
+
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
+	must(t, err)
+	defer db.Close()
+	now, err := db.CoveringInstant(t.Context(), client.Span{})
+	must(t, err)
+	bucket, err := backup.Open(dir + "/place")
+	must(t, err)
+	c.WaitStatus("the backup to catch up", func(*seampb.StatusResponse) bool {
+		image, err := backup.Find(t.Context(), bucket, 0)
+		return err == nil && image.Outline().Timestamp >= now
+	})
+	seam(t, c, "", "backup", "stop", "/proc/self/cwd/place")
+	want.Versions = nil // a restore has no history
+	want.verify(t, restoredFrom(t, dir+"/place").Endpoints())
+}
+
+func TestOldSalvageKeepsItsDoubt(t *testing.T) {
+	for name, open := range map[string]func(t *testing.T, dir string) *testcluster.Cluster{
+		"files":   func(t *testing.T, dir string) *testcluster.Cluster { return restoredFrom(t, dir+"/place") },
+		"folders": func(t *testing.T, dir string) *testcluster.Cluster { return start(t, nil, dir, forever) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			want := unpack(t, "ef3e152a/salvaged", vfs.Default, dir)
+			c := open(t, dir)
+			c.WaitHealthy()
+			requireRecords(t, c)
+			seam(t, c, "13 doubtful spans", "doubt", "report")
+			db, err := client.New(client.Config{Endpoints: c.Endpoints()})
+			must(t, err)
+			defer db.Close()
+			if _, err := db.Get(t.Context(), []byte("account/0")); err == nil || !strings.Contains(err.Error(), "only administrators") {
+				t.Errorf("before the cluster is open, a client's read gets the error %v", err)
+			}
+			seam(t, c, "", "open")
+			want.verify(t, c.Endpoints())
+		})
+	}
+}
