@@ -1,5 +1,8 @@
 # Writing new tables over old ones
 
+> **This was removed.** It renamed and overwrote files beneath Pebble, rested on kernel leases, was not simulated, and had never met a power cut on real processes. No gain in the p99 had been shown for that risk.
+> Tables are deleted a little at a time, as before it. By the figures below, that frees three times as many bytes, and loads and syncs beside compactions are slower; this was not measured again. A store still deletes the `SPARE-TABLE` files of an earlier build when it opens.
+
 A table that is removed stays for up to 20 s as a spare, and the next is written over it. That frees a third as many bytes, and takes about 0.8 GiB of a busy node's disk.
 Loads are quicker for it, and so are syncs beside compactions. **A gain in the write p99 was not shown**, since the host was starved in most of the runs that could have.
 

@@ -23,9 +23,6 @@ const (
 // bufferedFS spares flushes and compactions a system call for each block.
 type bufferedFS struct{ vfs.FS }
 
-// SpareTablePrefix begins the name under which a disk may keep a table that was removed, to write the next over it.
-const SpareTablePrefix = "SPARE-TABLE-"
-
 // IsTable reports whether a file is one of the engine's tables.
 func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // newTablePrefix begins the names of the tables that the engine writes for an ingest, until Pebble has taken them in.
@@ -277,11 +276,14 @@ func (f *flushJob) discard() {
 	}
 }
 
+// spareTablePrefix begins the names under which earlier builds kept removed tables, to write over them.
+const spareTablePrefix = "SPARE-TABLE-"
+
 // dropLeftovers removes what an ingest has left that was cut short, and the spare tables.
 func (e *Engine) dropLeftovers() {
 	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
 	for _, name := range names {
-		if strings.HasPrefix(name, newTablePrefix) || strings.HasPrefix(name, enginefs.SpareTablePrefix) {
+		if strings.HasPrefix(name, newTablePrefix) || strings.HasPrefix(name, spareTablePrefix) {
 			_ = e.disk.Remove(e.disk.PathJoin(e.dir, name)) // it costs only room
 		}
 	}

@@ -1,4 +1,4 @@
-// Package pacedelete deletes large files a little at a time, and has new tables written over old ones.
+// Package pacedelete deletes large files a little at a time.
 //
 // A file system that is mounted with "discard", as many in clouds are, tells the
 // disk of all the blocks that a deletion frees, and every sync waits behind that.
@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 const (
@@ -34,12 +32,6 @@ type FS struct {
 	mu      sync.Mutex
 	queue   []doomed
 	backlog int64
-
-	sparesMu sync.Mutex
-	spares   []spare // the largest first
-	expiring bool
-	// usual is about the largest that each kind of table has lately been.
-	usual map[vfs.DiskWriteCategory]int64
 }
 
 type doomed struct {
@@ -49,7 +41,7 @@ type doomed struct {
 }
 
 // New needs no closing.
-func New() *FS { return &FS{FS: vfs.Default, usual: map[vfs.DiskWriteCategory]int64{}} }
+func New() *FS { return &FS{FS: vfs.Default} }
 
 // Unwrap is for Pebble.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
@@ -59,9 +51,6 @@ func (fs *FS) Remove(name string) error {
 	info, err := os.Lstat(name)
 	if err != nil || !info.Mode().IsRegular() || info.Size() <= stepBytes || !onlyName(info) {
 		return fs.FS.Remove(name)
-	}
-	if enginefs.IsTable(name) && fs.keepSpare(name, info.Size()) {
-		return nil
 	}
 	file, err := os.OpenFile(name, os.O_WRONLY, 0)
 	if err != nil {
@@ -108,7 +97,7 @@ func (fs *FS) work() {
 // shrink leaves alone a file that anyone could still read. Each step is synced, or
 // the file system would gather them up again.
 func (d doomed) shrink() {
-	for !alone(d.File, 0) {
+	for !alone(d.File) {
 		if time.Since(d.since) > closeTimeout {
 			return
 		}

@@ -70,7 +70,7 @@ func TestUnreachableFileShrinks(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	if err := os.Remove(name); err != nil || runtime.GOOS != "linux" || !alone(file, 0) {
+	if err := os.Remove(name); err != nil || runtime.GOOS != "linux" || !alone(file) {
 		t.Skip("this file system grants no leases")
 	}
 	doomed{file, int64(len(content)), time.Now()}.shrink()

@@ -12,11 +12,11 @@ func onlyName(info os.FileInfo) bool {
 	return ok && stat.Nlink == 1
 }
 
-// alone reports whether a file has just so many names, and is open nowhere else. The
+// alone reports whether a file has no name, and is open nowhere else. The
 // kernel grants a write lease only in the latter case.
-func alone(f *os.File, names int) bool {
+func alone(f *os.File) bool {
 	var stat unix.Stat_t
-	if unix.Fstat(int(f.Fd()), &stat) != nil || int(stat.Nlink) != names {
+	if unix.Fstat(int(f.Fd()), &stat) != nil || stat.Nlink != 0 {
 		return false
 	}
 	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
