@@ -190,6 +190,9 @@ func (p *plan) repair() Step {
 	if wider := p.addDraining(kept, step); wider.Action != Stay {
 		step = wider
 	}
+	if step.Action == Stay { // a node may stay drained for any time, and a follower there is better than none
+		step = p.addBeside(kept, p.c.usable, 0)
+	}
 	if step.Action == Stay {
 		return p.dropDiverged()
 	}
