@@ -57,6 +57,9 @@ func (n *Node) placeLog() (lock io.Closer, err error) {
 func newLogName() string { return "log-" + rand.Text()[:12] }
 
 func (n *Node) linkNewLog(link string) (target string, err error) {
+	if _, err := os.Stat(n.cfg.LogDir); errors.Is(err, fs.ErrNotExist) { // to make it could put the log under a mount point
+		return "", fmt.Errorf("%s is missing: mount that disk, or make the folder on it", n.cfg.LogDir)
+	}
 	if target, err = filepath.Abs(filepath.Join(n.cfg.LogDir, newLogName())); err != nil {
 		return "", err
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,7 @@ func startWithLogDirs(t *testing.T, nodes int) (*testcluster.Cluster, []node.Con
 	root, configs := t.TempDir(), make([]node.Config, nodes)
 	return testcluster.Start(t, testcluster.Config{Nodes: nodes, Prepare: func(i int, cfg *node.Config) {
 		cfg.LogDir = filepath.Join(root, string(rune('a'+i)))
+		must(t, os.MkdirAll(cfg.LogDir, 0o700))
 		configs[i] = *cfg
 	}}), configs
 }
@@ -27,6 +29,22 @@ func logOf(t *testing.T, cfg node.Config) string {
 	target, err := os.Readlink(filepath.Join(cfg.Dir, "store", "log"))
 	must(t, err)
 	return target
+}
+
+func TestNewNodeRefusesALogDirThatIsMissing(t *testing.T) {
+	t.Parallel()
+	cfg := node.Config{Dir: t.TempDir(), LogDir: filepath.Join(t.TempDir(), "log"), Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)}
+	n, err := node.Start(cfg)
+	if err == nil {
+		n.Close()
+	}
+	if _, absent := os.Stat(cfg.LogDir); absent == nil || err == nil || !strings.Contains(err.Error(), "mount that disk") {
+		t.Fatalf("it started with %v, and the folder is absent: %v", err, absent)
+	}
+	must(t, os.Mkdir(cfg.LogDir, 0o700))
+	n, err = node.Start(cfg)
+	must(t, err)
+	n.Close()
 }
 
 func TestLogThatIsAwayIsRefusedAndNothingIsLost(t *testing.T) {
