@@ -20,6 +20,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [identity](identity.md) | Who is a store, when addresses are reused and folders are copied? |
 | [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
 | [irreversible-steps](irreversible-steps.md) | What proof does each step need that cannot be undone? |
+| [giving-up-a-store](giving-up-a-store.md) | When may a store that is damaged, gone or ousted be set aside? |
 | [no-remnants](no-remnants.md) | When may a replica clear keys that may have no other copy? |
 | [one-rule-for-disputes](one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [parts-of-a-replica](parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
@@ -87,7 +88,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [direct-scans](direct-scans.md) | Why does a scan read Pebble's tables itself? |
 | [value-separation](value-separation.md) | Can the engine write less, with values apart from their keys? |
 | [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
-| [reusing-tables](reusing-tables.md) | Where do the bytes go at full size, and why are new tables written over old ones? |
+| [reusing-tables](reusing-tables.md) | Where do the bytes go at full size, and why are new tables no longer written over old ones? |
 | [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
 | [catching-up](catching-up.md) | Why did a returning follower slow its leaders? |
 | [coming-back](coming-back.md) | Why did a restart under the full load end in a collapse? |

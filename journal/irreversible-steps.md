@@ -73,7 +73,7 @@ A lone founder records the first store that it lets in before it gives it the ke
 The folder may be an old copy of one that did join. So its node declares such a store gone only if it was let in at this very address, no peer has heard of it since, and the ranges do without it.
 Either they confirm that, or their only voter says that it holds every key, waits for that store, and has no doubt of its own disk.
 
-The mark is final. A forced removal records it on three other nodes as well, if there are so many. A node writes it to disk before it relies on it, passes it to every other, and closes all connections
+The mark is final, unless its removal is [called off](bugs/bug-called-off-removal-came-back.md) at nodes that have not heard of it. A forced removal records it on three other nodes as well, if there are so many. A node writes it to disk before it relies on it, passes it to every other, and closes all connections
 to that store. A gone store that still runs is told at its next greeting, and stops serving. Its node then joins as a new
 store, unless the node was removed in good order. No store takes that word from a peer that it knows to be gone.
 
@@ -134,7 +134,7 @@ incarnation that they knew. They write the end of
 an incarnation to disk as they admit the next. A process whose batches are relayed is heard only once the news of its tenure has come, and that end is on disk.
 
 A process that hears of a higher tenure looks for itself in that list. If it is there, it has been **ousted**: it logs that,
-sets its store aside and joins as a new one. If not, the tenure is from a past that its disk has forgotten, and it takes
+and serves nobody until it [may set its store aside, or take over again](giving-up-a-store.md). If not, the tenure is from a past that its disk has forgotten, and it takes
 the next. No clock is involved, and only a second process can name the first, so reboots, restores and crashes shut out nobody.
 
 The later process may have the older data, so two rules keep a copy from ousting an original that is well.

@@ -92,8 +92,8 @@ asked too, so the second hole takes about 115 seeds. The first is rarer. With th
 
 ## What the sync counter does not cover
 
-A virtual machine that is restored together with its memory has a counter that matches its disk. So does an older copy that is started on a
-machine, without a reboot, after the folder has run on another. [irreversible-steps.md](irreversible-steps.md) says what peers can tell of these.
+A virtual machine that is restored together with its memory has a counter that matches its disk. So does a folder that is left behind, or an image of it, if it is started on its
+machine, without a reboot, after a copy has run on another. [A copy of its files no longer passes](bugs/bug-copy-passed-the-sync-counter.md). [irreversible-steps.md](irreversible-steps.md) says what peers can tell of these.
 
 A run without the counter deletes the one that the last run kept, if it can see that folder. One that cannot, such as a
 container without the mount, counts as another machine.

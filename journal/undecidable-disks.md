@@ -65,3 +65,25 @@ The cluster is the same in both until that node returns, and must then [refuse i
 That includes a power cut which damages one disk, against P42.
 
 So is the wait for every other store after a forced removal. With the help of the disk that B has forgotten, the range may have moved to any store that is silent, and B and C see the same if it has not.
+
+## A second reader
+
+Each showing above was checked against the code as it is now, by looking for anything in a folder, a machine or a message that differs between its two histories.
+
+| limit | verdict |
+| --- | --- |
+| Two old copies serve (X1) | It stands. A copy of files can be told from its original, but not an old copy from a fresh one, and moving every node by `cp` must work. With only ever two voters, `--join` was evidence that went unused: [fixed](bugs/bug-two-node-images-served.md). |
+| A second restore comes too early | It stands. The stale replica and the two restored disks see just what they would after a power cut in a range that never moved. Only asking every store would differ, and then a power cut would need every store back, members or not. |
+| One restored disk beside one that is gone | This is no longer a limit with three voters, which wait (`TestDiskThatIsRestoredAfterAForcedRemovalGivesNoAnswer`). With five it takes two restored and one gone, which is a lost majority, and X1. |
+| A restore beside a clone | It stands. The original, the restored disk and the third voter have heard nothing of the clone, or they would refuse the original. That is X1, with the original as the second old disk. |
+| A sole voter's image (X3) | It stands, for a `--join` list that names no later node. |
+| A drill at the real addresses, and a fork whose sides both reboot | They stand. Each side has a whole, true history of the cluster, and nothing but the operator's intention says which is the real one. |
+| A clone with its memory (X4) | It stands. A hypervisor's generation ID would differ, but also changes when a machine is merely resumed, and most have none. |
+| An older copy passes the sync counter | [Fixed](bugs/bug-copy-passed-the-sync-counter.md) for a copy of files. The folder that was left behind, untouched, cannot be told from a process that was only stopped. |
+| A damaged backup has its store declared gone | No write is lost by that alone. The mark needs every range on its side to do without the store, reaches the originals only through a node that admits both sides, and the original now [stays](giving-up-a-store.md) while its own ranges need it. |
+| `seam init` on wiped seeds (X10) | It stands, without `--cluster`. |
+| An empty node at a founder's address frees a promise | [Fixed](bugs/bug-promise-freed-by-address.md). |
+| A client follows another cluster at its addresses | It stands for a client that is given only addresses: it is told the same by the cluster that was meant. `Config.Cluster`, or an authority for each cluster, closes it. |
+| A disk lies about fsync | It stands. After a power cut, such a disk is an old copy, and two of them are X1. |
+| A lone node's log loses its tail | Damage is found by the mark in `SYNCED`, and the node exits. The bytes are gone, so deleting that file only says that the operator accepts it. |
+| A table of a copy of the same store | This is not impossible. A table is tied to its store's key, name and size, which a copy shares, and is checked by its first entry. Closing it needs each table's salt in the manifest, which is Pebble's, and was not done. |

@@ -1165,6 +1165,8 @@ type InspectResponse struct {
 	Leaving    bool     `protobuf:"varint,32,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The stores that it knows to be leaving, and so gives no vote.
 	Departing []uint64 `protobuf:"varint,33,rep,packed,name=departing,proto3" json:"departing,omitempty"`
+	// The stores that it has recorded as gone.
+	Gone      []uint64 `protobuf:"varint,34,rep,packed,name=gone,proto3" json:"gone,omitempty"`
 	DiskBytes int64    `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	FreeBytes int64    `protobuf:"varint,41,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// What a sync of the log has lately taken, or 0 if there was none.
@@ -1273,6 +1275,13 @@ func (x *InspectResponse) GetLeaving() bool {
 func (x *InspectResponse) GetDeparting() []uint64 {
 	if x != nil {
 		return x.Departing
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetGone() []uint64 {
+	if x != nil {
+		return x.Gone
 	}
 	return nil
 }
@@ -1978,7 +1987,7 @@ type RemoveRequest struct {
 	// it. This cannot be undone: if it does return, it sets its data aside and
 	// joins as a new store.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	// Call off a removal that was not forced.
+	// Call off a removal that the node has not recorded as finished.
 	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// End the removal of a leaving store, which no range names any more.
 	Retire bool `protobuf:"varint,30,opt,name=retire,proto3" json:"retire,omitempty"`
@@ -2238,7 +2247,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xa1\x04\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xb5\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +
@@ -2250,7 +2259,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"writtenOff\x12\x1a\n" +
 	"\bdraining\x18\x1f \x01(\bR\bdraining\x12\x18\n" +
 	"\aleaving\x18  \x01(\bR\aleaving\x12\x1c\n" +
-	"\tdeparting\x18! \x03(\x04R\tdeparting\x12\x1d\n" +
+	"\tdeparting\x18! \x03(\x04R\tdeparting\x12\x12\n" +
+	"\x04gone\x18\" \x03(\x04R\x04gone\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x1d\n" +
 	"\n" +

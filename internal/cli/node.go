@@ -149,7 +149,7 @@ waits" in docs/runbooks.md.`,
 	// two voters until they are repaired. Give it only for a node that will never return. No gain was measured
 	// (journal/operator-commands.md, journal/lost-majority.md).
 	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
-	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished; for a forced one, first bring up every node that ran then")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the removal has begun")
 	cmd.MarkFlagsMutuallyExclusive("force", "cancel")
 	return cmd

@@ -189,7 +189,7 @@ func (c statusJSON) write(w io.Writer) error {
 				"Start those nodes. If there are none, take them out of its --join list. A copied folder needs \"seam salvage\".\n", n.Addr, n.Doubt)
 		}
 		if n.WrittenOff {
-			fmt.Fprintf(t, "A forced removal of %s has not finished. Repeat it, or bring up every node that ran then and call it off with \"seam node remove --cancel %d\".\n", n.Addr, n.ID)
+			fmt.Fprintf(t, "A forced removal of %s has not finished. Repeat it, or call it off with \"seam node remove --cancel %d\".\n", n.Addr, n.ID)
 		}
 		if n.OldDisk {
 			fmt.Fprintf(t, "%s runs on an old copy of its disk, and the other voters of some ranges cannot make up for that. Start every voter on its newest disk,\n"+

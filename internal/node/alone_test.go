@@ -218,3 +218,41 @@ func TestClusterOnWipedSeedsAndTheOldOneBothTellOfEachOtherAndKeepTheirData(t *t
 	s.expect("old", old...)
 	s.expect("new", seed)
 }
+
+// The cluster has grown from two nodes to three, which were all in --join from the start.
+func TestImagesOfTheFirstTwoNodesWaitForTheLaterOnes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.add(3)
+	two := all[:2]
+	s.start(two...)
+	_, err := s.operator(all[0]).Init(t.Context(), true)
+	must(t, err)
+	s.put("old", two...)
+	s.kill(two...)
+	var images []string
+	for _, m := range two { // an image keeps its inodes, so it is the copy that goes on
+		goesOn := t.TempDir()
+		must(t, os.CopyFS(goesOn, os.DirFS(m.dir)))
+		images, m.dir = append(images, m.dir), goesOn
+	}
+	s.start(all...)
+	s.awaitWhole(all...)
+	s.put("new", all...)
+	s.kill(all...)
+	s.startOn(images, two...)
+	s.expectOnly("new", electionsWait, two...)
+}
+
+func TestTwoNodesServeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	two := s.add(2)
+	s.start(two...)
+	_, err := s.operator(two[0]).Init(t.Context(), false)
+	must(t, err)
+	s.put("old", two...)
+	s.powerOff(two...)
+	s.start(two...)
+	s.expect("old", two...)
+}

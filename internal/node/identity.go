@@ -37,10 +37,10 @@ func (n *Node) company() []string {
 	})
 }
 
-// doubtful is asked by a sole voter that has not proved its disk.
-func (in *instance) doubtful() bool {
+// doubtful is asked by a sole voter, or by a range's first two, if no disk is proved current.
+func (in *instance) doubtful(sole bool) bool {
 	l := in.links.Load()
-	return l == nil || l.members.Doubt() != ""
+	return l == nil || l.members.Doubtful(sole)
 }
 
 // disks is the membership's quorum.Disks. Until that has started no peer is heard, and nothing is known.
@@ -84,7 +84,7 @@ func (in *instance) explainDoubt(usage *membership.Usage, unrecorded int) {
 		usage.WaitingFor, usage.Doubt = slices.Delete(usage.WaitingFor, i, i+1), l.members.Doubt()
 	}
 	if usage.Doubt != in.doubt && usage.Doubt != "" {
-		in.n.cfg.Logger.Warn(`this node is the only voter of some ranges, which wait in case they have since moved to nodes that it does not know. `+
+		in.n.cfg.Logger.Warn(`some ranges have never had a third voter, and wait in case they have since moved to nodes that it does not know. `+
 			`Start those nodes. If there are none, take them out of --join; a copied folder needs "seam salvage"`, "why", usage.Doubt)
 	}
 	if len(usage.OldDisks) > 0 && !slices.Equal(usage.OldDisks, in.oldDisks) {

@@ -44,6 +44,10 @@ type instance struct {
 	space       spaceVerdict
 	troubles    troubles
 	census      census
+	// lag is why the node is not ready, once its ranges have been asked (ready.go).
+	lag atomic.Pointer[error]
+	// sparedAt is when the ranges last confirmed that they can do without the store, which is damaged (spare.go).
+	sparedAt atomic.Pointer[time.Time]
 	// doubt and oldDisks are the last that were logged. They belong to facts.
 	doubt    string
 	oldDisks []uint64
@@ -92,7 +96,8 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(), Epoch: sleep.LastPoint(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
-		Halted: n.halted, LostSector: n.lostSector, Recoverer: n.transactions.Recoverer(),
+		Halted: n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared,
+		Unproven: n.takingOver || saved.Copied(n.company()), Recoverer: n.transactions.Recoverer(),
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 		Versions: storeenv.Versions{Newest: cfg.versions().Newest, Cluster: in.version},
 	})
@@ -123,6 +128,8 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.links.Store(l)
 	if n.server.SetEnded(in.store.Ended()); in.store.Ended() {
 		cfg.Logger.Warn("refusing all requests", "why", seampb.ErrEnded)
+	} else if l.members.Barred() {
+		return in, nil // for supervise to hold
 	} else {
 		in.startUpkeep()
 	}
@@ -137,6 +144,8 @@ func (in *instance) startUpkeep() {
 	in.every(keptEvery, in.reviewKept)
 	in.every(retireEvery, in.retire)
 	in.every(disownEvery, in.disown)
+	in.every(spareEvery, in.askToBeSpared)
+	in.wg.Go(in.watchCatchUp)
 }
 
 // shutDown stops all that calls the store, and then the store.

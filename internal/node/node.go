@@ -74,6 +74,9 @@ type Node struct {
 	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
 	halted     []*store.ReplicaError
 	lostSector *store.ReadError
+	badPage    error
+	// takingOver is set while an ousted store is opened in a new incarnation.
+	takingOver bool
 
 	// allTaken is closed once the server has every connection that the port will give it.
 	allTaken chan struct{}
@@ -137,7 +140,7 @@ func (n *Node) listen() (err error) {
 	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Memory: plan, Audit: n.audit, System: n.systemStatus,
-		Certs: n.certs, Logger: n.cfg.Logger, History: n.history, Relay: n.relay, Gather: n.gather, Closed: n.closedForRestore, Coordinate: n.coordinate,
+		Certs: n.certs, Logger: n.cfg.Logger, History: n.history, Relay: n.relay, Gather: n.gather, Closed: n.closedForRestore, Coordinate: n.coordinate, Behind: n.behind,
 		Disk: func() (total, free int64) {
 			usage := n.disk.get()
 			return int64(usage.TotalBytes), int64(usage.AvailBytes)

@@ -339,3 +339,23 @@ func TestOldDiskCountsNoMoreForHavingBeenFollowed(t *testing.T) {
 	s.startOn(backups, all[0])
 	s.expectOnly("new", 2*electionsWait, all[2])
 }
+
+// Two nodes move to other machines, and their folders are later put back on the first, whose counters stand still.
+func TestCopiesAreNotProvedCurrentByTheCountersThatTheyLeftBehind(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	two, moved := all[:2], s.add(2, all...)
+	s.kill(two...)
+	var folders []string
+	for _, m := range two {
+		backup := t.TempDir()
+		must(t, os.CopyFS(backup, os.DirFS(m.dir)))
+		folders, m.dir = append(folders, m.dir), backup
+	}
+	s.startElsewhere(folders, moved...)
+	s.put("new", append(moved, all[2])...)
+	s.kill(append(moved, all[2])...)
+	s.start(two...)
+	s.expectOnly("new", electionsWait, two...)
+}

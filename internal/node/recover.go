@@ -20,7 +20,8 @@ import (
 // A store that has failed never answers again. What comes next depends on why:
 //
 //   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
-//     aside and the node joins as a new, empty store, which its peers fill.
+//     aside and the node joins as a new, empty store, which its peers fill. A store that
+//     can still open first waits until its ranges can spare it (spare.go).
 //   - If one replica's data is to blame, the store is opened again with that replica halted or paused.
 //   - If anything else that it holds is intact but makes no sense, its peers may hold the
 //     same and be failing alike. The node gives up, and touches nothing.
@@ -117,7 +118,7 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 		n.undeclared.add(damaged) // first, since the next store will overwrite what the folder knows of this one
 	}
 	aside, err := n.folder().SetAside(verdict)
-	n.halted, n.lostSector = nil, nil
+	n.halted, n.lostSector, n.badPage = nil, nil, nil
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
@@ -150,7 +151,12 @@ func (n *Node) supervise() {
 		select {
 		case cause = <-in.store.Failed():
 		case cause = <-fenced:
+			if membership.Bars(cause) {
+				cause = in.hold(cause)
+			}
 		case <-n.ctx.Done():
+		}
+		if n.ctx.Err() != nil {
 			return
 		}
 		n.cfg.Logger.Error("the store has stopped", "store", in.id, "cause", cause)
@@ -195,12 +201,18 @@ func (n *Node) rest(pause time.Duration) bool {
 }
 
 func (n *Node) replace(old *instance, cause error) error {
+	spans := old.sharedSpans()
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
 	}
 	if f, ok := errors.AsType[*store.ReplicaError](cause); ok {
 		n.halted, cause = append(n.halted, f), nil
 	}
+	// The first time it is opened again at once, since it cannot vote while the ranges are asked.
+	if store.StoppedEarly(cause) && (n.badPage == nil || old.needed(n.ctx, old.id, spans) != nil) {
+		n.badPage, cause = cause, nil
+	}
+	n.takingOver = errors.Is(cause, errTakesOver)
 	if errors.Is(cause, store.ErrUndecodable) {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}

@@ -178,3 +178,46 @@ func TestUnfinishedForcedRemovalHoldsUpAnotherUntilItIsCalledOff(t *testing.T) {
 	s.removeByForce(stores[1:], witness)
 	s.expect("old", witness, first)
 }
+
+// One node alone has the mark, and is down while the removal is called off and another is made.
+func TestForcedRemovalThatWasCalledOffStaysOffWhenItsRecorderReturns(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.gated = true
+	voters := s.found(3)
+	witness, first, second := voters[0], voters[1], voters[2]
+	recorder := s.add(1, voters...)[0]
+	s.start(recorder)
+	s.awaitWhole(append(slices.Clone(voters), recorder)...)
+	stores := storesOf(first, second)
+	first.kill()
+	recorder.awaitNode("the first to be missed", func(n *seampb.NodeStatus) bool { return n.Store == stores[0] && n.State != seampb.NodeStatus_LIVE })
+	stop := sync.OnceFunc(func() { s.kill(witness, second) })
+	eventually(t, "the recorder to have the mark", func() bool {
+		_ = s.operator(recorder).DeclareGone(suspendedAtMark{t.Context(), func() {
+			if isPastWriteOff() {
+				stop()
+			}
+		}}, &seampb.NodeStatus{Store: stores[0]})
+		return witness.node == nil
+	})
+	isGone := func(m *machine) bool {
+		status := m.status()
+		return slices.ContainsFunc(slices.Concat(status.GetNodes(), status.GetDeparted()), func(n *seampb.NodeStatus) bool {
+			return n.Store == stores[0] && n.State == seampb.NodeStatus_GONE
+		})
+	}
+	eventually(t, "the mark to count", func() bool { return isGone(recorder) })
+	recorder.kill()
+
+	s.start(voters...)
+	s.expect("old", voters...)
+	must(t, s.operator(witness).Stay(t.Context(), &seampb.NodeStatus{Store: stores[0]}))
+	second.kill()
+	s.removeByForce(stores[1:], witness)
+	s.start(recorder)
+	s.awaitWhole(witness, first, recorder)
+	if s.expect("old", witness); first.node.StoreID() != stores[0] || isGone(recorder) || isGone(witness) {
+		t.Error("the store is gone, though it was to stay")
+	}
+}

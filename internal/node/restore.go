@@ -55,11 +55,7 @@ func (s *restoreService) loader(req *restore.Request) (restore.Loader, error) {
 	if run := req.Run; !known {
 		time.AfterFunc(imageKept, func() { s.loaders.Delete(run) })
 	}
-	l, err := find.(func() (restore.Loader, error))()
-	if err != nil { // the next try must look again
-		s.loaders.Delete(req.Run)
-	}
-	switch {
+	switch l, err := find.(func() (restore.Loader, error))(); {
 	case req.Backup == 0:
 		return l, err
 	case err != nil:
@@ -93,7 +89,7 @@ func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func
 	switch {
 	case err == nil:
 		return nil
-	case client.IsRetryable(err), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, client.ErrClosed), errors.Is(err, backup.ErrAway),
+	case client.IsRetryable(err), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, client.ErrClosed),
 		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.Error(codes.Unavailable, err.Error())
 	}

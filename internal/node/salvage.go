@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -32,6 +33,9 @@ func (s salvageService) instance() (*instance, error) {
 	case in == nil:
 		return nil, status.Error(codes.Aborted, "the node's store is not running")
 	case in.members().ClusterID() == "":
+		if aside, _ := s.n.folder().Aside(); len(aside) > 0 {
+			return nil, status.Errorf(codes.FailedPrecondition, "the node is in no cluster, and has set aside %s", strings.Join(aside, ", "))
+		}
 		return nil, status.Error(codes.FailedPrecondition, "the node is in no cluster")
 	default:
 		return in, nil
@@ -43,7 +47,8 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 	if err != nil {
 		return nil, err
 	}
-	d := &salvage.Description{Cluster: in.members().ClusterID(), Boot: in.store.Boot(), Members: map[uint64]string{}}
+	d := &salvage.Description{Cluster: in.members().ClusterID(), Boot: in.store.Boot(), Members: map[uint64]string{}, Barred: in.members().Barred()}
+	d.Aside, _ = s.n.folder().Aside() // a disk that cannot be listed may still be read
 	if d.Survivor, err = in.store.Survivor(); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
@@ -54,8 +59,10 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 	for _, m := range view.Members {
 		if addr := m.Facts.GetAddr(); addr != "" && m.Status != placement.Gone {
 			d.Members[m.Store] = addr
+		} else if addr != "" && m.Excluded {
+			d.Gone = append(d.Gone, addr)
 		}
-		if m.Status == placement.Live || m.Unusable {
+		if (m.Status == placement.Live || m.Unusable) && !d.Barred {
 			d.Live = append(d.Live, m.Store)
 		}
 	}

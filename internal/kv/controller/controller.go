@@ -91,7 +91,9 @@ type Host interface {
 	SnapshotBacklog() int
 	// NextRangeID returns an unused ID, or false while more are being fetched.
 	NextRangeID() (uint64, bool)
+	// Fail stops the store. ReadFailed is for work that has changed nothing, and leaves a store with a bad page running (R21).
 	Fail(error)
+	ReadFailed(error)
 }
 
 // mergesPerSecond bounds the automatic merges that one store's leaders begin.

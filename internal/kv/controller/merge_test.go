@@ -31,6 +31,7 @@ func (*fake) Send(uint64, *wire.Message)              {}
 func (*fake) Held() int                               { return 1 }
 func (*fake) SnapshotBacklog() int                    { return 0 }
 func (*fake) NextRangeID() (uint64, bool)             { return 0, false }
+func (*fake) ReadFailed(error)                        {}
 func (*fake) Fail(error)                              {}
 
 func (*fake) Serving() bool                { return true }

@@ -9,15 +9,15 @@ import (
 const whyRestoring = "is closed for a restore"
 
 // Restore takes a RESTORE or a CLEAR_DOUBT. It returns the range's status once there is nothing more to do
-// for it, and until then nil: ask again when the log has got on.
+// for it, and until then nil: ask again when the log has got on. It fails if the store cannot read the range.
 //
 // It decides only while no change is in flight, so its entry meets the phase and the bounds that it saw.
 // A closed range applies no write, so one that it found unoccupied is still so when it is cleared.
-func (ctl *Controller) Restore(op *seampb.RangeOp) *seampb.RestoreStatus {
+func (ctl *Controller) Restore(op *seampb.RangeOp) (*seampb.RestoreStatus, error) {
 	state, data := ctl.state(), ctl.data()
 	now, sure := ctl.env.Peers.Time()
 	if !sure || ctl.changing() || state.Merge != nil {
-		return nil
+		return nil, nil
 	}
 	status := &seampb.RestoreStatus{
 		Start: state.Range.Start, End: state.Range.End, Restoration: state.Restoration, InDoubt: data.InDoubt(), Report: state.SalvageReport, Now: now,
@@ -25,8 +25,8 @@ func (ctl *Controller) Restore(op *seampb.RangeOp) *seampb.RestoreStatus {
 	if state.Phase() < seampb.Restoration_LOADING {
 		var err error
 		if status.Occupied, err = data.Occupied(ctl.env.Engine.NewBatch(), state.Range.Span()); err != nil {
-			ctl.host.Fail(err)
-			return nil
+			ctl.host.ReadFailed(err)
+			return nil, err
 		}
 	}
 	within := keys.Span{Start: op.Key, End: op.Boundary}.Covers(state.Range.Span())
@@ -36,11 +36,11 @@ func (ctl *Controller) Restore(op *seampb.RangeOp) *seampb.RestoreStatus {
 	case step == nil, !state.MayEnter(step.Phase, step.Backup),
 		status.Occupied && step.Phase != seampb.Restoration_NONE,
 		step.Phase == seampb.Restoration_LOADED && !within:
-		return status
+		return status, nil
 	default:
 		ctl.propose(&wire.Change{Restore: ctl.entryFor(step)})
 	}
-	return nil
+	return nil, nil
 }
 
 func (ctl *Controller) entryFor(step *seampb.RestoreStep) *wire.Restore {

@@ -60,6 +60,15 @@ func (f Folder) Kept() (kept []Kept, err error) {
 	return kept, nil
 }
 
+// Aside lists the stores that were set aside, oldest first.
+func (f Folder) Aside() (paths []string, _ error) {
+	asides, err := f.asides()
+	for _, a := range asides {
+		paths = append(paths, a.path)
+	}
+	return paths, err
+}
+
 // Due reports whether the i-th of what Kept returned has been there long enough. Even what
 // nothing needs stays for an operator to look at, unless it is piling up or in the way.
 func Due(all []Kept, i int, now time.Time, shortOfRoom bool) bool {

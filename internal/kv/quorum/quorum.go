@@ -47,6 +47,8 @@ type Config struct {
 	Members []Member
 	// halves are the voters before and after a change. They differ only in a joint configuration.
 	halves [2]Set
+	// young is set if the range has never had a third member.
+	young bool
 	// room keeps the members on the same cache lines: every message needs them.
 	room [4]Member
 }
@@ -54,7 +56,7 @@ type Config struct {
 // New returns the configuration of a descriptor, which may be nil. trusted gives
 // each replica's Incarnation.
 func New(desc *seampb.Descriptor, trusted func(replica uint64) uint64) *Config {
-	c := &Config{}
+	c := &Config{young: len(desc.GetMembers()) == 2 && desc.NextReplica == 3}
 	c.Members = c.room[:0]
 	for i, m := range desc.GetMembers() {
 		c.Members = append(c.Members, Member{m.Replica, m.Store, trusted(m.Replica)})
@@ -93,6 +95,9 @@ func (c *Config) Full(replica, incarnation uint64) bool {
 	i := c.Position(replica)
 	return i >= 0 && incarnation != 0 && c.Members[i].Incarnation == incarnation
 }
+
+// Young reports whether the range has never had a third member. Old copies of its disks may then know nothing of the cluster's growth.
+func (c *Config) Young() bool { return c.young }
 
 // Voters returns the members that vote in either half.
 func (c *Config) Voters() Set { return c.halves[0] | c.halves[1] }
@@ -193,7 +198,8 @@ type Verdict int
 const (
 	// Short words are not enough.
 	Short Verdict = iota
-	// IfSurveyed words are a sole voter's, or a wide quorum that does without a voter which is gone.
+	// IfSurveyed words are a sole voter's, or a wide quorum that does without a voter which is gone, or those of a
+	// young range's two voters if neither counts in full.
 	// They are enough once no store is found to know of a newer descriptor.
 	IfSurveyed
 	// Enough words elect a leader, or commit an entry.
@@ -212,7 +218,11 @@ func (c *Config) Count(words []Word, index uint64, gone Set) Verdict {
 			}
 		}
 	}
-	return min(countHalf(c.halves[0], heard, full, gone), countHalf(c.halves[1], heard, full, gone))
+	verdict := min(countHalf(c.halves[0], heard, full, gone), countHalf(c.halves[1], heard, full, gone))
+	if c.young && full == 0 {
+		return min(verdict, IfSurveyed)
+	}
+	return verdict
 }
 
 func countHalf(half, heard, full, gone Set) Verdict {

@@ -117,9 +117,10 @@ func (g *Group) waitsAlone() bool {
 	return g.members.Voters().Len() == 1 && g.survey.asked <= aloneRounds
 }
 
-// doubtful reports whether the replica is a sole voter that may have brought in stores which nobody here has heard of.
+// doubtful reports whether the range has one voter, or its first two, which may have brought in stores which nobody here has heard of.
 func (g *Group) doubtful() bool {
-	return g.members.Voters().Len() == 1 && g.env.Doubtful != nil && g.env.Doubtful()
+	sole := g.members.Voters().Len() == 1
+	return (sole || g.members.Young()) && g.env.Doubtful != nil && g.env.Doubtful(sole)
 }
 
 func (g *Group) concludeSurvey() {

@@ -166,7 +166,13 @@ type Description struct {
 	// Those of them that it hears from.
 	Live []uint64 `protobuf:"varint,6,rep,packed,name=live,proto3" json:"live,omitempty"`
 	// As in the manifest.
-	Authorities   [][]byte `protobuf:"bytes,5,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	Authorities [][]byte `protobuf:"bytes,5,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	// The addresses of the stores that were declared gone. One that a range needed may be kept there.
+	Gone []string `protobuf:"bytes,7,rep,name=gone,proto3" json:"gone,omitempty"`
+	// The store is gone or ousted, and so speaks to no peer.
+	Barred bool `protobuf:"varint,8,opt,name=barred,proto3" json:"barred,omitempty"`
+	// The paths of the stores that the node has set aside.
+	Aside         []string `protobuf:"bytes,9,rep,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +245,27 @@ func (x *Description) GetLive() []uint64 {
 func (x *Description) GetAuthorities() [][]byte {
 	if x != nil {
 		return x.Authorities
+	}
+	return nil
+}
+
+func (x *Description) GetGone() []string {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+func (x *Description) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
+func (x *Description) GetAside() []string {
+	if x != nil {
+		return x.Aside
 	}
 	return nil
 }
@@ -886,14 +913,17 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x16api/seampb/steps.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x11\n" +
-	"\x0fDescribeRequest\"\xa9\x02\n" +
+	"\x0fDescribeRequest\"\xeb\x02\n" +
 	"\vDescription\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x125\n" +
 	"\bsurvivor\x18\x03 \x01(\v2\x19.seam.salvage.v1.SurvivorR\bsurvivor\x12C\n" +
 	"\amembers\x18\x04 \x03(\v2).seam.salvage.v1.Description.MembersEntryR\amembers\x12\x12\n" +
 	"\x04live\x18\x06 \x03(\x04R\x04live\x12 \n" +
-	"\vauthorities\x18\x05 \x03(\fR\vauthorities\x1a:\n" +
+	"\vauthorities\x18\x05 \x03(\fR\vauthorities\x12\x12\n" +
+	"\x04gone\x18\a \x03(\tR\x04gone\x12\x16\n" +
+	"\x06barred\x18\b \x01(\bR\x06barred\x12\x14\n" +
+	"\x05aside\x18\t \x03(\tR\x05aside\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +

@@ -44,6 +44,12 @@ type Config struct {
 	Halted []*ReplicaError
 	// LostSector, if set, is a place in a table that has proved to be unreadable for good.
 	LostSector *ReadError
+	// Unproven has the store draw a new incarnation, whatever its sync counter says.
+	Unproven bool
+	// BadPage, if set, is the bad page of a table that stopped an earlier run.
+	BadPage error
+	// Spared, if set, reports whether the ranges have just confirmed that they can do without the store.
+	Spared func() bool
 	// SystemPolled promises calls of AdoptSystem, and makes collection wait for them. Only tests that have no pins leave it unset.
 	SystemPolled bool
 	// Seed must be fresh randomness at each start.
@@ -61,7 +67,7 @@ type Config struct {
 	Affiliation Affiliation
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster does not list.
 	// On a disk that is not shown to be current, a sole voter then serves nothing.
-	Doubtful func() bool
+	Doubtful func(sole bool) bool
 	// Disks, if set, is what the node has heard of the stores' disks.
 	Disks    quorum.Disks
 	Versions storeenv.Versions

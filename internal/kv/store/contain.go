@@ -98,6 +98,17 @@ func (s *Store) noteDamage(err error) {
 // it is draining, so that it leads nothing and gets no new replicas.
 func (s *Store) Damaged() bool { return s.damage.Load() != nil }
 
+// spared is the damage of a store that has stopped because no range needs it.
+type spared struct{ error }
+
+func (e spared) Unwrap() error { return e.error }
+
+// StoppedEarly reports whether a bad page of a table has stopped a store that its ranges may still need.
+// It may be opened again with that as Config.BadPage.
+func StoppedEarly(err error) bool {
+	return pebble.IsCorruptionError(err) && !errors.As(err, new(spared))
+}
+
 // stopIfSpared ends a damaged store that no range needs.
 func (c *control) stopIfSpared() {
 	s := c.store
@@ -108,12 +119,12 @@ func (c *control) stopIfSpared() {
 	if c.damagedAt == 0 {
 		c.damagedAt = c.now
 	}
-	if !s.needed() && c.now >= c.damagedAt+damageNotice {
-		s.fail(*damage)
+	if !s.needed() && c.now >= c.damagedAt+damageNotice && (s.spared == nil || s.spared()) {
+		s.fail(spared{*damage})
 	}
 }
 
-// needed reports whether a range might have no majority without this store.
+// needed reports whether a range might have no majority without this store, as far as heartbeats and gossip show.
 // A range that has no other member has no way to do without it, and does not count.
 func (s *Store) needed() bool {
 	return slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool {

@@ -82,6 +82,37 @@ func TestDamagedStoreVotesUntilItCanBeSpared(t *testing.T) {
 	}
 }
 
+// "seam doubt list" and its kin look at each range's first key.
+func TestLookForARestoreStopsNoDamagedStoreThatIsNeeded(t *testing.T) {
+	c := newStepped(t)
+	c.ask(split("m"))
+	c.rot(0, 1, 2)
+	c.tell(func(s *placement.Store) { s.Status = placement.Silent })
+	if c.ask(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: []byte("m")}}) {
+		t.Fatal("the damage was not met")
+	}
+	c.run(time.Minute)
+	if !slices.ContainsFunc(c.stores, (*steppedStore).Damaged) || slices.ContainsFunc(c.stores, func(s *steppedStore) bool { return s.failure() != nil }) {
+		t.Error("no store has noted the damage, or one has stopped")
+	}
+}
+
+// Heartbeats do not show that a peer is behind, or waits to be recorded.
+func TestDamagedStoreWaitsForTheWordOfItsRanges(t *testing.T) {
+	c := newStepped(t)
+	c.rot(1)
+	damaged, confirmed := c.stores[1], false
+	damaged.spared = func() bool { return confirmed }
+	c.serves(damaged, "m")
+	if c.run(time.Minute); !damaged.Damaged() || damaged.failure() != nil {
+		t.Fatalf("before their word, its failure is %v", damaged.failure())
+	}
+	confirmed = true
+	if c.run(5 * time.Second); !errors.Is(damaged.failure(), ErrCorrupt) || StoppedEarly(damaged.failure()) {
+		t.Errorf("after it, its failure is %v", damaged.failure())
+	}
+}
+
 func TestOnlyOneOfTwoDamagedStoresStops(t *testing.T) {
 	c := newStepped(t)
 	c.rot(1, 2)

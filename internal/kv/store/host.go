@@ -51,6 +51,7 @@ func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays,
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
 func (w *worker) Held() int                             { return w.store.index.len() }
 func (w *worker) Resubmit(c admission.Call)             { w.resubmits = append(w.resubmits, c) }
+func (w *worker) ReadFailed(err error)                  { w.store.readFailed(err) }
 func (w *worker) Fail(err error)                        { w.store.fail(err) }
 
 func (w *worker) Confirm(rangeID uint64, reading admission.Reading) {

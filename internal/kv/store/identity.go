@@ -32,7 +32,7 @@ func (s *Store) readIdentity() (*wire.Identity, error) {
 
 // establishIdentity names a new store, and decides whether an old one goes on in
 // the same incarnation. It also syncs the engine, so all that is loaded is durable.
-func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), random *rand.Rand) (err error) {
+func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), unproven bool, random *rand.Rand) (err error) {
 	isNew := identity.Store == 0
 	if isNew {
 		if len(s.env.Log.Ranges()) > 0 {
@@ -64,7 +64,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 	if s.rewound = !follows && held < peak; s.rewound {
 		identity.RewoundAt = max(held, 1)
 	}
-	if !isNew && (incarnation != identity.Incarnation || sequence > held) {
+	if !isNew && (unproven || incarnation != identity.Incarnation || sequence > held) {
 		identity.Past = slices.Insert(identity.Past, 0, &wire.Reach{Incarnation: identity.Incarnation, Syncs: max(held, 1)})
 		identity.Incarnation = random.Uint64() | 1<<63
 		s.env.Logger.Info("nothing shows that this disk is current, so it counts in full only once its ranges have recorded the restart")

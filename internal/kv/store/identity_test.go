@@ -58,7 +58,7 @@ func TestSoleVoterAsksEveryStoreThatItKnowsOf(t *testing.T) {
 
 func TestSoleVoterThatWasToldOfOthersWaitsToFindOne(t *testing.T) {
 	c, s := restoreSoleVoter(t)
-	s.env.Doubtful = func() bool { return true }
+	s.env.Doubtful = func(bool) bool { return true }
 	c.gossip.announce(s.Store)
 	c.run(time.Minute)
 	if response := s.get("a"); response.Error == nil {

@@ -80,6 +80,7 @@ type Store struct {
 	failure atomic.Pointer[error]
 	// damage is the first bad page that was met.
 	damage atomic.Pointer[error]
+	spared func() bool
 	// visitors counts the calls of Submit that are under way, and the rounds that readers are running.
 	visitors atomic.Int64
 
@@ -107,7 +108,10 @@ func Open(cfg Config) (*Store, error) {
 
 	if cfg.LostSector != nil {
 		s.noteDamage(cfg.LostSector.asDamage())
+	} else if cfg.BadPage != nil {
+		s.noteDamage(cfg.BadPage)
 	}
+	s.spared = cfg.Spared
 	if cfg.FS = (watchedFS{cfg.FS, s.fail, cfg.LostSector != nil}); cfg.watchReads {
 		cfg.FS = s.reads.Wrap(cfg.FS)
 	}
@@ -195,7 +199,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err := s.raiseFormat(identity, cfg.Affiliation.Lineage); err != nil {
 		return err
 	}
-	if err := s.establishIdentity(identity, cfg.SyncCounter, random); err != nil {
+	if err := s.establishIdentity(identity, cfg.SyncCounter, cfg.Unproven, random); err != nil {
 		return err
 	}
 	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, stagingFolder), s.env.Engine, cfg.Settings.SnapshotBudget)

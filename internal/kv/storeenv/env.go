@@ -26,7 +26,7 @@ type Env struct {
 	Store, Incarnation, Boot uint64
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster
 	// does not list, because this disk is an old copy (R19).
-	Doubtful func() bool
+	Doubtful func(sole bool) bool
 	// Disks, if set, is what the node has heard of the stores' disks.
 	Disks    quorum.Disks
 	Versions Versions

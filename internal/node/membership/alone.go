@@ -20,6 +20,11 @@ func (s *Protocol) Doubt(v *View) string {
 	if s.copied {
 		return "its data folder is a copy, or has lost its list of peers"
 	}
+	return s.Unmet(v)
+}
+
+// Unmet is the part of Doubt that is about --join. A range's first two voters go by it too, if neither has proved its disk.
+func (s *Protocol) Unmet(v *View) string {
 	asked := func(m Member) bool { return m.Store != s.self.Store && m.Status != placement.Gone }
 	missing := slices.DeleteFunc(slices.Clone(s.self.Company), func(addr string) bool {
 		if s.found[addr] == s.self.Store { // a name for several nodes may lead elsewhere next time
@@ -33,6 +38,9 @@ func (s *Protocol) Doubt(v *View) string {
 	}
 	return fmt.Sprintf("no member of its cluster has answered at %s", strings.Join(missing, ", "))
 }
+
+// Doubtful reports whether a sole voter, or one of a range's first two, must wait.
+func (s *Protocol) Doubtful(v *View, sole bool) bool { return sole && s.copied || s.Unmet(v) != "" }
 
 // Recorded notes that every range of the store has recorded its incarnation, so that it no
 // longer matters where the folder came from.
@@ -58,6 +66,13 @@ func (m *Membership) Doubt() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.protocol.Doubt(m.View())
+}
+
+// Doubtful is the Protocol's, for the present view.
+func (m *Membership) Doubtful(sole bool) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.Doubtful(m.View(), sole)
 }
 
 // Recorded is the Protocol's.

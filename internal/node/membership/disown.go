@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -78,7 +79,7 @@ func (m *Membership) Disown(old *Record, replacedBy func(store uint64) []uint64)
 	case successors == nil:
 		return false, false
 	}
-	switch stores, err := m.storesAt(old.Facts.GetAddr()); {
+	switch stores, err := m.storesAt(m.ctx, old.Facts.GetAddr()); {
 	case slices.Contains(stores, old.Store):
 		return true, false
 	case len(stores) == 0 && err != nil:
@@ -121,14 +122,14 @@ func (m *Membership) disown(store uint64, successors []uint64) bool {
 
 // storesAt returns the stores that answer at an address, and an error unless every host of that name
 // has answered or has refused the connection.
-func (m *Membership) storesAt(addr string) (stores []uint64, doubt error) {
+func (m *Membership) storesAt(ctx context.Context, addr string) (stores []uint64, doubt error) {
 	name, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, err
 	}
-	hosts, doubt := net.DefaultResolver.LookupHost(m.ctx, name) // a dial by name would report only the first one's error
+	hosts, doubt := net.DefaultResolver.LookupHost(ctx, name) // a dial by name would report only the first one's error
 	for _, host := range hosts {
-		if p, err := m.reach(m.ctx, 0, net.JoinHostPort(host, port)); err == nil {
+		if p, err := m.reach(ctx, 0, net.JoinHostPort(host, port)); err == nil {
 			stores = append(stores, p.Store)
 		} else if !errors.Is(err, syscall.ECONNREFUSED) {
 			doubt = err

@@ -23,6 +23,8 @@ const (
 	recordsFile  = "PEERS"
 	fileVersion  = 3
 	keySize      = 32
+	// copiedFile is the File of Records that were read from another file than they were written to.
+	copiedFile = "a copy"
 	// rereads is how often a read must fail again for a file to count as lost.
 	rereads = 4
 )
@@ -75,6 +77,12 @@ func Load(disk vfs.FS, dir string) (*Saved, error) {
 
 // Identity returns that of the folder's cluster, or nil.
 func (s *Saved) Identity() *Identity { return s.identity }
+
+// Copied reports whether the folder's files are not the ones that its last run wrote. The machine's sync counter then proves nothing,
+// since the folder may have run elsewhere and been put back. A founder that knows of no other node is excused: it has nobody to record it.
+func (s *Saved) Copied(company []string) bool {
+	return s.records.File == copiedFile && (len(s.records.Records) > 1 || len(company) > 0)
+}
 
 // Store returns the one that the folder last ran, or 0.
 func (s *Saved) Store() uint64 { return s.records.Store }
@@ -214,7 +222,7 @@ func readFile(disk vfs.FS, dir, name string, m message) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if records, ok := m.(*Records); ok && records.File != fileID(f) {
-		records.Copied = true
+		records.File, records.Copied = copiedFile, true
 	}
 	return nil
 }

@@ -62,11 +62,11 @@ func (m *Membership) vet(p Peer) error {
 // examine returns nil if a peer is known, or if nothing that it says or implies has ended shows it to be part of a fork.
 func (m *Membership) examine(p Peer, implied ...*Record) error {
 	m.mu.Lock()
-	settled, contested := m.protocol.Knows(p), m.protocol.contests(p)
+	settled := m.protocol.Knows(p)
 	m.mu.Unlock()
 	if settled {
 		return nil
-	} else if contested {
+	} else if m.contested(p) {
 		return fmt.Errorf("store %d still answers at another address than %s", p.Store, p.Addr)
 	}
 	var endings []*Record

@@ -159,6 +159,9 @@ func (m *Membership) welcome(c *transport.Conn) {
 		answer = m.answerClaim
 	}
 	w := answer(peer, g)
+	if w.Identity == nil {
+		w.Discarded = m.folder().discarded()
+	}
 	w.TrustsSaved = m.saveTrusts(peer, g.Trusts)
 	w.Wall = time.Now().UnixNano()
 	if m.saveVital() == nil || !w.Identity.complete() {
@@ -353,13 +356,13 @@ func (m *Membership) meet(ctx context.Context, addr string) string {
 	// One that has only now joined, by this greeting, had no credentials to show.
 	welcome := cluster == ours && (peer.Cluster == "" || m.protocol.kin(peer)) && m.protocol.Fenced() == nil
 	known := m.protocol.record(peer.Store)
-	rival := m.protocol.contests(peer) || known.Tenure.ends(peer.Credentials.GetTenure())
+	rival := known.Tenure.ends(peer.Credentials.GetTenure())
 	stranger := !m.roster.alive[at] && !known.gone() && !rival
 	m.mu.Unlock()
 	if peer.Store == m.self.store {
 		return ""
 	}
-	if welcome && stranger {
+	if welcome && stranger && !m.contested(peer) {
 		m.detector.Load().join(at)
 	}
 	return cluster

@@ -94,6 +94,8 @@ type Membership struct {
 	cursors  map[uint64]*Cursor
 	// undialed are the neighbors whose last dial failed.
 	undialed map[place]bool
+	// unanswered are the contested addresses whose last call got no answer.
+	unanswered map[place]silence
 	// informedBy has the stores whose news has once been read to its end.
 	informedBy map[uint64]bool
 	// lodged are the trusts that another store has saved, and unlodged the stores for whose trusts a range waits.
@@ -121,7 +123,7 @@ func newMembership(cfg Config) *Membership {
 		lodge: make(chan struct{}, 1), lodged: map[uint64][]*Trust{}, unlodged: map[uint64]bool{},
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
-		seeds:    map[string]uint64{}, searches: map[string]*search{}, undialed: map[place]bool{},
+		seeds:    map[string]uint64{}, searches: map[string]*search{}, undialed: map[place]bool{}, unanswered: map[place]silence{},
 		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
 	}
 	m.roster = m.protocol.roster
@@ -134,7 +136,8 @@ func newMembership(cfg Config) *Membership {
 	return m
 }
 
-// Start looks for the cluster, or rejoins the one that the folder is in.
+// Start looks for the cluster, or rejoins the one that the folder is in. If the folder shows the store to be barred, it
+// returns one that is closed, and only tells what the folder knows.
 func Start(cfg Config) (*Membership, error) {
 	m := newMembership(cfg)
 	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
@@ -143,7 +146,13 @@ func Start(cfg Config) (*Membership, error) {
 		if err == nil {
 			err = m.enter(id, 0)
 		}
-		if err != nil {
+		if Bars(err) {
+			m.identity.Store(id)
+			m.Refresh()
+			m.Close()
+			m.fence.Do(func() { m.fenced <- err })
+			return m, nil
+		} else if err != nil {
 			m.Close()
 			return nil, err
 		}
@@ -204,6 +213,31 @@ func (m *Membership) Process() *seampb.Process {
 // ErrWrongFolder and ErrLeftBehind, for which nothing is set aside.
 func (m *Membership) Fenced() <-chan error { return m.fenced }
 
+// Barred reports whether the store is known to be gone or ousted.
+func (m *Membership) Barred() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return Bars(m.protocol.Fenced())
+}
+
+// Filling reports whether the store has yet to be Filled, in this run or an earlier one.
+func (m *Membership) Filling() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.filling
+}
+
+// Filled notes that every range has been seen whole since the store was made.
+func (m *Membership) Filled() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.protocol.filling {
+		m.protocol.filling = false
+		m.roster.position++
+		signal(m.unsaved)
+	}
+}
+
 // Mark records an operator's word about a store, durably, and spreads it.
 //
 // A survey asks only the stores in the roster, so no node may hear that a store has left
@@ -214,10 +248,10 @@ func (m *Membership) Mark(store uint64, kind Mark_Kind, known ...uint64) error {
 		m.hear([]*Record{{Store: other}})
 	}
 	m.mu.Lock()
-	old := m.protocol.record(store).Mark
+	old := m.protocol.record(store)
 	m.mu.Unlock()
-	if old.GetKind() != kind {
-		mark := &Mark{Kind: kind, Version: after(old.GetVersion()), By: m.self.store, ByIncarnation: m.cfg.Self.Incarnation}
+	if old.Mark.GetKind() != kind {
+		mark := &Mark{Kind: kind, Version: after(old.Mark.GetVersion()), By: m.self.store, ByIncarnation: m.cfg.Self.Incarnation, CallOffs: old.WriteOff.GetCallOffs()}
 		m.hear([]*Record{{Store: store, Mark: mark}})
 	}
 	defer m.Refresh()
@@ -227,8 +261,12 @@ func (m *Membership) Mark(store uint64, kind Mark_Kind, known ...uint64) error {
 // WriteOff records that a store is about to be declared gone, or an operator's word that it was not, durably, and spreads it.
 func (m *Membership) WriteOff(store uint64, stands bool) error {
 	m.mu.Lock()
-	version := after(m.protocol.record(store).WriteOff.GetVersion())
-	m.hearLocked([]*Record{{Store: store, WriteOff: &WriteOff{Version: version, Stands: stands}}})
+	old := m.protocol.record(store).WriteOff
+	next := &WriteOff{Version: after(old.GetVersion()), Stands: stands, CallOffs: old.GetCallOffs()}
+	if old.GetStands() && !stands {
+		next.CallOffs++
+	}
+	m.hearLocked([]*Record{{Store: store, WriteOff: next}})
 	m.mu.Unlock()
 	defer m.Refresh()
 	return m.save()

@@ -29,7 +29,7 @@ type Mark_Kind int32
 const (
 	Mark_NONE    Mark_Kind = 0
 	Mark_LEAVING Mark_Kind = 1
-	// Final, whatever its version.
+	// Final, whatever its version, unless it was called off before its command had finished.
 	Mark_GONE Mark_Kind = 2
 	// The ranges have confirmed that the leaving store holds nothing. Nothing waits for it
 	// any more, though it may go on running. Only GONE overrides this.
@@ -686,6 +686,8 @@ type Mark struct {
 	// The store that took the operator's word, and its incarnation then.
 	By            uint64 `protobuf:"varint,4,opt,name=by,proto3" json:"by,omitempty"`
 	ByIncarnation uint64 `protobuf:"fixed64,5,opt,name=by_incarnation,json=byIncarnation,proto3" json:"by_incarnation,omitempty"`
+	// The store's WriteOff.call_offs then. A forced removal is void once that is higher.
+	CallOffs      uint64 `protobuf:"varint,6,opt,name=call_offs,json=callOffs,proto3" json:"call_offs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,13 +757,22 @@ func (x *Mark) GetByIncarnation() uint64 {
 	return 0
 }
 
+func (x *Mark) GetCallOffs() uint64 {
+	if x != nil {
+		return x.CallOffs
+	}
+	return 0
+}
+
 // WriteOff says that a forced removal has come to its last step, so that some node may have recorded the store as gone.
 type WriteOff struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The higher wins.
 	Version int64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Unset once an operator has called the removal off.
-	Stands        bool `protobuf:"varint,2,opt,name=stands,proto3" json:"stands,omitempty"`
+	Stands bool `protobuf:"varint,2,opt,name=stands,proto3" json:"stands,omitempty"`
+	// How often one that stood has been called off. It only rises, whichever version wins.
+	CallOffs      uint64 `protobuf:"varint,3,opt,name=call_offs,json=callOffs,proto3" json:"call_offs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +819,13 @@ func (x *WriteOff) GetStands() bool {
 		return x.Stands
 	}
 	return false
+}
+
+func (x *WriteOff) GetCallOffs() uint64 {
+	if x != nil {
+		return x.CallOffs
+	}
+	return 0
 }
 
 // Tenure says which process speaks for a store.
@@ -1293,7 +1311,9 @@ type Records struct {
 	// No peer can have heard of the store's last incarnation.
 	Unheard bool `protobuf:"varint,7,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// The last incarnation in which it admitted a peer.
-	Connected     uint64 `protobuf:"fixed64,8,opt,name=connected,proto3" json:"connected,omitempty"`
+	Connected uint64 `protobuf:"fixed64,8,opt,name=connected,proto3" json:"connected,omitempty"`
+	// The store is new, and has yet to see every range whole.
+	Filling       bool `protobuf:"varint,9,opt,name=filling,proto3" json:"filling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1409,13 @@ func (x *Records) GetConnected() uint64 {
 		return x.Connected
 	}
 	return 0
+}
+
+func (x *Records) GetFilling() bool {
+	if x != nil {
+		return x.Filling
+	}
+	return false
 }
 
 // Promise is the file that names the attempt at founding which a node has agreed to.
@@ -1626,7 +1653,9 @@ type Welcome struct {
 	// The answer to roster, or with only their counts of syncs for facts, to vet.
 	Records []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	// The greeting's trusts are on the listener's disk.
-	TrustsSaved   bool `protobuf:"varint,8,opt,name=trusts_saved,json=trustsSaved,proto3" json:"trusts_saved,omitempty"`
+	TrustsSaved bool `protobuf:"varint,8,opt,name=trusts_saved,json=trustsSaved,proto3" json:"trusts_saved,omitempty"`
+	// From a node in no cluster: the stores that it has discarded because they had joined none.
+	Discarded     []uint64 `protobuf:"varint,9,rep,packed,name=discarded,proto3" json:"discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,6 +1765,13 @@ func (x *Welcome) GetTrustsSaved() bool {
 		return x.TrustsSaved
 	}
 	return false
+}
+
+func (x *Welcome) GetDiscarded() []uint64 {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
 }
 
 // Cursor is a position in one run of a node's changes. Each side of the news
@@ -1934,21 +1970,23 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18Q \x01(\bR\n" +
 	"overloaded\x12#\n" +
-	"\rother_cluster\x18d \x01(\tR\fotherClusterJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\rother_cluster\x18d \x01(\tR\fotherClusterJ\x04\b\a\x10\b\"\xf9\x01\n" +
 	"\x04Mark\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.seam.membership.v1.Mark.KindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
 	"\bdisowned\x18\x03 \x01(\bR\bdisowned\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\x04R\x02by\x12%\n" +
-	"\x0eby_incarnation\x18\x05 \x01(\x06R\rbyIncarnation\"4\n" +
+	"\x0eby_incarnation\x18\x05 \x01(\x06R\rbyIncarnation\x12\x1b\n" +
+	"\tcall_offs\x18\x06 \x01(\x04R\bcallOffs\"4\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\b\n" +
 	"\x04GONE\x10\x02\x12\v\n" +
-	"\aRETIRED\x10\x03\"<\n" +
+	"\aRETIRED\x10\x03\"Y\n" +
 	"\bWriteOff\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x16\n" +
-	"\x06stands\x18\x02 \x01(\bR\x06stands\"\xe3\x01\n" +
+	"\x06stands\x18\x02 \x01(\bR\x06stands\x12\x1b\n" +
+	"\tcall_offs\x18\x03 \x01(\x04R\bcallOffs\"\xe3\x01\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1993,7 +2031,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
 	"\x06SHARED\x10\x02\x12\b\n" +
 	"\x04SOLE\x10\x03\x12\f\n" +
-	"\bFORGIVEN\x10\x04\"\x96\x02\n" +
+	"\bFORGIVEN\x10\x04\"\xb0\x02\n" +
 	"\aRecords\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
@@ -2003,7 +2041,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\tR\x04file\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12\x18\n" +
 	"\aunheard\x18\a \x01(\bR\aunheard\x12\x1c\n" +
-	"\tconnected\x18\b \x01(\x06R\tconnected\"Q\n" +
+	"\tconnected\x18\b \x01(\x06R\tconnected\x12\x18\n" +
+	"\afilling\x18\t \x01(\bR\afilling\"Q\n" +
 	"\aPromise\x12\x18\n" +
 	"\afounder\x18\x01 \x01(\x04R\afounder\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
@@ -2022,7 +2061,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x03vet\x18\t \x01(\bR\x03vet\x12\x16\n" +
 	"\x06roster\x18\n" +
 	" \x01(\bR\x06roster\x122\n" +
-	"\x06trusts\x18\v \x03(\v2\x1a.seam.membership.v1.RecordR\x06trusts\"\x94\x03\n" +
+	"\x06trusts\x18\v \x03(\v2\x1a.seam.membership.v1.RecordR\x06trusts\"\xb2\x03\n" +
 	"\aWelcome\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.seam.membership.v1.IdentityR\bidentity\x12\x1a\n" +
 	"\bcontacts\x18\x02 \x03(\tR\bcontacts\x12#\n" +
@@ -2035,7 +2074,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\tsought_by\x18\x06 \x01(\tR\bsoughtBy\x12\x12\n" +
 	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +
 	"\arecords\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12!\n" +
-	"\ftrusts_saved\x18\b \x01(\bR\vtrustsSaved\"L\n" +
+	"\ftrusts_saved\x18\b \x01(\bR\vtrustsSaved\x12\x1c\n" +
+	"\tdiscarded\x18\t \x03(\x04R\tdiscarded\"L\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +

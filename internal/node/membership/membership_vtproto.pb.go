@@ -179,6 +179,7 @@ func (m *Mark) CloneVT() *Mark {
 	r.Disowned = m.Disowned
 	r.By = m.By
 	r.ByIncarnation = m.ByIncarnation
+	r.CallOffs = m.CallOffs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -197,6 +198,7 @@ func (m *WriteOff) CloneVT() *WriteOff {
 	r := new(WriteOff)
 	r.Version = m.Version
 	r.Stands = m.Stands
+	r.CallOffs = m.CallOffs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -376,6 +378,7 @@ func (m *Records) CloneVT() *Records {
 	r.Copied = m.Copied
 	r.Unheard = m.Unheard
 	r.Connected = m.Connected
+	r.Filling = m.Filling
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -481,6 +484,11 @@ func (m *Welcome) CloneVT() *Welcome {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.Discarded; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Discarded = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -826,6 +834,9 @@ func (this *Mark) EqualVT(that *Mark) bool {
 	if this.ByIncarnation != that.ByIncarnation {
 		return false
 	}
+	if this.CallOffs != that.CallOffs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -846,6 +857,9 @@ func (this *WriteOff) EqualVT(that *WriteOff) bool {
 		return false
 	}
 	if this.Stands != that.Stands {
+		return false
+	}
+	if this.CallOffs != that.CallOffs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1139,6 +1153,9 @@ func (this *Records) EqualVT(that *Records) bool {
 	if this.Connected != that.Connected {
 		return false
 	}
+	if this.Filling != that.Filling {
+		return false
+	}
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
@@ -1304,6 +1321,15 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	}
 	if this.TrustsSaved != that.TrustsSaved {
 		return false
+	}
+	if len(this.Discarded) != len(that.Discarded) {
+		return false
+	}
+	for i, vx := range this.Discarded {
+		vy := that.Discarded[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.PromisedTo != that.PromisedTo {
 		return false
@@ -2013,6 +2039,11 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallOffs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallOffs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ByIncarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ByIncarnation))
@@ -2076,6 +2107,11 @@ func (m *WriteOff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallOffs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallOffs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Stands {
 		i--
@@ -2550,6 +2586,16 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Filling {
+		i--
+		if m.Filling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Connected != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Connected))
@@ -2892,6 +2938,26 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.Discarded) > 0 {
+		var pksize2 int
+		for _, num := range m.Discarded {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Discarded {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.TrustsSaved {
 		i--
@@ -3347,6 +3413,9 @@ func (m *Mark) SizeVT() (n int) {
 	if m.ByIncarnation != 0 {
 		n += 9
 	}
+	if m.CallOffs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallOffs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3362,6 +3431,9 @@ func (m *WriteOff) SizeVT() (n int) {
 	}
 	if m.Stands {
 		n += 2
+	}
+	if m.CallOffs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallOffs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3566,6 +3638,9 @@ func (m *Records) SizeVT() (n int) {
 	if m.Connected != 0 {
 		n += 9
 	}
+	if m.Filling {
+		n += 2
+	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
@@ -3689,6 +3764,13 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.TrustsSaved {
 		n += 2
+	}
+	if len(m.Discarded) > 0 {
+		l = 0
+		for _, e := range m.Discarded {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	l = len(m.PromisedTo)
 	if l > 0 {
@@ -5382,6 +5464,25 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ByIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOffs", wireType)
+			}
+			m.CallOffs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOffs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5472,6 +5573,25 @@ func (m *WriteOff) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stands = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOffs", wireType)
+			}
+			m.CallOffs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOffs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6753,6 +6873,26 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Connected = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Filling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Filling = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -7528,6 +7668,82 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TrustsSaved = bool(v != 0)
+		case 9:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Discarded = append(m.Discarded, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Discarded) == 0 {
+					m.Discarded = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Discarded = append(m.Discarded, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PromisedTo", wireType)
@@ -9552,6 +9768,25 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ByIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOffs", wireType)
+			}
+			m.CallOffs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOffs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9642,6 +9877,25 @@ func (m *WriteOff) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stands = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOffs", wireType)
+			}
+			m.CallOffs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOffs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10932,6 +11186,26 @@ func (m *Records) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Connected = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Filling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Filling = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -11731,6 +12005,82 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TrustsSaved = bool(v != 0)
+		case 9:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Discarded = append(m.Discarded, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Discarded) == 0 {
+					m.Discarded = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Discarded = append(m.Discarded, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PromisedTo", wireType)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"math/rand/v2"
+	"net"
 	"testing"
 
 	"github.com/seamkv/seam/internal/kv/placement"
@@ -35,4 +36,28 @@ func TestClusterMeetsAgainAfterEveryNodeHasMoved(t *testing.T) {
 		h.start(hosts...)
 	}
 	allLive(hosts)
+}
+
+// The failure detector is told that each old address is alive, as it would believe for long if many had moved.
+func TestStoreThatHasMovedIsNotKeptOutByTheFailureDetector(t *testing.T) {
+	t.Parallel()
+	hosts := form(newHosts(t, 2))
+	survivor := hosts[0]
+	deaf, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer deaf.Close()
+	contested := func(store uint64, old string) bool {
+		survivor.hear([]*Record{facts(store, old, 1)})
+		survivor.setAlive(place{store, old}, true)
+		return survivor.contested(Peer{Store: store, Addr: "elsewhere", Credentials: &Credentials{Tenure: &Tenure{Incarnation: 7}}})
+	}
+	if !contested(1, deaf.Addr().String()) {
+		t.Error("one call without an answer has let a rival in")
+	}
+	eventually(t, "a silent address to be given up", func() bool { return !contested(1, deaf.Addr().String()) })
+	eventually(t, "a closed port to be given up", func() bool { return !contested(2, "127.0.0.1:1") })
+	eventually(t, "an address with another store to be given up", func() bool { return !contested(3, hosts[1].addr) })
+	eventually(t, "a store that answers to keep its rival out", func() bool { return contested(hosts[1].store, hosts[1].addr) })
 }

@@ -1,12 +1,15 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/seamkv/seam/internal/net/transport"
 )
@@ -66,7 +69,8 @@ func (m *Membership) checkAbsent(addr string) error {
 	if p, answered := m.call(m.self.store, addr); !answered || !m.isAnother(p) {
 		return nil
 	}
-	return fmt.Errorf("%w of the folder of store %d, which is running at %s: start a new node with an empty folder", ErrCopy, m.self.store, addr)
+	return fmt.Errorf("%w of the folder of store %d, which is running at %s: if this folder is the newer, stop that node; "+
+		"if not, start a new node with an empty folder, and keep this one until the cluster is whole", ErrCopy, m.self.store, addr)
 }
 
 // isAnother reports whether a peer is another process. One may answer at this
@@ -93,8 +97,39 @@ func (m *Membership) reach(ctx context.Context, store uint64, addr string) (Peer
 	return peerOf(c.Peer), nil
 }
 
-// contests reports whether a peer is a new incarnation of a store that is still heard elsewhere.
-// One that has only moved gets in once the failure detector has noticed.
+// silentFor is how long calls to a store must go unanswered for it to count as having moved: about what
+// the failure detector takes to miss one node.
+const silentFor = 4 * time.Second
+
+// silence is a run of calls that got no answer.
+type silence struct{ first, last time.Time }
+
+// contested is contests, unless calls show that the store has left its old address. The failure detector
+// probes one store at a time, so it takes far longer to miss many that have moved at once.
+func (m *Membership) contested(p Peer) bool {
+	m.mu.Lock()
+	contested, old := m.protocol.contests(p), place{p.Store, m.protocol.record(p.Store).Facts.GetAddr()}
+	m.mu.Unlock()
+	if !contested {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, briefly)
+	defer cancel()
+	stores, doubt := m.storesAt(ctx, old.addr)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(m.unanswered, func(_ place, s silence) bool { return now.Sub(s.last) > silentFor })
+	if answers := slices.Contains(stores, p.Store); answers || doubt == nil {
+		delete(m.unanswered, old)
+		return answers
+	}
+	first := cmp.Or(m.unanswered[old].first, now)
+	m.unanswered[old] = silence{first, now}
+	return now.Sub(first) < silentFor
+}
+
+// contests reports whether a peer is a new incarnation of a store that the failure detector still has elsewhere.
 func (s *Protocol) contests(p Peer) bool {
 	known := s.record(p.Store)
 	addr := known.Facts.GetAddr()

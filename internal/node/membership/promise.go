@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 )
 
 // A node that grants a founder's claim promises to take part in no other founding. The founder may record its
 // cluster at any later time, and may crash before it tells anybody. So the promise is kept in promiseFile, and no
 // time ends it. When a rival claims the node, it asks the founder. It is free if that is in no cluster and has
-// given the attempt up, and otherwise only on an operator's word.
+// given the attempt up, and otherwise only on an operator's word. Another store at the founder's address shows
+// nothing, as the founder may have moved, unless that node has itself discarded the founder's store as unused.
 const promiseFile = "PROMISE"
 
 // loadPromise returns nil if there is none. One that cannot be read is to a founder who never answers.
@@ -29,6 +31,16 @@ func (f Folder) savePromise(promise *Promise) error {
 		return removeFile(f.FS, f.Dir, promiseFile)
 	}
 	return writeFile(f.FS, f.Dir, promiseFile, promise)
+}
+
+// discarded lists the stores that the folder has given up before they joined a cluster.
+func (f Folder) discarded() (stores []uint64) {
+	for _, r := range f.Damaged() {
+		if r.Tenure == nil && r.Facts == nil {
+			stores = append(stores, r.Store)
+		}
+	}
+	return stores
 }
 
 // beginAttempt comes before a founder's first claim. giveUp frees the nodes that it has claimed, and so must not be called
@@ -85,7 +97,7 @@ func (m *Membership) isFreeOf(promise *Promise, force bool) bool {
 	defer cancel()
 	peer, w, err := m.greet(ctx, promise.Addr, new(Greeting))
 	switch {
-	case err == nil && w.Identity == nil:
+	case err == nil && w.Identity == nil && (peer.Store == promise.Founder || slices.Contains(w.Discarded, promise.Founder)):
 		return w.Attempt != promise.Attempt
 	case err == nil && w.Identity.complete() && peer.Store == promise.Founder:
 		if joined, _ := m.adopt(w.Identity, peer.Store); joined { // otherwise the promise stands

@@ -40,6 +40,25 @@ func TestPromiseBindsWhileItsFounderIsSilent(t *testing.T) {
 	allLive([]*host{founder, shared, rival})
 }
 
+// The founder may have moved with its cluster.
+func TestEmptyNodeAtTheFoundersAddressFreesNoPromise(t *testing.T) {
+	t.Parallel()
+	founder, shared, rival := strandPromise(t)
+	old := founder.store
+	founder.wipe()
+	founder.start()
+	if _, err := rival.Found(t.Context(), false); !errors.Is(err, ErrContested) {
+		t.Fatalf("the rival's init ended with %v", err)
+	}
+	if err := founder.folder().SaveDamaged([]*Record{{Store: old}}); err != nil { // as when its store is discarded unused
+		t.Fatal(err)
+	}
+	if _, err := rival.Found(t.Context(), false); err != nil {
+		t.Fatal(err)
+	}
+	allLive([]*host{shared, rival})
+}
+
 func TestOperatorMayBreakAPromiseToASilentFounder(t *testing.T) {
 	t.Parallel()
 	_, shared, rival := strandPromise(t)

@@ -27,6 +27,9 @@ func Fences(err error) bool {
 	return errors.Is(err, ErrGone) || errors.Is(err, ErrOusted) || errors.Is(err, ErrOldCopy) || errors.Is(err, store.ErrOrphaned)
 }
 
+// Bars reports whether an error is one of those that leave the store running, apart from its cluster, for as long as a range may need it.
+func Bars(err error) bool { return errors.Is(err, ErrGone) || errors.Is(err, ErrOusted) }
+
 // Self is one process, as its store and its command line describe it.
 type Self struct {
 	Store, Incarnation, Boot uint64
@@ -74,9 +77,9 @@ type Protocol struct {
 	left *Ended
 	// copied is Records.Copied (alone.go).
 	copied bool
-	// unheard and connected are those of Records.
-	unheard   bool
-	connected uint64
+	// filling, unheard and connected are those of Records.
+	filling, unheard bool
+	connected        uint64
 	// savedUnheard is set while the folder may say that nobody has heard of this incarnation.
 	savedUnheard bool
 	// agreed is the cluster's version. The roster has it once it is on disk.
@@ -95,7 +98,8 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 		tenure: &Tenure{Boot: self.Boot, Incarnation: self.Incarnation, Memory: self.Boot, RewoundAt: self.RewoundAt},
 		lobby:  lobby{opened: now, visitors: map[string]time.Time{}},
 		found:  map[string]uint64{}, overheard: map[uint64][]*Ended{},
-		copied: saved.identity != nil && (saved.records.Copied || self.Rewound),
+		copied:  saved.identity != nil && (saved.records.Copied || self.Rewound),
+		filling: saved.records.GetFilling() || saved.records.GetStore() != self.Store,
 	}
 }
 
@@ -371,7 +375,7 @@ func (s *Protocol) Unsaved() (records *Records, saved func()) {
 	}
 	position := s.roster.position
 	records = &Records{Records: s.Records(), Cluster: s.identity.Cluster, Store: s.self.Store, Copied: s.copied, Unheard: s.unheard, Connected: s.connected}
-	records.Version, records.ClusterVersion = s.required, s.agreed
+	records.Version, records.ClusterVersion, records.Filling = s.required, s.agreed, s.filling
 	return records, func() {
 		s.roster.saved, s.savedUnheard = position, records.Unheard
 		s.savedRequired, s.roster.version = records.Version, records.ClusterVersion

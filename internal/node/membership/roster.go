@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -109,11 +110,14 @@ func (r *roster) merge(heard *Record) urgency {
 			r.rival = max(r.rival, heard.Facts.Version)
 		}
 	}
-	if heard.Mark.overrides(e.Mark) {
-		merged.Mark, change = heard.Mark, urgent
+	if merged.WriteOff = mergeWriteOffs(e.WriteOff, heard.WriteOff); !merged.WriteOff.EqualVT(e.WriteOff) {
+		change = urgent
 	}
-	if heard.WriteOff.overrides(e.WriteOff) {
-		merged.WriteOff, change = heard.WriteOff, urgent
+	if merged.WriteOff.voids(e.Mark) {
+		merged.Mark = nil
+	}
+	if heard.Mark.overrides(merged.Mark) && !merged.WriteOff.voids(heard.Mark) {
+		merged.Mark, change = heard.Mark, urgent
 	}
 	if heard.Tenure.supersedes(e.Tenure) {
 		merged.Tenure, change = heard.Tenure, urgent
@@ -143,7 +147,29 @@ func (m *Mark) overrides(old *Mark) bool {
 			return is
 		}
 	}
-	return cmp.Or(cmp.Compare(m.GetVersion(), old.GetVersion()), cmp.Compare(m.GetKind(), old.GetKind())) > 0
+	return cmp.Or(cmp.Compare(m.outlasts(), old.outlasts()), cmp.Compare(m.GetVersion(), old.GetVersion()), cmp.Compare(m.GetKind(), old.GetKind())) > 0
+}
+
+// outlasts is how many call-offs leave the mark standing.
+func (m *Mark) outlasts() uint64 {
+	if m.GetKind() != Mark_GONE || m.Disowned {
+		return math.MaxUint64
+	}
+	return m.CallOffs
+}
+
+// voids reports whether a forced removal was called off at nodes that had not heard of its mark. No quorum has relied on
+// such a mark, since each that does without a store needs a survey in which every other store counts it as gone (R19).
+func (w *WriteOff) voids(m *Mark) bool { return w.GetCallOffs() > m.outlasts() }
+
+func mergeWriteOffs(a, b *WriteOff) *WriteOff {
+	if b.overrides(a) {
+		a, b = b, a
+	}
+	if a.GetCallOffs() < b.GetCallOffs() {
+		return &WriteOff{Version: a.GetVersion(), Stands: a.GetStands(), CallOffs: b.CallOffs}
+	}
+	return a
 }
 
 func (w *WriteOff) overrides(old *WriteOff) bool {
@@ -176,6 +202,8 @@ type Member struct {
 	Excluded bool
 	// WrittenOff is set if some node may have recorded it as gone.
 	WrittenOff bool
+	// CalledOff is set if its last forced removal was called off.
+	CalledOff bool
 	// Unusable is set if the failure detector hears the store, and its peers miss it.
 	Unusable bool
 	// Displaced is a hint that the store was wiped: a new one has its address.
@@ -274,7 +302,7 @@ func (r *roster) view(now time.Time) *View {
 	missed := r.missed(r.credible(now, v))
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Excluded: e.gone(), Leaving: e.Mark.GetKind() == Mark_LEAVING}
-		m.WrittenOff = e.WriteOff.GetStands()
+		m.WrittenOff, m.CalledOff = e.WriteOff.GetStands(), !e.WriteOff.GetStands() && e.WriteOff.GetCallOffs() > 0
 		m.Unusable = r.live(e) && missed[e.Store]
 		if r.live(e) && !missed[e.Store] {
 			e.silentSince = time.Time{}

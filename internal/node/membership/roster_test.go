@@ -204,3 +204,28 @@ func FuzzRecords(f *testing.F) {
 		r.view(time.Now())
 	})
 }
+
+func TestCallOffVoidsOnlyTheMarksBeforeItInAnyOrder(t *testing.T) {
+	before, callOff := &Record{Store: 2, Mark: &Mark{Kind: Mark_GONE, Version: 9}}, &Record{Store: 2, WriteOff: &WriteOff{Version: 1, CallOffs: 1}}
+	fastClock := &Record{Store: 2, WriteOff: &WriteOff{Version: 9, Stands: true}}
+	for name, c := range map[string]struct {
+		later *Mark
+		gone  bool
+	}{
+		"nothing follows": {nil, false},
+		"a new removal":   {&Mark{Kind: Mark_GONE, Version: 2, CallOffs: 1}, true},
+		"it is disowned":  {&Mark{Kind: Mark_GONE, Disowned: true}, true},
+	} {
+		records := []*Record{before, callOff, fastClock, {Store: 2, Mark: c.later}}
+		for range 200 {
+			rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+			r := newRoster(place{store: 1}, time.Minute)
+			for _, record := range records {
+				r.merge(record)
+			}
+			if r.entries[2].gone() != c.gone {
+				t.Fatalf("%s: %v leaves %v", name, records, r.entries[2].Record)
+			}
+		}
+	}
+}

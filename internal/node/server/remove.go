@@ -60,6 +60,8 @@ func markFor(m membership.Member, req *seampb.RemoveRequest) (_ membership.Mark_
 		return membership.Mark_NONE, ""
 	case req.Force && m.Status == placement.Live:
 		return 0, m.Facts.GetAddr() + " is running: remove it without --force, or stop it first"
+	case req.Force && !req.WriteOff && m.CalledOff:
+		return 0, "the removal was called off"
 	case req.Force:
 		return membership.Mark_GONE, ""
 	case req.Retire && !m.Leaving && !gone:

@@ -79,6 +79,8 @@ type Config struct {
 	Coordinate func(ctx context.Context, share uint16, _ *seampb.Request, respond func(*seampb.Response))
 	// Closed, if set, reports whether a restore has closed any of the node's replicas.
 	Closed func() bool
+	// Behind, if set, says why the ranges could not yet do without another node, or returns nil.
+	Behind func() error
 	// Gather, if set, finds a high-water mark for the whole cluster, and reports whether it covers every range.
 	Gather func(context.Context) (mark int64, covers bool)
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
@@ -311,5 +313,10 @@ func (s *Server) Ready() error {
 	case s.cfg.Directory.Lookup(nil) == nil && !members.Informed():
 		return status.Error(codes.Unavailable, "the node has not heard where the ranges are")
 	}
-	return s.CutOff()
+	if err := s.CutOff(); err != nil || s.cfg.Behind == nil {
+		return err
+	} else if err := s.cfg.Behind(); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return nil
 }

@@ -198,6 +198,9 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 		if m.Leaving || m.Status == placement.Gone {
 			resp.Departing = append(resp.Departing, m.Store)
 		}
+		if m.Excluded || m.Status == placement.Gone {
+			resp.Gone = append(resp.Gone, m.Store)
+		}
 		resp.Leaving = resp.Leaving || m.Store == resp.Store && m.Leaving
 	}
 	return resp, nil

@@ -55,6 +55,12 @@ func New(endpoints []string, config *tls.Config) *Client {
 	return c
 }
 
+// Within has a new client hear only one cluster, and returns it.
+func (c *Client) Within(cluster string) *Client {
+	c.cluster = cluster
+	return c
+}
+
 // Close ends all connections.
 func (c *Client) Close() {
 	c.mu.Lock()

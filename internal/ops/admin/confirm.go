@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -22,13 +23,13 @@ const (
 	silentWithin = time.Second
 )
 
-// Confirm asks the ranges that hold a span for their descriptors. It returns once they
+// Confirm asks the ranges that hold some spans for their descriptors. It returns once they
 // have all answered, or after some seconds with gaps where they have not.
-func (c *Client) Confirm(ctx context.Context, span keys.Span) (*inquiry.Tiling, error) {
+func (c *Client) Confirm(ctx context.Context, spans ...keys.Span) (*inquiry.Tiling, error) {
 	limited, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
 	tiling, hints, addrs := inquiry.NewTiling(), directory.New(), map[uint64]string{}
-	for round := 0; len(tiling.Gaps(span)) > 0 && limited.Err() == nil; round++ {
+	for round := 0; len(tiling.Gaps(spans...)) > 0 && limited.Err() == nil; round++ {
 		if round > 0 {
 			sleep.For(limited, surveyPause)
 		}
@@ -42,7 +43,7 @@ func (c *Client) Confirm(ctx context.Context, span keys.Span) (*inquiry.Tiling, 
 		for _, a := range known.GetAddresses() {
 			addrs[a.Store] = a.Addr
 		}
-		c.confirmRound(limited, span, tiling, hints, addrs, questions(tiling.Gaps(span), hints, round == 0))
+		c.confirmRound(limited, spans, tiling, hints, addrs, questions(tiling.Gaps(spans...), hints, round == 0))
 	}
 	return tiling, ctx.Err()
 }
@@ -62,7 +63,7 @@ func questions(gaps []keys.Span, hints *directory.Table, leadersOnly bool) map[u
 	return byStore
 }
 
-func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inquiry.Tiling, hints *directory.Table,
+func (c *Client) confirmRound(ctx context.Context, spans []keys.Span, tiling *inquiry.Tiling, hints *directory.Table,
 	addrs map[uint64]string, questions map[uint64][]*seampb.Request) {
 	ctx, cancel := context.WithTimeout(ctx, confirmRound)
 	defer cancel()
@@ -83,7 +84,7 @@ func (c *Client) confirmRound(ctx context.Context, span keys.Span, tiling *inqui
 					hints.Learn(route)
 				}
 			}
-			if len(tiling.Gaps(span)) == 0 {
+			if len(tiling.Gaps(spans...)) == 0 {
 				cancel()
 			}
 		})
@@ -121,6 +122,28 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 	}
 	wg.Wait()
 	return canvass, ctx.Err()
+}
+
+// Runs reports whether an endpoint hears a store, or that store answers where the endpoint last knew it to be.
+func (c *Client) Runs(ctx context.Context, store uint64) (bool, error) {
+	status, err := c.Status(ctx)
+	return slices.ContainsFunc(status.GetNodes(), func(n *seampb.NodeStatus) bool {
+		return n.Store == store && (n.State == seampb.NodeStatus_LIVE || c.inspectNode(ctx, n, brief).GetStore() == store)
+	}), err
+}
+
+// AllAnswer returns nil if each of some stores answers at its address.
+func (c *Client) AllAnswer(ctx context.Context, stores []uint64) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(status.Nodes, func(n *seampb.NodeStatus) bool { return !slices.Contains(stores, n.Store) })
+	canvass, err := c.canvass(ctx, &seampb.StatusResponse{Nodes: nodes}, brief)
+	if i := slices.IndexFunc(stores, func(store uint64) bool { return err == nil && canvass.Answers[store] == nil }); i >= 0 {
+		return fmt.Errorf("store %d does not answer", stores[i])
+	}
+	return err
 }
 
 // inspectNode returns the answer of whichever store is at a node's address, or nil.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
@@ -96,9 +97,36 @@ func (c *Client) mark(ctx context.Context, node *seampb.NodeStatus, req *seampb.
 	return c.markAt(ctx, Addr(status, status.Store), req)
 }
 
-// Stay calls off a removal. For a forced one that was left unfinished, it is the operator's word that no node has recorded it.
+// Stay calls off a removal. A forced one that was left unfinished may have its mark on a node that is silent.
+// So every node that answers records the end of the write-off, which makes that mark void wherever the two meet.
 func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
-	return c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true, WriteOff: true})
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	canvass, err := c.canvass(ctx, status, new(seampb.InspectRequest))
+	if err != nil {
+		return err
+	}
+	forced, err := inquiry.MayCallOff(node.Store, canvass)
+	if err == nil {
+		err = c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true, WriteOff: forced})
+	}
+	if err != nil || !forced {
+		return err
+	}
+	var all errgroup.Group
+	for _, n := range canvass.Nodes {
+		if canvass.Answers[n.Store] != nil {
+			all.Go(func() error {
+				return c.markAt(ctx, n.Addr, &seampb.RemoveRequest{Store: node.Store, Cancel: true, WriteOff: true})
+			})
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return fmt.Errorf("not every node has recorded that the removal is called off, so repeat the command: %w", err)
+	}
+	return nil
 }
 
 // Leave sets a node's replicas moving off it, unless they have nowhere to go.

@@ -109,7 +109,7 @@ func (s *Salvage) unlinked() (addrs []string) {
 		}
 	}
 	for _, v := range s.Survivors {
-		if !linked[v.Store] && !v.Ended && len(v.Replicas) > 0 {
+		if !linked[v.Store] && !v.Ended && !s.answers[v.Store].Barred && len(v.Replicas) > 0 {
 			addrs = append(addrs, s.reachedAt[v.Store])
 		}
 	}
@@ -140,6 +140,9 @@ func (c *Client) findSurvivors(ctx context.Context, to string) (*Salvage, error)
 		asked = append(asked, next...)
 		next = slices.DeleteFunc(s.named(), func(addr string) bool { return slices.Contains(asked, addr) })
 	}
+	if err := s.findHeld(ctx, asked); err != nil {
+		return nil, err
+	}
 	if len(s.Survivors) == 0 {
 		return nil, fmt.Errorf("no endpoint has a store to salvage: %s", strings.Join(s.Missing(), "; "))
 	}
@@ -147,12 +150,41 @@ func (c *Client) findSurvivors(ctx context.Context, to string) (*Salvage, error)
 	return s, ctx.Err()
 }
 
-// Missing says why each node that was asked, and is no survivor, takes no part.
+// findHeld adds the stores that were declared gone, know it, and were kept because a range needed them.
+func (s *Salvage) findHeld(ctx context.Context, asked []string) error {
+	var addrs []string
+	for _, d := range s.answers {
+		addrs = append(addrs, d.Gone...)
+	}
+	slices.Sort(addrs)
+	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return slices.Contains(asked, addr) })
+	answers := make([]*salvage.Description, len(addrs))
+	var wg sync.WaitGroup
+	for i, addr := range addrs {
+		wg.Go(func() { answers[i], _ = s.describe(ctx, addr) })
+	}
+	wg.Wait()
+	for i, d := range answers {
+		if d.GetBarred() {
+			if err := s.take(addrs[i], d, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Missing says why each node that was asked, and is no survivor, takes no part. It also names the stores that the survivors have set aside.
 func (s *Salvage) Missing() []string {
 	reasons := []string{}
 	for _, addr := range slices.Sorted(maps.Keys(s.silent)) {
 		if slices.Contains(s.client.endpoints, addr) || slices.Contains(s.addresses(), addr) { // or its store has moved since
 			reasons = append(reasons, s.silent[addr].Error())
+		}
+	}
+	for _, v := range s.Survivors {
+		for _, path := range s.answers[v.Store].Aside {
+			reasons = append(reasons, fmt.Sprintf(`%s: the store in %s was set aside, and may have writes that a doubtful span lacks: see "A store is damaged" in docs/runbooks.md`, s.reachedAt[v.Store], path))
 		}
 	}
 	return reasons

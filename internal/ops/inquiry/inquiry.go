@@ -40,8 +40,13 @@ func (t *Tiling) Take(response *seampb.Response) {
 	}
 }
 
-// Gaps returns the parts of a span that no range has confirmed yet.
-func (t *Tiling) Gaps(span keys.Span) []keys.Span { return t.table.Gaps(span) }
+// Gaps returns the parts of some spans that no range has confirmed yet.
+func (t *Tiling) Gaps(spans ...keys.Span) (gaps []keys.Span) {
+	for _, span := range spans {
+		gaps = append(gaps, t.table.Gaps(span)...)
+	}
+	return gaps
+}
 
 // Stores returns those that the ranges name.
 func (t *Tiling) Stores() (stores []uint64) {
@@ -52,6 +57,14 @@ func (t *Tiling) Stores() (stores []uint64) {
 	}
 	slices.Sort(stores)
 	return slices.Compact(stores)
+}
+
+// Voters returns the stores that vote in each range of a span.
+func (t *Tiling) Voters(span keys.Span) (stores []uint64) {
+	for _, route := range t.table.Span(span, 0) {
+		stores = append(stores, route.Range.Voters()...)
+	}
+	return stores
 }
 
 // Ranges returns the leaders' accounts of the ranges that hold a span, unless there is a gap.
@@ -76,6 +89,30 @@ func (t *Tiling) Replicated(span keys.Span, without uint64) error {
 		}
 		if n := len(slices.DeleteFunc(slices.Clone(d.Members), idle)); n < d.Wanted() {
 			return fmt.Errorf("range %d has only %d replicas that are up to date", d.Id, n)
+		}
+	}
+	return err
+}
+
+// HasCaughtUp returns nil if a store is up to date in each range of a span in which it votes.
+func HasCaughtUp(store uint64, span keys.Span, t *Tiling) error {
+	ranges, err := t.Ranges(span)
+	for _, r := range ranges {
+		if d := r.Route.Range; slices.Contains(d.Voters(), store) && slices.Contains(r.Behind, store) {
+			return fmt.Errorf("the node has yet to catch up in range %d", d.Id)
+		}
+	}
+	return err
+}
+
+// IsWhole returns nil if each range of a span has all the voters that so many stores allow, and they are all up to date.
+func IsWhole(span keys.Span, stores int, t *Tiling) error {
+	ranges, err := t.Ranges(span)
+	for _, r := range ranges {
+		d := r.Route.Range
+		voters := d.Voters()
+		if len(voters) < min(d.Wanted(), stores) || slices.ContainsFunc(voters, func(store uint64) bool { return slices.Contains(r.Behind, store) }) {
+			return fmt.Errorf("the node's store is new, and range %d has yet to get a full set of working replicas", d.Id)
 		}
 	}
 	return err

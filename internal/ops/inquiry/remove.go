@@ -31,7 +31,7 @@ func MayStop(store uint64, t *Tiling, c *Canvass) (drained error) {
 		if d.OnStore(store) == nil {
 			continue
 		}
-		works := func(m *seampb.Member) bool { return m.Store != store && !slices.Contains(r.Behind, m.Store) }
+		works := worksWithout(store, r)
 		stays := func(m *seampb.Member) bool { return works(m) && !c.Answers[m.Store].GetDraining() }
 		if !d.HasMajority(works) {
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, works, ", as %s is down or behind"))
@@ -41,6 +41,28 @@ func MayStop(store uint64, t *Tiling, c *Canvass) (drained error) {
 		}
 	}
 	return drained
+}
+
+// MayGiveUp returns nil if each range that holds some spans has a majority of voters that are up to date, not counting
+// a store. That is 0 for a folder whose store goes on from another, which counts as far as it has caught up.
+func MayGiveUp(store uint64, spans []keys.Span, t *Tiling) error {
+	for _, span := range spans {
+		ranges, err := t.Ranges(span)
+		if err != nil {
+			return err
+		}
+		for _, r := range ranges {
+			if !r.Route.Range.HasMajority(worksWithout(store, r)) {
+				return fmt.Errorf("most of the other voters of range %d are down or behind", r.Route.Range.Id)
+			}
+		}
+	}
+	return nil
+}
+
+// worksWithout returns a test for the members that are up to date, and not on a store.
+func worksWithout(store uint64, r *seampb.ReplicaInfo) func(*seampb.Member) bool {
+	return func(m *seampb.Member) bool { return m.Store != store && !slices.Contains(r.Behind, m.Store) }
 }
 
 // blame puts into format the other voters that are not ok, if there are any.
@@ -192,6 +214,25 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		}
 	}
 	return nil
+}
+
+// MayCallOff returns nil if a store's removal may be called off, and reports whether that may be a forced one. Most
+// voters of every range record a forced removal before any node has its mark, so it is enough that most voters answer.
+func MayCallOff(store uint64, c *Canvass) (forced bool, _ error) {
+	for _, n := range c.Nodes {
+		if slices.Contains(c.Answers[n.Store].GetGone(), store) {
+			return false, fmt.Errorf("%s has recorded that %s is gone, and a store that is gone cannot be brought back", c.name(n.Store), c.name(store))
+		}
+	}
+	leaving := slices.ContainsFunc(c.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == store && n.Leaving })
+	forced = c.writtenOff()[store]
+	for _, route := range c.newest().Span(keys.Span{}, 0) {
+		answers := func(m *seampb.Member) bool { return c.Answers[m.Store] != nil }
+		if d := route.Range; (forced || !leaving) && !d.HasMajority(answers) {
+			return false, fmt.Errorf("most voters of range %d do not answer, and may have recorded that %s is gone: start them first", d.Id, c.name(store))
+		}
+	}
+	return forced, nil
 }
 
 // unrecorded returns, by store, the keys whose replicas have yet to record its restart.

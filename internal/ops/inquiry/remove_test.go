@@ -103,6 +103,10 @@ func logs(changes uint32) func(*seampb.InspectResponse) {
 	return func(r *seampb.InspectResponse) { r.Replicas[0].LoggedMemberChanges = changes }
 }
 
+func knowsGone(r *seampb.InspectResponse) { r.Gone = []uint64{'A'} }
+
+func callOff(c *Canvass) error { _, err := MayCallOff('A', c); return err }
+
 func rebooted(r *seampb.InspectResponse) { r.Replicas[0].Unrecorded = true }
 
 func TestDecisions(t *testing.T) {
@@ -161,6 +165,23 @@ func TestDecisions(t *testing.T) {
 		"force amid a change":         {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', logs(1))), ""},
 		"force during a replay":       {MayDeclareGone('D', canvass("AB", "- 1 ABC").but('B', logs(2))), "may have moved to D"},
 		"force a second voter":        {MayDeclareGone('B', canvass("A", "- 2 Ab").but('A', logs(1))), "no majority without B"},
+
+		"call off beside a silent node": {callOff(canvass("AB", "- 1 ABC").but('B', writesOff('A'))), ""},
+		"call off one that is recorded": {callOff(canvass("ABCD", "- 1 ABC").but('D', knowsGone)), "D has recorded that A is gone"},
+		"call off in a minority":        {callOff(canvass("AD", "- 1 ABC")), "do not answer"},
+
+		"give up one of three":      {MayGiveUp('A', []keys.Span{{}}, whole), ""},
+		"give up beside a late one": {MayGiveUp('A', []keys.Span{{}}, confirmed('C', "- 1 ABC")), "down or behind"},
+		"give up to a successor":    {MayGiveUp(0, []keys.Span{{}}, confirmed('C', "- 1 ABC")), ""},
+		"give up across a gap":      {MayGiveUp('A', []keys.Span{{}}, confirmed(0, "m- 2 BCD")), "no range has confirmed"},
+		"give up beside a gap":      {MayGiveUp('A', []keys.Span{{Start: []byte("m")}}, confirmed(0, "m- 2 ABC")), ""},
+
+		"caught up":                {HasCaughtUp('A', keys.Span{}, confirmed('C', "- 1 ABC")), ""},
+		"not caught up":            {HasCaughtUp('C', keys.Span{}, confirmed('C', "- 1 ABC")), "yet to catch up"},
+		"whole":                    {IsWhole(keys.Span{}, 4, whole), ""},
+		"whole on two stores":      {IsWhole(keys.Span{}, 2, confirmed(0, "- 1 AB")), ""},
+		"whole but for a voter":    {IsWhole(keys.Span{}, 3, confirmed(0, "- 1 ABc")), "full set"},
+		"whole but for a late one": {IsWhole(keys.Span{}, 3, confirmed('C', "- 1 ABCd")), "full set"},
 
 		"replicated":           {whole.Replicated(keys.Span{Start: []byte("m")}, 'A'), ""},
 		"replicated but there": {whole.Replicated(keys.Span{}, 'A'), "only 2 replicas"},

@@ -310,7 +310,7 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	}
 	config.Versions = storeenv.Versions{Newest: versions.Newest, Cluster: func() version.Version { return p.member.View(c.time()).Version }}
 	config.Affiliation = saved.Affiliation()
-	config.Doubtful = func() bool { return p.member.Doubt(p.member.View(c.time())) != "" }
+	config.Doubtful = func(sole bool) bool { return p.member.Doubtful(p.member.View(c.time()), sole) }
 	config.Disks = disks{p}
 	if st, err = store.Open(config); err == nil {
 		self := membership.Self{Store: st.ID(), Incarnation: st.Incarnation(), Boot: st.Boot(), Syncs: st.SyncsAtOpen(), Rewound: st.Rewound(), Addr: n.addr, Seeds: n.seeds}

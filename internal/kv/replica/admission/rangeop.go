@@ -23,11 +23,14 @@ func (q *Queue) handleRangeOp(c Call) {
 	case seampb.RangeOp_SYSTEM:
 		q.handleSystemOp(c, op.System)
 	case seampb.RangeOp_RESTORE, seampb.RangeOp_CLEAR_DOUBT:
-		if status := q.leading.Restore(op); status != nil {
+		switch status, err := q.leading.Restore(op); {
+		case err != nil:
+			q.refuse(c, seampb.Error_UNAVAILABLE, "the store cannot read the data")
+		case status != nil:
 			c.Respond(&seampb.Response{Restore: status})
-			return
+		default:
+			q.park(c, "it is in the middle of a change")
 		}
-		q.park(c, "it is in the middle of a change")
 	case seampb.RangeOp_LOCKS:
 		q.listLocks(c, op)
 	case seampb.RangeOp_MERGE:
