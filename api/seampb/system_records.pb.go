@@ -483,8 +483,10 @@ func (x *Pin) GetBy() string {
 
 // BackupJobs is the record "backups".
 type BackupJobs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*BackupJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*BackupJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Only in StartBackup's answer: the place as its job spells it, which may have been made under another of its names.
+	Started       string `protobuf:"bytes,2,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +526,13 @@ func (x *BackupJobs) GetJobs() []*BackupJob {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *BackupJobs) GetStarted() string {
+	if x != nil {
+		return x.Started
+	}
+	return ""
 }
 
 // BackupJob is what is wanted of one place, and how far the nodes have got.
@@ -1265,10 +1274,11 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
 	"\acreated\x18\x03 \x01(\x10R\acreated\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x10R\aexpires\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"4\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"N\n" +
 	"\n" +
 	"BackupJobs\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\"\xf1\x04\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
+	"\astarted\x18\x02 \x01(\tR\astarted\"\xf1\x04\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +

@@ -263,6 +263,7 @@ func (m *BackupJobs) CloneVT() *BackupJobs {
 		return (*BackupJobs)(nil)
 	}
 	r := new(BackupJobs)
+	r.Started = m.Started
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*BackupJob, len(rhs))
 		for k, v := range rhs {
@@ -774,6 +775,9 @@ func (this *BackupJobs) EqualVT(that *BackupJobs) bool {
 				return false
 			}
 		}
+	}
+	if this.Started != that.Started {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1612,6 +1616,13 @@ func (m *BackupJobs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Started) > 0 {
+		i -= len(m.Started)
+		copy(dAtA[i:], m.Started)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Started)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.Jobs) > 0 {
 		for iNdEx := len(m.Jobs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Jobs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2356,6 +2367,10 @@ func (m *BackupJobs) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Started)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3842,6 +3857,38 @@ func (m *BackupJobs) UnmarshalVT(dAtA []byte) error {
 			if err := m.Jobs[len(m.Jobs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Started", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Started = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6423,6 +6470,42 @@ func (m *BackupJobs) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Jobs[len(m.Jobs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Started", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Started = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -62,3 +62,50 @@ func TestBackupIsFullOnceAManifestWithinItsChainIsGone(t *testing.T) {
 		t.Errorf("the backup was %+v", next)
 	}
 }
+
+func TestBackupIsFullOnceADataFileIsGone(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.ok("put", "a", "paid")
+	s.backup(dir)
+	files, _ := filepath.Glob(filepath.Join(dir, "data-*"))
+	must(t, os.Remove(files[0]))
+	if next := s.backup(dir); !next.Full {
+		t.Errorf("the backup was %+v", next)
+	}
+	s.restores(dir, "a", "paid")
+}
+
+func TestFollowingBeginsAgainOnceAManifestWithinItsChainIsGone(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.backup(dir, "--follow", "--detach")
+	s.backup(dir)
+	s.ok("put", "a", "paid")
+	s.backup(dir)
+	changes, _ := filepath.Glob(filepath.Join(dir, "manifest-*-since-"+strings.Repeat("?", 19)))
+	must(t, os.Remove(changes[0]))
+	eventually(t, "there was a new full backup", func() bool {
+		full, _ := filepath.Glob(filepath.Join(dir, "manifest-*-full"))
+		return len(full) > 1
+	})
+	s.restores(dir, "a", "paid")
+}
+
+func TestRestoreNamesTheTimeBeforeALostManifest(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	first, second := s.backup(dir), s.backup(dir)
+	s.backup(dir)
+	must(t, os.Remove(filepath.Join(dir, "manifest-"+second.Timestamp+"-since-"+first.Timestamp)))
+	if _, stderr, _ := s.run("backup", "list", dir); !strings.Contains(stderr, "is missing") {
+		t.Errorf("the list says %q", stderr)
+	}
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	s.fails(1, "--at "+first.Timestamp, "restore", "--from", dir)
+	s.fails(1, "--at "+first.Timestamp, "restore", "--from", dir, "--prefix", "a")
+	s.restore(dir, "--at", first.Timestamp)
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,6 +116,7 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 	if err != nil {
 		return withExitCode(err)
 	}
+	req.To = cmp.Or(jobs.Started, req.To)
 	asked, w := jobs.To(req.To), backupWatch{session: s, nodes: nodes, to: req.To, steps: s.steps()}
 	j, err := w.until(ctx, func(j *seampb.BackupJob) bool {
 		return j.Latest >= asked.GetWanted() && (!req.Full || j.LatestFull >= asked.GetWantedFull())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,12 +27,15 @@ func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup
 			return invalid(err)
 		}
 		var timeline backup.Timeline
+		var broken *backup.Break
 		bucket, err := place.Open(name)
 		if err == nil {
-			timeline, err = backup.ReadTimeline(cmd.Context(), bucket)
+			timeline, broken, err = backup.ReadTimelineAndBreak(cmd.Context(), bucket)
 		}
 		if err != nil {
 			return fmt.Errorf("cannot read %s: %w", name, err)
+		} else if broken != nil && cmd.Name() == "list" { // the others fail with it
+			fmt.Fprintf(s.err, "warning: %v\n", broken)
 		}
 		return s.explain(cmd.Context(), run(cmd.Context(), s, bucket, timeline))
 	}
@@ -47,6 +49,9 @@ type stretchJSON struct {
 	// Full has the times of its full backups.
 	Full []stamp `json:"full"`
 }
+
+// exactTime is a clock time that --at takes for the same timestamp.
+func exactTime(ts stamp) string { return time.Unix(0, int64(ts)).Format(time.RFC3339Nano) }
 
 func newBackupList() *cobra.Command {
 	return placeCommand(&cobra.Command{
@@ -71,7 +76,7 @@ func newBackupList() *cobra.Command {
 		}
 		t := newTable(s.out, "FROM", "TO", "FROM TIMESTAMP", "TO TIMESTAMP", "FULL BACKUPS")
 		for _, e := range list {
-			t.row(clockTime(int64(e.From)), clockTime(int64(e.To)), e.From, e.To, len(e.Full))
+			t.row(exactTime(e.From), exactTime(e.To), e.From, e.To, len(e.Full))
 		}
 		return t.Flush()
 	})
@@ -81,25 +86,12 @@ func newBackupVerify() *cobra.Command {
 	return placeCommand(&cobra.Command{
 		Use:   "verify PLACE",
 		Short: "Check every byte of a place's backups",
-	}, func(ctx context.Context, s *session, bucket backup.Bucket, timeline backup.Timeline) error {
-		all, err := backup.ListManifests(ctx, bucket)
-		if err != nil {
+	}, func(ctx context.Context, s *session, bucket backup.Bucket, _ backup.Timeline) error {
+		steps := s.steps()
+		timeline, err := backup.VerifyPlace(ctx, bucket, func(done, total int) { steps.update("checking", done, total) })
+		if steps.bar.clear(); err != nil {
 			return err
 		}
-		for _, n := range all {
-			if _, linked := timeline.Ending(n.Since); !linked && !n.Full() && !slices.ContainsFunc(all, func(o backup.Name) bool { return o.Timestamp == n.Since }) {
-				return fmt.Errorf("the manifest that ends at %d is missing, so %s cannot be restored", n.Since, n.File())
-			}
-		}
-		steps := s.steps()
-		defer steps.bar.clear()
-		for i, n := range timeline {
-			steps.update("checking", i, len(timeline))
-			if err := backup.Check(ctx, bucket, n); err != nil {
-				return err
-			}
-		}
-		steps.bar.clear()
 		result := map[string]any{"ok": true, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
 		return s.print(result, "Checked %s, with all their data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
 	})

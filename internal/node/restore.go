@@ -55,7 +55,11 @@ func (s *restoreService) loader(req *restore.Request) (restore.Loader, error) {
 	if run := req.Run; !known {
 		time.AfterFunc(imageKept, func() { s.loaders.Delete(run) })
 	}
-	switch l, err := find.(func() (restore.Loader, error))(); {
+	l, err := find.(func() (restore.Loader, error))()
+	if err != nil { // the next try must look again
+		s.loaders.Delete(req.Run)
+	}
+	switch {
 	case req.Backup == 0:
 		return l, err
 	case err != nil:
@@ -89,7 +93,7 @@ func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func
 	switch {
 	case err == nil:
 		return nil
-	case client.IsRetryable(err), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, client.ErrClosed),
+	case client.IsRetryable(err), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, client.ErrClosed), errors.Is(err, backup.ErrAway),
 		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.Error(codes.Unavailable, err.Error())
 	}

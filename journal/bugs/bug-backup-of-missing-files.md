@@ -12,4 +12,4 @@ A prune may rightly remove either meanwhile, so a missing one only makes the rou
 
 **The tests** are `TestBackupFailsIfItsFilesAreRemovedMeanwhile`, `TestFollowingBeginsAgainOnceItsFullBackupIsGone` and `TestRoundOutlastsAPruneAndNotALoss`.
 
-**What it does not cover.** The data of a finished backup, or a manifest in the middle of its chain, can still be removed unnoticed while it follows. `seam backup verify` finds that.
+The loss of [a finished backup's data](bug-backup-on-a-lost-data-file.md), or of [a manifest in the middle](bug-restore-passes-over-a-lost-manifest.md), was fixed later.

@@ -30,10 +30,16 @@ type CopyRequest struct {
 	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	To      string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// These are the manifest's.
-	Since         int64  `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
-	Timestamp     int64  `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Start         []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	Since     int64  `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	Timestamp int64  `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Start     []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	End       []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	// Names the copy for Progress.
+	Id uint64 `protobuf:"fixed64,7,opt,name=id,proto3" json:"id,omitempty"`
+	// The job follows, so backup.rate does not slow its changes.
+	Following bool `protobuf:"varint,8,opt,name=following,proto3" json:"following,omitempty"`
+	// A node that does not see the place's claim writes nothing there.
+	Claimed       bool `protobuf:"varint,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +116,27 @@ func (x *CopyRequest) GetEnd() []byte {
 	return nil
 }
 
+func (x *CopyRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetFollowing() bool {
+	if x != nil {
+		return x.Following
+	}
+	return false
+}
+
+func (x *CopyRequest) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
 type CopyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They tile the keys from start, and may stop short of end.
@@ -155,22 +182,222 @@ func (x *CopyResponse) GetSpans() []*backup.Span {
 	return nil
 }
 
+type ProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressRequest) Reset() {
+	*x = ProgressRequest{}
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressRequest) ProtoMessage() {}
+
+func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
+func (*ProgressRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_backupapi_copier_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProgressRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type ProgressResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nanoseconds since it last had a page. Waiting for backup.rate does not count.
+	Idle          int64 `protobuf:"varint,1,opt,name=idle,proto3" json:"idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressResponse) Reset() {
+	*x = ProgressResponse{}
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressResponse) ProtoMessage() {}
+
+func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
+func (*ProgressResponse) Descriptor() ([]byte, []int) {
+	return file_internal_node_backupapi_copier_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProgressResponse) GetIdle() int64 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
+type SeeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	File          string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeeRequest) Reset() {
+	*x = SeeRequest{}
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeeRequest) ProtoMessage() {}
+
+func (x *SeeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeeRequest.ProtoReflect.Descriptor instead.
+func (*SeeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_backupapi_copier_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SeeRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *SeeRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *SeeRequest) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+type SeeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeeResponse) Reset() {
+	*x = SeeResponse{}
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeeResponse) ProtoMessage() {}
+
+func (x *SeeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_backupapi_copier_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeeResponse.ProtoReflect.Descriptor instead.
+func (*SeeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_node_backupapi_copier_proto_rawDescGZIP(), []int{5}
+}
+
 var File_internal_node_backupapi_copier_proto protoreflect.FileDescriptor
 
 const file_internal_node_backupapi_copier_proto_rawDesc = "" +
 	"\n" +
-	"$internal/node/backupapi/copier.proto\x12\x0eseam.copier.v1\x1a$internal/storage/backup/backup.proto\"\x93\x01\n" +
+	"$internal/node/backupapi/copier.proto\x12\x0eseam.copier.v1\x1a$internal/storage/backup/backup.proto\"\xdb\x01\n" +
 	"\vCopyRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x10R\x05since\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\fR\x03end\":\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\x12\x0e\n" +
+	"\x02id\x18\a \x01(\x06R\x02id\x12\x1c\n" +
+	"\tfollowing\x18\b \x01(\bR\tfollowing\x12\x18\n" +
+	"\aclaimed\x18\t \x01(\bR\aclaimed\":\n" +
 	"\fCopyResponse\x12*\n" +
-	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans2K\n" +
+	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"!\n" +
+	"\x0fProgressRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"&\n" +
+	"\x10ProgressResponse\x12\x12\n" +
+	"\x04idle\x18\x01 \x01(\x03R\x04idle\"J\n" +
+	"\n" +
+	"SeeRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file\"\r\n" +
+	"\vSeeResponse2\xda\x01\n" +
 	"\x06Copier\x12A\n" +
-	"\x04Copy\x12\x1b.seam.copier.v1.CopyRequest\x1a\x1c.seam.copier.v1.CopyResponseB0Z.github.com/seamkv/seam/internal/node/backupapib\x06proto3"
+	"\x04Copy\x12\x1b.seam.copier.v1.CopyRequest\x1a\x1c.seam.copier.v1.CopyResponse\x12M\n" +
+	"\bProgress\x12\x1f.seam.copier.v1.ProgressRequest\x1a .seam.copier.v1.ProgressResponse\x12>\n" +
+	"\x03See\x12\x1a.seam.copier.v1.SeeRequest\x1a\x1b.seam.copier.v1.SeeResponseB0Z.github.com/seamkv/seam/internal/node/backupapib\x06proto3"
 
 var (
 	file_internal_node_backupapi_copier_proto_rawDescOnce sync.Once
@@ -184,18 +411,26 @@ func file_internal_node_backupapi_copier_proto_rawDescGZIP() []byte {
 	return file_internal_node_backupapi_copier_proto_rawDescData
 }
 
-var file_internal_node_backupapi_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_node_backupapi_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_node_backupapi_copier_proto_goTypes = []any{
-	(*CopyRequest)(nil),  // 0: seam.copier.v1.CopyRequest
-	(*CopyResponse)(nil), // 1: seam.copier.v1.CopyResponse
-	(*backup.Span)(nil),  // 2: seam.backup.v1.Span
+	(*CopyRequest)(nil),      // 0: seam.copier.v1.CopyRequest
+	(*CopyResponse)(nil),     // 1: seam.copier.v1.CopyResponse
+	(*ProgressRequest)(nil),  // 2: seam.copier.v1.ProgressRequest
+	(*ProgressResponse)(nil), // 3: seam.copier.v1.ProgressResponse
+	(*SeeRequest)(nil),       // 4: seam.copier.v1.SeeRequest
+	(*SeeResponse)(nil),      // 5: seam.copier.v1.SeeResponse
+	(*backup.Span)(nil),      // 6: seam.backup.v1.Span
 }
 var file_internal_node_backupapi_copier_proto_depIdxs = []int32{
-	2, // 0: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
+	6, // 0: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
 	0, // 1: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
-	1, // 2: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	2, // 2: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
+	4, // 3: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
+	1, // 4: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
+	3, // 5: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
+	5, // 6: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -212,7 +447,7 @@ func file_internal_node_backupapi_copier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_backupapi_copier_proto_rawDesc), len(file_internal_node_backupapi_copier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,16 +21,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Copier_Copy_FullMethodName = "/seam.copier.v1.Copier/Copy"
+	Copier_Copy_FullMethodName     = "/seam.copier.v1.Copier/Copy"
+	Copier_Progress_FullMethodName = "/seam.copier.v1.Copier/Progress"
+	Copier_See_FullMethodName      = "/seam.copier.v1.Copier/See"
 )
 
 // CopierClient is the client API for Copier service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type CopierClient interface {
-	// Copy works for a few seconds at most, and writes one file with a name of its own. So it is safe to repeat, on any node.
-	// It fails with OUT_OF_RANGE if the history is gone, and with FAILED_PRECONDITION for trouble with the place.
+	// Copy works for a few seconds and then to the end of a key, and writes one file with a name of its own. So it is safe to repeat, on any node.
+	// It fails with OUT_OF_RANGE if the history is gone, and with FAILED_PRECONDITION for trouble with the place, or ABORTED if that may pass.
 	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*CopyResponse, error)
+	// Progress says how a copy is getting on. It fails with NOT_FOUND unless that is under way.
+	Progress(ctx context.Context, in *ProgressRequest, opts ...grpc.CallOption) (*ProgressResponse, error)
+	// See fails with NOT_FOUND unless the node sees a file in a place.
+	See(ctx context.Context, in *SeeRequest, opts ...grpc.CallOption) (*SeeResponse, error)
 }
 
 type copierClient struct {
@@ -51,13 +57,37 @@ func (c *copierClient) Copy(ctx context.Context, in *CopyRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *copierClient) Progress(ctx context.Context, in *ProgressRequest, opts ...grpc.CallOption) (*ProgressResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProgressResponse)
+	err := c.cc.Invoke(ctx, Copier_Progress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *copierClient) See(ctx context.Context, in *SeeRequest, opts ...grpc.CallOption) (*SeeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SeeResponse)
+	err := c.cc.Invoke(ctx, Copier_See_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CopierServer is the server API for Copier service.
 // All implementations must embed UnimplementedCopierServer
 // for forward compatibility.
 type CopierServer interface {
-	// Copy works for a few seconds at most, and writes one file with a name of its own. So it is safe to repeat, on any node.
-	// It fails with OUT_OF_RANGE if the history is gone, and with FAILED_PRECONDITION for trouble with the place.
+	// Copy works for a few seconds and then to the end of a key, and writes one file with a name of its own. So it is safe to repeat, on any node.
+	// It fails with OUT_OF_RANGE if the history is gone, and with FAILED_PRECONDITION for trouble with the place, or ABORTED if that may pass.
 	Copy(context.Context, *CopyRequest) (*CopyResponse, error)
+	// Progress says how a copy is getting on. It fails with NOT_FOUND unless that is under way.
+	Progress(context.Context, *ProgressRequest) (*ProgressResponse, error)
+	// See fails with NOT_FOUND unless the node sees a file in a place.
+	See(context.Context, *SeeRequest) (*SeeResponse, error)
 	mustEmbedUnimplementedCopierServer()
 }
 
@@ -70,6 +100,12 @@ type UnimplementedCopierServer struct{}
 
 func (UnimplementedCopierServer) Copy(context.Context, *CopyRequest) (*CopyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Copy not implemented")
+}
+func (UnimplementedCopierServer) Progress(context.Context, *ProgressRequest) (*ProgressResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Progress not implemented")
+}
+func (UnimplementedCopierServer) See(context.Context, *SeeRequest) (*SeeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method See not implemented")
 }
 func (UnimplementedCopierServer) mustEmbedUnimplementedCopierServer() {}
 func (UnimplementedCopierServer) testEmbeddedByValue()                {}
@@ -110,6 +146,42 @@ func _Copier_Copy_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Copier_Progress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CopierServer).Progress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Copier_Progress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CopierServer).Progress(ctx, req.(*ProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Copier_See_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SeeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CopierServer).See(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Copier_See_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CopierServer).See(ctx, req.(*SeeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Copier_ServiceDesc is the grpc.ServiceDesc for Copier service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +192,14 @@ var Copier_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Copy",
 			Handler:    _Copier_Copy_Handler,
+		},
+		{
+			MethodName: "Progress",
+			Handler:    _Copier_Progress_Handler,
+		},
+		{
+			MethodName: "See",
+			Handler:    _Copier_See_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -25,7 +25,7 @@ func TestClaimOfAFolderThatHangsEnds(t *testing.T) {
 	defer cancel()
 	ended := make(chan error, 1)
 	go func() {
-		_, err := New(Config{ClusterID: func() string { return "c" }}).claim(ctx, dir, 0)
+		_, err := New(Config{ClusterID: func() string { return "c" }}).claim(ctx, dir, nil)
 		ended <- err
 	}()
 	select {

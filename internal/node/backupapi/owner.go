@@ -21,6 +21,10 @@ const (
 	// retryAfter follows a round that has failed.
 	retryAfter = time.Second
 	maxError   = 300
+	// A job that does not follow waits so long for a place that is away.
+	awayPatience = 5 * time.Minute
+	// So many nodes try a place that fails, before such a job ends. Each then leaves the job to the others for turnTakes apiece.
+	mostTurns, turnTakes = 5, 2 * time.Second
 )
 
 var errDeposed = errors.New("the job has ended, or needs another owner")
@@ -34,6 +38,7 @@ type owner struct {
 	rounds map[backup.Name]*round
 	ended  chan struct{}
 	audit  auditTrail
+	chain  chainWatch
 }
 
 // own takes a job, unless its record has changed since it was seen, and returns once it has nothing more to do.
@@ -44,6 +49,9 @@ func (s *Service) own(ctx context.Context, seen *seampb.BackupJob) {
 	for ctx.Err() == nil {
 		switch j, err := o.beat(ctx, seen); {
 		case errors.Is(err, errDeposed), err == nil && !j.Active():
+			return
+		case err == nil && j.Owner == "":
+			o.standAside(ctx)
 			return
 		case err == nil:
 			o.follow(ctx, j)
@@ -56,6 +64,17 @@ func (s *Service) own(ctx context.Context, seen *seampb.BackupJob) {
 	}
 }
 
+// standAside keeps the node from the job that it has given up, until the others have had their turns.
+func (o *owner) standAside(ctx context.Context) {
+	for _, r := range o.rounds {
+		r.cancel()
+	}
+	sleep.For(ctx, time.Duration(o.turns())*turnTakes)
+}
+
+// turns is how many nodes could try a place.
+func (s *Service) turns() uint32 { return uint32(min(1+len(s.others()), mostTurns)) }
+
 // beat changes the record once. Whatever it does there it may do again, since an update that gets no answer may have been made.
 func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.BackupJob, _ error) {
 	st, err := o.cfg.Store()
@@ -64,7 +83,9 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 	}
 	beat, reports := rand.Uint64(), map[backup.Name]report{}
 	for name, r := range o.rounds {
-		reports[name] = r.report(time.Now())
+		rep := r.report(time.Now())
+		rep.turns, rep.awaited = o.turns(), r.awaited
+		reports[name] = rep
 	}
 	err = o.cfg.System.Update(ctx, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		now, sure := st.Time()
@@ -93,7 +114,7 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		return nil, err
 	}
 	for name, rep := range reports {
-		if errors.Is(rep.err, errStalled) { // another node may reach the place
+		if errors.Is(rep.err, errStalled) && j.Owner != "" { // its round cannot be ended
 			return nil, errDeposed
 		} else if rep.ended {
 			delete(o.rounds, name)
@@ -115,7 +136,7 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	for _, recorded := range j.Rounds() {
 		name := nameOf(j, recorded)
 		if named[name] = o.rounds[name]; named[name] == nil {
-			named[name] = o.start(ctx, name, []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent})
+			named[name] = o.start(ctx, name, j)
 		}
 	}
 	for name, r := range o.rounds {
@@ -126,9 +147,16 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	o.rounds = named
 }
 
-func (o *owner) start(ctx context.Context, name backup.Name, restsOn []string) *round {
+func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob) *round {
+	owning := ctx
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round{Service: o.Service, to: o.to, name: name, restsOn: restsOn, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{}}
+	r := &round{
+		Service: o.Service, to: o.to, name: name, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull,
+		awaited: j.Latest < j.Wanted, following: j.Follow, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
+	}
+	if name.Full() {
+		r.from = name.Timestamp
+	}
 	go func() { // nothing waits for it, as its place may hang
 		defer cancel()
 		err := classify(r.run(ctx))
@@ -143,6 +171,9 @@ func (o *owner) start(ctx context.Context, name backup.Name, restsOn []string) *
 		case o.ended <- struct{}{}:
 		default:
 		}
+		if err == nil && r.following && !name.Full() {
+			r.patrol(owning)
+		}
 	}()
 	return r
 }
@@ -151,31 +182,61 @@ func (o *owner) start(ctx context.Context, name backup.Name, restsOn []string) *
 type report struct {
 	done, total uint32
 	bytes       int64
-	ended       bool
-	err         error
+	// reading is set while some node gets on with a file, and awaited if the round checks all that a command needs.
+	reading, awaited bool
+	ended            bool
+	err              error
+	// turns is how many nodes could try the place.
+	turns uint32
 }
 
 func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) {
-	if rep.err == nil && (rep.ended || rep.bytes > r.Bytes || rep.done > r.Done) {
+	if rep.err == nil && (rep.ended || rep.reading || rep.bytes > r.Bytes || rep.done > r.Done) {
 		j.Progressed = now
 	}
 	if rep.total > 0 {
 		r.Done, r.Total, r.Bytes = rep.done, rep.total, rep.bytes
 	}
-	switch code := status.Code(rep.err); {
+	code := status.Code(rep.err)
+	if text := status.Convert(rep.err).Message(); rep.err != nil && code != codes.OutOfRange {
+		j.Error = strings.ToValidUTF8(text[:min(len(text), maxError)], "")
+	}
+	switch name := nameOf(j, r); {
 	case !rep.ended:
+	case rep.err == nil && !rep.awaited && j.Latest < j.Wanted && j.Wanted <= name.Timestamp:
+		// It would answer a command that came while it ran, so it runs again.
 	case rep.err == nil:
-		j.Finish(r, nameOf(j, r).File())
+		j.Finish(r, name.File())
 	case code == codes.OutOfRange && r == j.Full:
 		j.Full = nil
 	case code == codes.OutOfRange:
 		j.BreakChain()
-	default:
-		text := status.Convert(rep.err).Message()
-		j.Error = strings.ToValidUTF8(text[:min(len(text), maxError)], "")
-		// A job that follows outwaits any trouble, once it has shown that it can work at all.
-		if j.Failed = code == codes.FailedPrecondition && (!j.Follow || j.LatestFull == 0); j.Failed {
-			j.Follow = false
+	case code == codes.DataLoss:
+		if r == j.Full {
+			j.Full = nil
 		}
+		j.BreakChain()
+		j.Latest = 0
+	case errors.Is(rep.err, errStalled) && rep.turns > 1: // another node may reach the place
+		j.Owner = ""
+	case code == codes.FailedPrecondition, code == codes.Aborted:
+		rep.blamePlace(j, code == codes.Aborted, now)
+	}
+}
+
+// blamePlace passes a job on, since the place may fail only on this node. Once enough nodes have tried, it may end the job.
+func (rep report) blamePlace(j *seampb.BackupJob, mayPass bool, now int64) {
+	switch {
+	case j.Follow && (j.LatestFull != 0 || mayPass): // it outwaits any trouble, once it has shown that it can work at all
+	case mayPass:
+		j.Failed = now-j.Progressed > int64(awayPatience)
+	default:
+		j.Takeovers++
+		j.Failed = j.Takeovers >= rep.turns
+	}
+	if j.Failed {
+		j.Follow, j.Takeovers = false, 0
+	} else if rep.turns > 1 {
+		j.Owner = ""
 	}
 }

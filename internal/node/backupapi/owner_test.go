@@ -29,6 +29,46 @@ func TestWhatAFailedRoundDoesToItsJob(t *testing.T) {
 	}
 }
 
+func TestAFailingPlaceIsTriedOnOtherNodesAndATroubledOneOutwaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		code   codes.Code
+		follow bool
+		now    time.Duration
+		tries  int
+	}{
+		"it refuses":                  {code: codes.FailedPrecondition, tries: 3},
+		"it refuses a first backup":   {code: codes.FailedPrecondition, follow: true, tries: 3},
+		"it is busy":                  {code: codes.Aborted, tries: 10},
+		"it is busy for long":         {code: codes.Aborted, now: 2 * awayPatience, tries: 1},
+		"it keeps a follower waiting": {code: codes.Aborted, follow: true, now: 2 * awayPatience, tries: 10},
+	} {
+		j, tries := &seampb.BackupJob{Follow: c.follow, Wanted: 9, Full: &seampb.BackupRound{Timestamp: 9}}, 0
+		for ; j.Active() && j.Owner == "" && tries < 10; tries++ {
+			j.Owner = "this node"
+			report{ended: true, err: status.Error(c.code, name), turns: 3}.record(j, j.Full, int64(c.now))
+		}
+		if tries != c.tries {
+			t.Errorf("%s: after %d tries the job is %v", name, tries, j)
+		}
+	}
+}
+
+func TestOnlyARoundThatHasCheckedItsChainAnswersACommand(t *testing.T) {
+	for _, awaited := range []bool{false, true} {
+		j := &seampb.BackupJob{Follow: true, Wanted: 8, Latest: 5, LatestFull: 5, Since: 5, Changes: &seampb.BackupRound{Timestamp: 9}}
+		if (report{ended: true, awaited: awaited}).record(j, j.Changes, 10); (j.Latest == 9) != awaited {
+			t.Errorf("the job is %v", j)
+		}
+	}
+}
+
+func TestABrokenChainIsReportedAndCountsForNothing(t *testing.T) {
+	j := &seampb.BackupJob{Follow: true, Latest: 5, LatestFull: 5, Since: 5, Changes: &seampb.BackupRound{Timestamp: 9}}
+	if (report{ended: true, err: status.Error(codes.DataLoss, "lost")}).record(j, j.Changes, 10); !j.Active() || j.Latest != 0 || j.Since != 0 || j.Error != "lost" {
+		t.Errorf("the job is %v", j)
+	}
+}
+
 func TestARoundThatHangsIsReportedAsEnded(t *testing.T) {
 	now := time.Now()
 	r := &round{name: backup.Name{Since: 1, Timestamp: 2}, movedAt: now}

@@ -56,6 +56,14 @@ func (l limited) Size(ctx context.Context, name string) (size int64, err error) 
 	return size, err
 }
 
+func (l limited) Survey(ctx context.Context, prefix, after string) (files map[string]backup.FileState, err error) {
+	err = l.do(ctx, func() error {
+		files, err = l.bucket.Survey(ctx, prefix, after)
+		return err
+	})
+	return files, err
+}
+
 func (l limited) List(ctx context.Context, prefix string) (names []string, err error) {
 	err = l.do(ctx, func() error {
 		names, err = l.bucket.List(ctx, prefix)

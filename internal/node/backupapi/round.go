@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -41,15 +41,20 @@ type round struct {
 	name backup.Name
 	// restsOn has the first and the last of the manifests that changes are added to.
 	restsOn []string
-	audit   *auditTrail
-	cancel  func()
-	bucket  backup.Bucket
+	// from is the time of the job's latest full backup.
+	from int64
+	// awaited is set if a command waits for the round, and following if its job follows.
+	awaited, following bool
+	chain              *chainWatch
+	audit              *auditTrail
+	cancel             func()
+	bucket             backup.Bucket
 
 	mu    sync.Mutex
 	state report
 	spans []*backup.Span
-	// movedAt is when it began, or last had a file.
-	movedAt time.Time
+	// movedAt is when it began, or last got on. readAt is when a node last said that it was reading for it.
+	movedAt, readAt time.Time
 	// busy counts the calls that each node has yet to answer.
 	busy map[string]int
 }
@@ -63,7 +68,15 @@ func (r *round) report(now time.Time) report {
 	if !r.state.ended && now.Sub(r.movedAt) > tempoOf(r.name).stall {
 		return report{ended: true, err: errStalled}
 	}
-	return r.state
+	rep := r.state
+	rep.reading = now.Sub(r.readAt) < 2*beatEvery
+	return rep
+}
+
+func (r *round) moved() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.movedAt = time.Now()
 }
 
 func (r *round) end(err error) {
@@ -90,7 +103,7 @@ func (r *round) run(ctx context.Context) (err error) {
 		return err
 	}
 	var copied []*backup.Span
-	if tempoOf(r.name).paced { // any other is sooner done again than looked for
+	if tempoOf(r.name).long { // any other is sooner done again than looked for
 		if copied, err = backup.Copied(ctx, r.bucket, r.name); err != nil {
 			return err
 		}
@@ -112,30 +125,6 @@ func (r *round) run(ctx context.Context) (err error) {
 		return err
 	}
 	return r.finish(ctx)
-}
-
-// checkPlace requires the manifests that changes are added to, and claims the place for a full backup.
-func (r *round) checkPlace(ctx context.Context) error {
-	if r.name.Full() {
-		return backup.Claim(ctx, r.bucket, r.cfg.ClusterID())
-	}
-	for _, manifest := range r.restsOn {
-		if _, err := r.bucket.Size(ctx, manifest); errors.Is(err, fs.ErrNotExist) {
-			return r.checkTimeline(ctx)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkTimeline tells files that are lost from those that were pruned, as a later full backup had replaced them.
-func (r *round) checkTimeline(ctx context.Context) error {
-	if intact, err := restores(ctx, r.bucket, r.name.Since); intact || err != nil {
-		return err
-	}
-	r.cfg.Logger.Warn("a backup's earlier files are missing, so the next backup is a full one", "to", r.to)
-	return status.Error(codes.OutOfRange, "the earlier files are missing")
 }
 
 // divide cuts spans at the bounds of ranges, as far as the node has heard of them. A full backup's task has ranges of one copyset.
@@ -185,42 +174,91 @@ func (r *round) copy(ctx context.Context, span keys.Span) error {
 	return ctx.Err()
 }
 
+// copySome asks another node whenever one has failed, or all that it has asked have stood still for a while.
 func (r *round) copySome(ctx context.Context, span keys.Span) ([]*backup.Span, error) {
-	req := &CopyRequest{Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End}
-	asked, writers := map[string]bool{}, sync.Map{}
-	resp, failures := hedge.First(ctx, nodesPerTask, tempoOf(r.name).hedge, func(ctx context.Context, _ int) (*CopyResponse, error) {
-		addr := r.choose(span.Start, asked)
-		defer r.release(addr)
-		resp, err := r.ask(ctx, addr, req)
-		writers.Store(resp, addr)
-		return resp, err
-	})
-	if len(failures) > 0 {
-		return nil, slices.MaxFunc(failures, func(a, b error) int { return cmp.Compare(weight[status.Code(a)], weight[status.Code(b)]) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		spans []*backup.Span
+		err   error
 	}
-	if file := resp.Spans[0].File; file != "" {
-		if _, err := r.bucket.Size(ctx, file); errors.Is(err, fs.ErrNotExist) {
-			writer, _ := writers.Load(resp)
-			return nil, fmt.Errorf("%s does not see the file that %s has written, so they do not share the place", r.cfg.Addr, writer)
-		} else if err != nil {
-			return nil, err
+	answers, getsOn, asked := make(chan answer, nodesPerTask), make(chan struct{}, 1), map[string]bool{}
+	var failures []error
+	for tries, another := 0, true; len(failures) < nodesPerTask; {
+		if another && tries < nodesPerTask {
+			tries++
+			go func(addr string) {
+				defer r.release(addr)
+				spans, err := r.ask(ctx, addr, span, getsOn)
+				answers <- answer{spans, err}
+			}(r.choose(span.Start, asked))
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-getsOn:
+			another = false
+		case <-time.After(tempoOf(r.name).hedge):
+			another = true
+		case a := <-answers:
+			if a.err == nil {
+				return a.spans, nil
+			}
+			failures, another = append(failures, a.err), true
 		}
 	}
-	return resp.Spans, nil
+	return nil, mostTelling(failures)
 }
 
-// weight says which of several nodes' failures tells the most.
-var weight = map[codes.Code]int{codes.FailedPrecondition: 1, codes.OutOfRange: 2}
+// mostTelling chooses among several nodes' failures.
+func mostTelling(failures []error) error {
+	weight := map[codes.Code]int{codes.FailedPrecondition: 1, codes.Aborted: 2, codes.OutOfRange: 3}
+	return slices.MaxFunc(failures, func(a, b error) int { return cmp.Compare(weight[status.Code(a)], weight[status.Code(b)]) })
+}
 
-func (r *round) ask(ctx context.Context, addr string, req *CopyRequest) (resp *CopyResponse, _ error) {
+// ask has one node write a file, which this one must then see.
+func (r *round) ask(ctx context.Context, addr string, span keys.Span, getsOn chan<- struct{}) ([]*backup.Span, error) {
 	conn, err := r.cfg.Connect(addr)
-	if err == nil {
-		resp, err = NewCopierClient(conn).Copy(ctx, req)
-	}
 	if err != nil {
-		return nil, status.Errorf(status.Code(err), "%s: %s", addr, status.Convert(err).Message())
+		return nil, saidBy(addr, err)
 	}
-	return resp, nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copier, req := NewCopierClient(conn), &CopyRequest{
+		Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End,
+		Id: rand.Uint64(), Following: r.following, Claimed: true,
+	}
+	go r.watch(ctx, copier, req.Id, getsOn)
+	resp, err := copier.Copy(ctx, req)
+	if err != nil {
+		return nil, saidBy(addr, err)
+	}
+	if file := resp.Spans[0].File; file != "" {
+		if _, err = r.bucket.Size(ctx, file); errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%s does not see the file that %s has written, so they do not share the place", r.cfg.Addr, addr)
+		}
+	}
+	return resp.Spans, classify(err)
+}
+
+// watch tells of a copy that is getting on. A file ends only between keys, and one key may have gigabytes of changes.
+func (r *round) watch(ctx context.Context, copier CopierClient, id uint64, getsOn chan<- struct{}) {
+	for every := tempoOf(r.name).slice; sleep.For(ctx, every); {
+		if resp, err := copier.Progress(ctx, &ProgressRequest{Id: id}); err != nil || resp.Idle >= int64(every) {
+			continue
+		}
+		r.mu.Lock()
+		r.movedAt, r.readAt = time.Now(), time.Now()
+		r.mu.Unlock()
+		select {
+		case getsOn <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func saidBy(addr string, err error) error {
+	return status.Errorf(status.Code(err), "%s: %s", addr, status.Convert(err).Message())
 }
 
 // choose prefers a node that is live and has not been asked, then one with a replica of a key, and then the least busy.
@@ -266,14 +304,14 @@ func (r *round) finish(ctx context.Context) error {
 		return record.Key == system.PinsKey || record.Key == system.BackupsKey || !r.name.Full() && r.audit.has(record.Key)
 	})
 	switch err := backup.WriteManifest(ctx, r.bucket, m); {
-	case errors.Is(err, fs.ErrExist): // an earlier owner's holds the same data
-		return nil
+	case errors.Is(err, fs.ErrExist): // an earlier owner's holds the same data, if it is whole
+		return r.confirm(ctx, true)
 	case err != nil:
 		return err
 	case !r.name.Full():
 		r.audit.note(c.Records)
 	}
-	return nil
+	return r.confirm(ctx, false)
 }
 
 // auditTrail is the entries that an owner's manifests of changes have had.

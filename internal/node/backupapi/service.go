@@ -8,8 +8,6 @@ package backupapi
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -64,6 +62,8 @@ type Service struct {
 	owned sync.Map
 	// calls has a channel for each place, with an element for each call that is under way there.
 	calls sync.Map
+	// copies has, for each that is under way, the time since which it has been idle, or nil.
+	copies sync.Map
 }
 
 // New returns a service, whose Run must be called.
@@ -116,11 +116,21 @@ func (s *Service) ListBackups(ctx context.Context, _ *seampb.ListBackupsRequest)
 
 // StopBackup forgets a job. Its owner finds that out within a beat.
 func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest) (*seampb.BackupJobs, error) {
-	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup stop", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-		if c.Backup(req.To) == nil {
+	before, err := s.ListBackups(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	to := req.To
+	if before.To(to) == nil {
+		if known, err := bounded(ctx, aliasWithin*2, func(ctx context.Context) (string, error) { return s.knownAs(ctx, req.To, before) }); err == nil {
+			to = known
+		}
+	}
+	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup stop", to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		if c.Backup(to) == nil {
 			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
 		}
-		return c.DropBackup(req.To), nil
+		return c.DropBackup(to), nil
 	}))
 }
 
@@ -138,69 +148,39 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil {
 		return nil, err
 	}
-	intact, err := s.claim(ctx, req.To, before.To(req.To).GetSince())
+	to, err := s.claim(ctx, req.To, before)
 	if err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "cannot back up to %s: %v", req.To, err)
+		code := codes.FailedPrecondition
+		if errors.Is(err, backup.ErrAway) {
+			code = codes.Unavailable
+		}
+		return nil, status.Errorf(code, "cannot back up to %s: %v", req.To, err)
 	}
 	covering, err := s.cfg.Cluster.CoveringTimestamp(ctx)
 	now, sure := st.Time()
 	if err != nil || !sure || seampb.Provisional(covering) {
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
-	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-		j := c.Backup(req.To)
+	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		j := c.Backup(to)
 		if j == nil {
-			j = &seampb.BackupJob{To: req.To}
+			j = &seampb.BackupJob{To: to}
 		}
 		if !j.Active() {
 			j.Owner, j.Epoch, j.Failed, j.Error = "", 0, false, ""
 		}
-		if !intact {
-			j.BreakChain()
-			j.Latest, j.Full = 0, nil
-		}
 		if !j.Active() || req.Pin > j.Pin { // one more backup does not shorten what a job under way was promised
 			j.Pin = req.Pin
 		}
-		j.Follow, j.Wanted, j.Progressed = j.Follow || req.Follow, max(j.Wanted, covering, now), now
+		j.Follow, j.Wanted, j.Progressed = j.Follow || req.Follow, max(j.Wanted, j.Latest+1, covering, now), now
 		if req.Full {
 			j.WantedFull = j.Wanted
 		}
 		puts, err := c.PutBackup(j, now)
 		return puts, classify(err)
 	}))
-}
-
-// claim reports whether the place can still restore the time from which its job would go on.
-func (s *Service) claim(ctx context.Context, to string, since int64) (intact bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, placeWithin)
-	defer cancel()
-	bucket, err := s.open(to)
-	if err != nil {
-		return false, err
+	if err == nil {
+		jobs.Started = to
 	}
-	var found bool
-	done := make(chan error, 1)
-	go func() { // a folder may hang for good
-		err := backup.Claim(ctx, bucket, s.cfg.ClusterID())
-		if err == nil && since != 0 {
-			found, err = restores(ctx, bucket, since)
-		}
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return found || since == 0, err
-	case <-ctx.Done():
-		return false, fmt.Errorf("it does not answer %s", s.cfg.Addr)
-	}
-}
-
-// restores reports whether a place has all the manifests for a time at which one ends.
-func restores(ctx context.Context, bucket backup.Bucket, at int64) (intact bool, _ error) {
-	timeline, err := backup.ReadTimeline(ctx, bucket)
-	if _, intact = timeline.Ending(at); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("listing it: %w", err)
-	}
-	return intact, nil
+	return jobs, err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,7 +27,15 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 	// List returns the names that begin with a prefix, in any order.
 	List(ctx context.Context, prefix string) ([]string, error)
+	// Survey describes the files whose names begin with a prefix, and come after another name.
+	Survey(ctx context.Context, prefix, after string) (map[string]FileState, error)
 }
+
+// FileState is what a place says of a file that is not read. Modified is by the place's own clock, in nanoseconds.
+type FileState struct{ Size, Modified int64 }
+
+// ErrAway is wrapped by a bucket's errors that may pass by themselves.
+var ErrAway = errors.New("the place is busy or out of reach")
 
 // Open returns the bucket in a folder, by its absolute path. It touches nothing yet.
 func Open(dir string) (Bucket, error) {
@@ -52,8 +62,8 @@ const writeOutBytes = 512 << 10
 func (f folder) path(name string) string { return f.disk.PathJoin(f.dir, name) }
 
 func (f folder) Create(_ context.Context, name string, write func(io.Writer) error) error {
-	if err := f.make(f.dir); err != nil {
-		return err
+	if err := f.disk.MkdirAll(f.dir, 0o777); err != nil {
+		return fmt.Errorf("%v", err) // a link that leads nowhere must not pass for the file
 	}
 	partial := f.path(name + "." + rand.Text() + partialSuffix)
 	file, err := f.disk.Create(partial, vfs.WriteCategoryUnspecified)
@@ -67,25 +77,26 @@ func (f folder) Create(_ context.Context, name string, write func(io.Writer) err
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = f.disk.Link(partial, f.path(name)) // unlike a rename, it replaces nothing
 	}
-	if err = errors.Join(err, f.disk.Remove(partial)); err != nil {
+	if err = errors.Join(err, f.disk.Remove(partial)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return f.sync(f.dir)
+	// Whoever took the name, or made the folder, may have been killed before it synced that.
+	unsynced := f.sync(f.dir)
+	if unsynced == nil && !strings.HasPrefix(name, dataPrefix) { // data counts only once its manifest is written
+		unsynced = f.syncParents()
+	}
+	return cmp.Or(unsynced, err)
 }
 
-// make creates a folder and those above it, durably.
-func (f folder) make(dir string) error {
-	if _, err := f.disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// syncParents passes over the folders that cannot be synced, in which nothing was made either.
+func (f folder) syncParents() error {
+	for dir := f.dir; dir != f.disk.PathDir(dir); {
+		dir = f.disk.PathDir(dir)
+		if err := f.sync(dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
 	}
-	parent := f.disk.PathDir(dir)
-	if err := f.make(parent); err != nil {
-		return err
-	}
-	if err := f.disk.MkdirAll(dir, 0o777); err != nil {
-		return err
-	}
-	return f.sync(parent)
+	return nil
 }
 
 func (f folder) sync(dir string) error {
@@ -116,9 +127,33 @@ func (f folder) Size(_ context.Context, name string) (int64, error) {
 	return info.Size(), nil
 }
 
-func (f folder) Delete(_ context.Context, name string) error { return f.disk.Remove(f.path(name)) }
+func (f folder) Delete(_ context.Context, name string) error {
+	if err := f.disk.Remove(f.path(name)); err != nil || !strings.HasPrefix(name, manifestPrefix) {
+		return err
+	}
+	return f.sync(f.dir) // or a power cut could bring it back without its data
+}
 
 func (f folder) List(_ context.Context, prefix string) ([]string, error) {
 	names, err := f.disk.List(f.dir)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
+}
+
+func (f folder) Survey(ctx context.Context, prefix, after string) (map[string]FileState, error) {
+	names, err := f.List(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string]FileState{}
+	for _, name := range names {
+		if name <= after {
+			continue
+		}
+		if info, err := f.disk.Stat(f.path(name)); err == nil {
+			files[name] = FileState{info.Size(), info.ModTime().UnixNano()}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return files, nil
 }

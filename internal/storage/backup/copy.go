@@ -5,9 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -64,6 +61,9 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 		if err != nil {
 			return nil, err
 		}
+		if enough {
+			endAfter(read.Key, page)
+		}
 		s := &Span{Start: read.Key, End: span.End, Since: c.Name.Since, Timestamp: c.Name.Timestamp, DatedThreshold: page.DatedThreshold, Doubt: page.Doubt, Intact: page.Intact}
 		// A restore makes a range of each span of a full backup. It must not spread a doubt.
 		if open == nil || newRange && c.Name.Full() || atKey && !s.doubtsAs(open) {
@@ -81,6 +81,24 @@ func (c Copy) fill(ctx context.Context, w *Writer, span keys.Span) (spans []*Spa
 		enough, newRange, read = c.Enough(page) || enough, page.RangeEnds, read.NextPage(page)
 	}
 	return spans, nil
+}
+
+// endAfter has a page leave the keys that follow one to the next page. Otherwise every page might end within some key.
+func endAfter(key []byte, page *seampb.Changes) {
+	if page.More && bytes.Equal(page.Next, key) {
+		return
+	}
+	later := func(other []byte) bool {
+		if bytes.Equal(other, key) {
+			return false
+		} else if !page.More || bytes.Compare(other, page.Next) < 0 {
+			page.More, page.Next = true, other
+		}
+		return true
+	}
+	page.Versions = slices.DeleteFunc(page.Versions, func(v *seampb.Item) bool { return later(v.Key) })
+	page.Records = slices.DeleteFunc(page.Records, func(r *seampb.RequestRecord) bool { return later(r.Key) })
+	page.Progress = nil
 }
 
 func (s *Span) doubtsAs(o *Span) bool {
@@ -135,26 +153,4 @@ func Gaps(spans []*Span) (gaps []keys.Span) {
 		}
 	}
 	return append(gaps, keys.Span{Start: next})
-}
-
-// ownerFile holds the ID of the one cluster that may back up to a place.
-const ownerFile = "cluster"
-
-// Claim makes a place a cluster's, unless it is another's, or holds a salvage.
-func Claim(ctx context.Context, b Bucket, cluster string) error {
-	if _, err := b.Size(ctx, Name{}.File()); err == nil {
-		return errors.New("it holds a salvage, so choose another place")
-	}
-	err := b.Create(ctx, ownerFile, func(w io.Writer) error {
-		_, err := fmt.Fprintln(w, cluster)
-		return err
-	})
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	owner, err := readAll(ctx, b, ownerFile)
-	if owner = bytes.TrimSpace(owner); err == nil && string(owner) != cluster {
-		return fmt.Errorf("it holds the backups of cluster %.64q, and this is %s, so choose another place", owner, cluster)
-	}
-	return err
 }

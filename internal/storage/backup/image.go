@@ -2,8 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"slices"
 	"sort"
 	"strings"
@@ -34,27 +32,8 @@ type Image struct {
 	changes []*Manifest
 	// mergeBytes bounds the changes that a Scan holds.
 	mergeBytes int
-}
-
-// Find reads the manifests for a time, or for the latest if that is 0. If there are none, the error wraps fs.ErrNotExist.
-func Find(ctx context.Context, b Bucket, at int64) (*Image, error) {
-	t, err := ReadTimeline(ctx, b)
-	if err != nil {
-		return nil, err
-	}
-	im := &Image{bucket: b, at: cmp.Or(at, t.Latest().Timestamp), mergeBytes: mergeBytes}
-	chain, err := t.chain(im.at)
-	if err != nil {
-		return nil, err
-	}
-	return im, inGroups(chain, func(n Name) (*Manifest, error) { return ReadNamed(ctx, b, n) }, func(m *Manifest) error {
-		if im.base == nil {
-			im.base = m
-		} else if im.changes = append(im.changes, m); m.Cluster != im.base.Cluster {
-			return damaged(m.Name().File(), "it is of cluster %s, not %s", m.Cluster, im.base.Cluster)
-		}
-		return nil
-	})
+	// spare is nil unless the place can restore the same time without base.
+	spare *spare
 }
 
 // Outline returns what a restore needs to know besides the data. If the image has changes, its spans name no files.
@@ -181,24 +160,4 @@ func inGroups[T, R any](items []T, get func(T) (R, error), take func(R) error) e
 		}
 	}
 	return nil
-}
-
-// Verify checks all that a Scan of a span reads, and counts what it gives.
-func (im *Image) Verify(ctx context.Context, span keys.Span) (*Count, error) {
-	count, files := new(Count), map[string]bool{}
-	err := im.Scan(ctx, span, func(c *Chunk) error {
-		count.Keys, count.Records = count.Keys+uint64(len(c.Versions)), count.Records+uint64(len(c.Records))
-		count.Bytes += int64(c.SizeVT())
-		return nil
-	})
-	for _, s := range im.base.overlapping(span) {
-		if err == nil && s.File != "" && !files[s.File] {
-			files[s.File] = true
-			_, err = readIndex(ctx, im.bucket, s.File)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return count, nil
 }

@@ -18,8 +18,7 @@ const (
 	heldOverhead = 150
 )
 
-// Scan gives a span's keys that had a value, in order, and its records of request IDs, in any. fn may keep them.
-func (im *Image) Scan(ctx context.Context, span keys.Span, fn func(*Chunk) error) error {
+func (im *Image) scan(ctx context.Context, span keys.Span, fn func(*Chunk) error) error {
 	out := &chunker{fn: fn}
 	for rest, first := span, true; ; first = false {
 		m := merge{Image: im, ctx: ctx, span: rest, out: out, withRecords: first}

@@ -9,62 +9,111 @@ import (
 )
 
 // Prune deletes the files that only a restore of a time before keepFrom could need. The latest time always stays.
-// It returns how many there were. It may be interrupted, and may run while a backup is written.
+// It returns how many there were. It may be interrupted, and may run while a backup is written, since a backup
+// is confirmed only if it rests on the place's newest full one (R42).
 func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error) {
-	t, err := ReadTimeline(ctx, b)
+	plan, err := checkedPlan(ctx, b, keepFrom)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("nothing was deleted, since %w", err)
 	}
-	oldest := t.oldestNeeded(min(keepFrom, t.Latest().Timestamp))
-	if err := Check(ctx, b, oldest); err != nil {
-		return 0, fmt.Errorf("nothing was deleted, since the full backup that would be left is not whole: %w", err)
+	remove := func(file string) (bool, error) {
+		if err := b.Delete(ctx, file); !errors.Is(err, fs.ErrNotExist) {
+			return true, err
+		}
+		return false, nil
 	}
-	for _, prefix := range []string{manifestPrefix, dataPrefix} { // so that no manifest outlasts its data
-		files, err := b.List(ctx, prefix)
-		if err != nil {
+	// The newest goes first and the data last, so that whatever is left at any moment is whole.
+	for _, n := range slices.Backward(plan.unneeded) {
+		if _, err := remove(n.File()); err != nil {
 			return deleted, err
 		}
-		files = slices.DeleteFunc(files, func(file string) bool {
-			n, _, ok := nameIn(file, prefix)
-			return !ok || n.compare(oldest) >= 0
-		})
-		err = inGroups(files, func(file string) (bool, error) {
-			if err := b.Delete(ctx, file); !errors.Is(err, fs.ErrNotExist) {
-				return true, err
+		deleted++
+	}
+	files, err := b.List(ctx, "")
+	if err != nil {
+		return deleted, err
+	}
+	left := manifestsAmong(files)
+	files = slices.DeleteFunc(files, func(file string) bool {
+		n, rest, ok := nameIn(file, dataPrefix)
+		if !ok {
+			n, rest, ok = nameIn(file, manifestPrefix) // whose writer was killed
+		}
+		_, named := slices.BinarySearchFunc(left, n, Name.compare)
+		_, unneeded := slices.BinarySearchFunc(plan.unneeded, n, Name.compare)
+		return !ok || rest == "" || named || !unneeded && n.compare(plan.oldest) >= 0
+	})
+	err = inGroups(files, remove, func(bool) error {
+		deleted++
+		return nil
+	})
+	return deleted, err
+}
+
+// A prunePlan has the full backup on which the oldest kept time rests, and the manifests that no kept time needs, in order.
+type prunePlan struct {
+	oldest   Name
+	unneeded []Name
+}
+
+// checkedPlan comes from a listing that was made after the checks, which may take hours.
+func checkedPlan(ctx context.Context, b Bucket, keepFrom int64) (prunePlan, error) {
+	var kept *Manifest
+	for compared := map[Name]bool{}; ; {
+		plan, err := planPrune(ctx, b, keepFrom)
+		if err != nil {
+			return plan, err
+		}
+		others := slices.DeleteFunc(slices.Clone(plan.unneeded), func(n Name) bool { return !n.Full() || compared[n] })
+		if kept != nil && kept.Name() == plan.oldest && len(others) == 0 {
+			return plan, nil
+		} else if kept == nil || kept.Name() != plan.oldest {
+			if kept, err = check(ctx, b, plan.oldest); err != nil {
+				return plan, fmt.Errorf("the full backup that would be left is not whole: %w", err)
 			}
-			return false, nil
-		}, func(bool) error {
-			deleted++
-			return nil
-		})
-		if err != nil {
-			return deleted, err
+			clear(compared)
+		}
+		for _, n := range others {
+			other, err := ReadNamed(ctx, b, n)
+			if err == nil {
+				err = sameCluster(other, kept)
+			}
+			if compared[n] = true; err != nil && !Lost(err) {
+				return plan, err
+			}
 		}
 	}
-	return deleted, nil
 }
 
-// oldestNeeded returns the full backup on which the times from one on rest.
-func (t Timeline) oldestNeeded(from int64) Name {
-	oldest, bases := t.Latest(), map[int64]Name{}
-	for _, n := range t {
-		base := n
-		if !n.Full() {
-			base = bases[n.Since]
-		}
-		bases[n.Timestamp] = base
-		if chosen, _ := t.Ending(from); (n.Timestamp > from || n == chosen) && base.compare(oldest) < 0 {
-			oldest = base
-		}
-	}
-	return oldest
-}
-
-// Check reads every byte of a manifest and of its data.
-func Check(ctx context.Context, b Bucket, n Name) error {
-	m, err := ReadNamed(ctx, b, n)
+func planPrune(ctx context.Context, b Bucket, keepFrom int64) (plan prunePlan, _ error) {
+	names, err := ListManifests(ctx, b)
 	if err != nil {
-		return err
+		return plan, err
 	}
-	return inGroups(m.Spans, func(s *Span) (bool, error) { return true, Verify(ctx, b, s) }, func(bool) error { return nil })
+	t := timelineOf(names)
+	if len(t) == 0 {
+		return plan, noManifest{len(names)}
+	} else if broken := t.breakBefore(names, names[len(names)-1].Timestamp); broken != nil {
+		return plan, broken
+	}
+	keepFrom = min(keepFrom, t.Latest().Timestamp)
+	chosen, _ := t.Ending(keepFrom)
+	bases := map[Name]Name{}
+	plan.oldest = t.Latest()
+	for _, n := range t {
+		if bases[n] = n; !n.Full() {
+			parent, _ := t.Ending(n.Since)
+			bases[n] = bases[parent]
+		}
+		if (n.Timestamp > keepFrom || n == chosen) && bases[n].compare(plan.oldest) < 0 {
+			plan.oldest = bases[n]
+		}
+	}
+	plan.unneeded = slices.DeleteFunc(names, func(n Name) bool {
+		if base, linked := bases[n]; linked {
+			n = base
+		}
+		return n.compare(plan.oldest) >= 0
+	})
+	return plan, nil
 }

@@ -53,8 +53,8 @@ func Verify(ctx context.Context, b Bucket, s *Span) error {
 
 func discard(*Chunk) error { return nil }
 
-// readChunk returns one of a span's chunks, if it has the checksum that the span names.
-func readChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
+// readCompressed returns one of a span's chunks, if it has the checksum that the span names.
+func readCompressed(ctx context.Context, b Bucket, s *Span, i int) ([]byte, error) {
 	file, e := s.File, s.Chunks[i]
 	compressed, err := read(ctx, b, file, int64(e.Offset), int64(e.Length))
 	if err != nil {
@@ -62,6 +62,15 @@ func readChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
 	}
 	if sum := sha256.Sum256(compressed); !bytes.Equal(sum[:], e.Sha256) {
 		return nil, damaged(file, "the chunk at offset %d fails its checksum", e.Offset)
+	}
+	return compressed, nil
+}
+
+func readChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
+	file, e := s.File, s.Chunks[i]
+	compressed, err := readCompressed(ctx, b, s, i)
+	if err != nil {
+		return nil, err
 	}
 	d, err := decompressor()
 	if err != nil {

@@ -29,30 +29,64 @@ func (e noManifest) Error() string {
 
 // ReadTimeline goes by the files' names alone. If nothing can be restored, the error wraps fs.ErrNotExist.
 func ReadTimeline(ctx context.Context, b Bucket) (Timeline, error) {
+	t, _, err := ReadTimelineAndBreak(ctx, b)
+	return t, err
+}
+
+// ReadTimelineAndBreak also returns the break that keeps the place's newest manifest out of the timeline, if there is one.
+func ReadTimelineAndBreak(ctx context.Context, b Bucket) (Timeline, *Break, error) {
 	names, err := ListManifests(ctx, b)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if t := timelineOf(names); len(t) > 0 {
-		return t, nil
+		return t, t.breakBefore(names, names[len(names)-1].Timestamp), nil
 	}
 	files, err := b.List(ctx, "")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return nil, noManifest{len(files)}
+	return nil, nil, noManifest{len(files)}
+}
+
+// A Break is a missing manifest, as an error. It wraps fs.ErrNotExist.
+type Break struct {
+	// Missing is where that manifest ends, and Through is the latest time that needs it.
+	Missing, Through int64
+}
+
+func (*Break) Unwrap() error { return fs.ErrNotExist }
+
+func (b *Break) Error() string {
+	return fmt.Sprintf("the manifest that ends at %d is missing, so the times from there through %s cannot be restored", b.Missing, describeTime(b.Through))
+}
+
+// breakBefore returns nil if a time at which some manifest ends is in the timeline. names has those that are cut off too.
+func (t Timeline) breakBefore(names []Name, at int64) *Break {
+	if _, linked := t.Ending(at); linked {
+		return nil
+	}
+	missing := at
+	for n, found := Timeline(names).Ending(at); found; n, found = Timeline(names).Ending(missing) {
+		missing = n.Since
+	}
+	return &Break{missing, at}
 }
 
 // ListManifests returns them all, oldest first, even those that a missing one has cut off.
-func ListManifests(ctx context.Context, b Bucket) (names []Name, _ error) {
+func ListManifests(ctx context.Context, b Bucket) ([]Name, error) {
 	files, err := b.List(ctx, manifestPrefix)
+	return manifestsAmong(files), err
+}
+
+func manifestsAmong(files []string) (names []Name) {
 	for _, file := range files {
 		if n, rest, ok := nameIn(file, manifestPrefix); ok && rest == "" {
 			names = append(names, n)
 		}
 	}
 	slices.SortFunc(names, Name.compare)
-	return names, err
+	return names
 }
 
 func timelineOf(names []Name) (t Timeline) {
@@ -121,14 +155,17 @@ func (t Timeline) notCovered(at int64) error {
 	if t.Latest() == (Name{}) {
 		return fmt.Errorf("%w: it is a salvage, which has no history", ErrNotCovered)
 	}
-	describe := func(ts int64) string { return fmt.Sprintf("%d (%s)", ts, time.Unix(0, ts).UTC().Format(time.RFC3339)) }
 	stretches := t.Stretches()
 	switch i := slices.IndexFunc(stretches, func(s Stretch) bool { return s.From > at }); i {
 	case -1:
-		return fmt.Errorf("%w: it ends at %s", ErrNotCovered, describe(t.Latest().Timestamp))
+		return fmt.Errorf("%w: it ends at %s", ErrNotCovered, describeTime(t.Latest().Timestamp))
 	case 0:
-		return fmt.Errorf("%w: it begins at %s", ErrNotCovered, describe(stretches[0].From))
+		return fmt.Errorf("%w: it begins at %s", ErrNotCovered, describeTime(stretches[0].From))
 	default:
-		return fmt.Errorf("%w: the nearest are %s and %s", ErrNotCovered, describe(stretches[i-1].To), describe(stretches[i].From))
+		return fmt.Errorf("%w: the nearest are %s and %s", ErrNotCovered, describeTime(stretches[i-1].To), describeTime(stretches[i].From))
 	}
+}
+
+func describeTime(ts int64) string {
+	return fmt.Sprintf("%d (%s)", ts, time.Unix(0, ts).UTC().Format(time.RFC3339Nano))
 }

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,6 +23,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 const (
@@ -115,6 +121,12 @@ func openS3(name string) (*s3Bucket, error) {
 
 func noCredentials() error {
 	file := os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	if home, err := os.UserHomeDir(); file == "" && err == nil {
+		usual := filepath.Join(home, ".aws", "credentials")
+		if _, err := os.Stat(usual); err == nil {
+			file = usual
+		}
+	}
 	if file == "" {
 		return errors.New("there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
 	}
@@ -124,20 +136,6 @@ func noCredentials() error {
 }
 
 func (b *s3Bucket) key(name string) string { return strings.TrimPrefix(b.prefix+"/"+name, "/") }
-
-// Create sends the file in one request, which S3 takes whole or not at all.
-func (b *s3Bucket) Create(ctx context.Context, name string, write func(io.Writer) error) error {
-	var data bytes.Buffer
-	if err := write(&data); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, s3Within)
-	defer cancel()
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.key(name), bytes.NewReader(data.Bytes()), int64(data.Len()), options)
-	return b.explain(name, err)
-}
 
 func (b *s3Bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	if len(p) == 0 {
@@ -158,7 +156,7 @@ func (b *s3Bucket) ReadAt(ctx context.Context, name string, p []byte, offset int
 	var data bytes.Buffer
 	data.Grow(len(p) + bytes.MinRead)
 	if _, err := data.ReadFrom(io.LimitReader(body, int64(len(p)))); err != nil {
-		return fmt.Errorf("reading %s from S3: %v", name, err)
+		return fmt.Errorf("%w: reading %s from S3: %v", backup.ErrAway, name, err)
 	} else if copy(p, data.Bytes()) < len(p) {
 		return io.ErrUnexpectedEOF
 	}
@@ -174,14 +172,27 @@ func (b *s3Bucket) Delete(ctx context.Context, name string) error {
 	return b.explain(name, b.client.RemoveObject(ctx, b.bucket, b.key(name), minio.RemoveObjectOptions{}))
 }
 
-func (b *s3Bucket) List(ctx context.Context, prefix string) (names []string, _ error) {
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.key(prefix)}) {
+func (b *s3Bucket) List(ctx context.Context, prefix string) ([]string, error) {
+	files, err := b.Survey(ctx, prefix, "")
+	return slices.Sorted(maps.Keys(files)), err
+}
+
+func (b *s3Bucket) Survey(ctx context.Context, prefix, after string) (map[string]backup.FileState, error) {
+	files, options := map[string]backup.FileState{}, minio.ListObjectsOptions{Prefix: b.key(prefix)}
+	if after != "" {
+		options.StartAfter = b.key(after)
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		if object.Err != nil {
 			return nil, b.explain(prefix, object.Err)
+		} else if name := strings.TrimPrefix(object.Key, b.key("")); name > after {
+			files[name] = backup.FileState{Size: object.Size, Modified: object.LastModified.UnixNano()}
 		}
-		names = append(names, strings.TrimPrefix(object.Key, b.key("")))
 	}
-	return names, ctx.Err()
+	if err := ctx.Err(); err != nil { // which ends the listing in silence
+		return nil, err
+	}
+	return files, nil
 }
 
 // explain gives S3's refusals the meanings that backup.Bucket promises.
@@ -197,6 +208,20 @@ func (b *s3Bucket) explain(name string, err error) error {
 		err = fs.ErrExist
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		err = io.ErrUnexpectedEOF
+	case mayPass(refusal, err):
+		err = fmt.Errorf("%w: %v", backup.ErrAway, err) // a connection that broke must not pass for a file that is too short
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.bucket, b.key(name), err)
+}
+
+// mayPass is true of a server that is busy or failing, and of any failure to get its answer but a certificate's.
+func mayPass(refusal minio.ErrorResponse, err error) bool {
+	switch refusal.StatusCode {
+	case 0:
+		return !errors.As(err, new(*tls.CertificateVerificationError)) && !errors.Is(err, context.Canceled)
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+		return true
+	}
+	return refusal.StatusCode >= 500 && refusal.StatusCode != http.StatusNotImplemented ||
+		slices.Contains([]string{"RequestTimeout", "IncompleteBody", "SlowDown", "InternalError"}, refusal.Code)
 }

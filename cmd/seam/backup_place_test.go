@@ -1,0 +1,182 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/fakes3"
+)
+
+// mountedPlace is another folder for each node, unless its link "mount" leads to the one that they share.
+const mountedPlace = "/proc/self/cwd/mount/place"
+
+// startMounted returns the place as others reach it, and each node's link.
+func startMounted(t *testing.T, nodes int) (c *local.Cluster, s shell, place string, mounts []string) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /proc")
+	}
+	shared := t.TempDir()
+	for i := range nodes {
+		mounts = append(mounts, filepath.Join(t.TempDir(), "mount"))
+		must(t, os.Symlink(shared, mounts[i]))
+	}
+	c, s = startCluster(t, local.Config{Nodes: nodes, Prepare: func(n *local.Node, cmd *exec.Cmd) { cmd.Dir = filepath.Dir(mounts[n.Index]) }})
+	return c, s, filepath.Join(shared, "place"), mounts
+}
+
+// repoint changes a link in one step.
+func repoint(t *testing.T, link, target string) {
+	must(t, errors.Join(os.Symlink(target, link+".new"), os.Rename(link+".new", link)))
+}
+
+type backupJob struct{ To, Owner, Error string }
+
+func (s shell) backupJobs() []backupJob {
+	return decode[struct{ Backups []backupJob }](s, "backups", "status").Backups
+}
+
+type stretch struct {
+	From, To string
+	Full     []string
+}
+
+func (s shell) stretches(place string) []stretch {
+	return decode[[]stretch](s, "from to", "backup", "list", place)
+}
+
+// restores requires the latest time of a place to have a key's value.
+func (s shell) restores(place, key, value string) {
+	s.Helper()
+	s.ok("del-range", "--prefix", "restored/")
+	s.ok("restore", "--from", place, "--prefix", key, "--as", "restored/")
+	s.prints(value+"\n", "get", "restored/")
+}
+
+func TestBackupPassesToANodeThatHasThePlace(t *testing.T) {
+	t.Parallel()
+	for name, instead := range map[string]string{"an empty mount point": t.TempDir(), "nothing that can be written": os.DevNull} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, s, place, mounts := startMounted(t, 3)
+			s.backup(mountedPlace, "--follow", "--detach")
+			owner := -1
+			eventually(t, "the job had an owner", func() bool {
+				owner = slices.Index(c.Endpoints(), s.backupJobs()[0].Owner)
+				return owner >= 0
+			})
+			repoint(t, mounts[owner], instead)
+			s.ok("put", "a", "paid")
+			s.backup(mountedPlace, "--endpoints", c.Endpoints()[(owner+1)%3])
+			s.restores(place, "a", "paid")
+			if list := s.stretches(place); len(list) != 1 || len(list[0].Full) != 1 {
+				t.Errorf("the place has %v", list)
+			}
+		})
+	}
+}
+
+// A copy of the place has all that the owner looks for, so only the other nodes can tell.
+func TestBackupIsNotConfirmedInOneNodesCopyOfThePlace(t *testing.T) {
+	t.Parallel()
+	_, s, place, mounts := startMounted(t, 3)
+	s.backup(mountedPlace)
+	for _, mount := range mounts {
+		own := t.TempDir()
+		must(t, os.CopyFS(filepath.Join(own, "place"), os.DirFS(place)))
+		repoint(t, mount, own)
+	}
+	if _, stderr, code := s.run("backup", "--to", mountedPlace); code != 1 || !strings.Contains(stderr, "do not share the place") {
+		t.Errorf("exit %d: %s", code, stderr)
+	}
+}
+
+func TestFollowingWaitsForAMissingMountAndLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	_, s, place, mounts := startMounted(t, 1)
+	s.backup(mountedPlace, "--follow", "--detach")
+	repoint(t, mounts[0], t.TempDir())
+	s.ok("put", "a", "paid")
+	eventually(t, "status said so", func() bool { return strings.Contains(s.backupJobs()[0].Error, "a mount is missing") })
+	repoint(t, mounts[0], filepath.Dir(place))
+	s.backup(mountedPlace)
+	s.restores(place, "a", "paid")
+	if list := s.stretches(place); len(list) != 1 {
+		t.Errorf("the place has %v", list)
+	}
+}
+
+func TestAPlaceHasOneJobUnderAllItsNames(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir, link, copied := t.TempDir(), filepath.Join(t.TempDir(), "link"), t.TempDir()
+	must(t, os.Symlink(dir, link))
+	s.backup(dir)
+	if next, jobs := s.backup(link), s.backupJobs(); next.Full || len(jobs) != 1 || jobs[0].To != dir {
+		t.Errorf("the backup was %+v, and the jobs are %v", next, jobs)
+	}
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	s.backup(copied)
+	s.ok("backup", "stop", link)
+	if jobs := s.backupJobs(); len(jobs) != 1 || jobs[0].To != copied {
+		t.Errorf("the jobs are %v", jobs)
+	}
+}
+
+// Two jobs come to share a place, as two that an older version has made may.
+func TestBackupRestsOnThePlacesNewestFullOne(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	must(t, os.Symlink(t.TempDir(), link))
+	s.backup(dir)
+	s.backup(link)
+	repoint(t, link, dir)
+	s.backup(link)
+	if next := s.backup(dir); !next.Full {
+		t.Errorf("the backup was %+v", next)
+	}
+}
+
+func TestRestoreTakesTheTimesThatListPrints(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.ok("put", "a", "1")
+	s.backup(dir)
+	_, row, _ := strings.Cut(s.ok("backup", "list", dir), "\n")
+	for i, at := range strings.Fields(row)[:4] {
+		s.ok("restore", "--from", dir, "--prefix", "a", "--as", fmt.Sprint(i), "--at", at)
+	}
+}
+
+func TestBackupOutlastsS3ThatIsBusy(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{nil, {"--follow", "--detach"}} {
+		server := fakes3.Start(false)
+		t.Cleanup(server.Close)
+		_, s := startCluster(t, local.Config{Nodes: 1, Prepare: func(_ *local.Node, cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), fakes3.Env...) }})
+		s.env = append(s.env, fakes3.Env...)
+		s.ok("put", "a", "paid")
+		server.Fail(func(r *http.Request) fakes3.Fault {
+			if strings.Contains(r.URL.Path, "/data-") {
+				return fakes3.SlowDown
+			}
+			return fakes3.None
+		})
+		backup := s.command(append([]string{"backup", "--to", server.Place("ledger")}, flags...)...)
+		must(t, backup.Start())
+		eventually(t, "status said so", func() bool { return strings.Contains(s.ok("status"), "BACKUP FAILING") })
+		server.Fail(nil)
+		must(t, backup.Wait())
+		s.restores(server.Place("ledger"), "a", "paid")
+	}
+}

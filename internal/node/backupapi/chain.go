@@ -1,0 +1,114 @@
+package backupapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// A following job checks all the files that it rests on again and again, and pauses for patrolRest times as long as that took.
+const patrolRest, longestRest = 20, 5 * time.Minute
+
+// A chainWatch is what an owner knows of the files that its job rests on.
+type chainWatch struct {
+	backup.Auditor
+	patrolling atomic.Bool
+	// suspect has the next round of changes check them all.
+	suspect atomic.Bool
+	// shared is set once other nodes have seen a probe of this owner's.
+	shared atomic.Bool
+}
+
+// checkPlace requires the place that the job has claimed, and the first and the last of the manifests that changes are added to.
+func (r *round) checkPlace(ctx context.Context) error {
+	if r.name.Full() {
+		return r.requirePlace(ctx)
+	}
+	for _, file := range append([]string{backup.OwnerFile}, r.restsOn...) {
+		if _, err := r.bucket.Size(ctx, file); errors.Is(err, fs.ErrNotExist) {
+			// A prune may have taken it, as a later full backup had replaced it.
+			if err := r.requirePlace(ctx); err != nil {
+				return err
+			}
+			return r.checkChain(ctx, r.name.Since)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requirePlace makes sure that what this node sees is the cluster's place, and what the other nodes see too.
+func (r *round) requirePlace(ctx context.Context) error {
+	switch ours, err := backup.Inspect(ctx, r.bucket, r.cfg.ClusterID()); {
+	case err != nil:
+		return err
+	case !ours:
+		return fmt.Errorf(`%s finds the place empty, so a mount is missing, or the nodes do not share the place; if it was emptied on purpose, run "seam backup stop" and back up again`, r.cfg.Addr)
+	}
+	if err := r.requireShared(ctx); err != nil {
+		return err
+	}
+	return backup.Claim(ctx, r.bucket, r.cfg.ClusterID())
+}
+
+func (r *round) requireShared(ctx context.Context) error {
+	err := withProbe(ctx, r.bucket, func(file string) error { return r.witness(ctx, r.to, file) })
+	r.chain.shared.Store(err == nil)
+	return err
+}
+
+// confirm lets a manifest count, once other nodes see it. A command also needs all that it rests on.
+func (r *round) confirm(ctx context.Context, existed bool) error {
+	if !r.chain.shared.Load() { // earlier owners may have written manifests of the same name, each in a folder of its own
+		if err := r.requireShared(ctx); err != nil {
+			return err
+		}
+	}
+	if r.awaited || existed || r.name.Full() || r.chain.suspect.Load() {
+		if err := r.checkChain(ctx, r.name.Timestamp); err != nil {
+			return err
+		}
+		if !r.name.Full() {
+			r.chain.suspect.Store(false)
+		}
+	}
+	return r.witness(ctx, r.to, r.name.File())
+}
+
+// checkChain fails with DataLoss if the place cannot restore a time at which one of the job's manifests ends.
+func (r *round) checkChain(ctx context.Context, at int64) error {
+	onNewest, err := r.chain.Check(ctx, r.bucket, backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: at, Moved: r.moved})
+	switch {
+	case backup.Lost(err):
+		if err := r.requirePlace(ctx); err != nil { // or the files are lost only to this node
+			return err
+		}
+		return status.Errorf(codes.DataLoss, "the backup has lost files, so a new full one is being written: %v", err)
+	case err == nil && !onNewest && r.awaited && !r.name.Full(): // a prune may be deleting its files
+		return status.Error(codes.OutOfRange, "the place has a newer full backup than its job knows of")
+	}
+	return err
+}
+
+// patrol follows a round, and holds up no other.
+func (r *round) patrol(ctx context.Context) {
+	if !r.chain.patrolling.CompareAndSwap(false, true) {
+		return
+	}
+	defer r.chain.patrolling.Store(false)
+	began := time.Now()
+	if _, err := r.chain.Check(ctx, r.bucket, backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: r.name.Timestamp, Moved: func() {}}); backup.Lost(err) {
+		r.chain.suspect.Store(true)
+	}
+	sleep.For(ctx, min(patrolRest*time.Since(began), longestRest))
+}

@@ -1,0 +1,178 @@
+package backupapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// A place's name says little. On a node that lacks a mount it is another folder, and one folder may have many names.
+// So a place is known by what is seen there (R42).
+const (
+	// seeWithin bounds the wait for other nodes to see a file.
+	seeWithin = 10 * time.Second
+	// aliasWithin bounds the wait for another job's place, which may hang.
+	aliasWithin = 3 * time.Second
+)
+
+// See looks for a file.
+func (s *Service) See(ctx context.Context, req *SeeRequest) (*SeeResponse, error) {
+	if s.cfg.ClusterID() != req.Cluster {
+		return nil, notRunningIn(req.Cluster)
+	}
+	bucket, err := s.open(req.To)
+	if err == nil {
+		_, err = bucket.Size(ctx, req.File)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, status.Error(codes.NotFound, "it does not see the file")
+	}
+	return &SeeResponse{}, classify(err)
+}
+
+// others returns the addresses of the other live nodes.
+func (s *Service) others() (addrs []string) {
+	for _, n := range s.cfg.Nodes() {
+		if n.Live && n.Addr != s.cfg.Addr {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// witness returns once most of the live nodes have seen a file that this one has written.
+func (s *Service) witness(ctx context.Context, to, file string) error {
+	others := s.others()
+	if len(others) == 0 && len(s.cfg.Nodes()) > 2 {
+		return status.Error(codes.Unavailable, "no other node is live, to confirm that it sees the backup")
+	}
+	ctx, cancel := context.WithTimeout(ctx, seeWithin)
+	defer cancel()
+	answers := make(chan error, len(others))
+	for _, addr := range others {
+		go func() {
+			conn, err := s.cfg.Connect(addr)
+			if err == nil {
+				_, err = NewCopierClient(conn).See(ctx, &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: file})
+			}
+			if status.Code(err) == codes.NotFound {
+				err = status.Errorf(codes.FailedPrecondition, "it does not see the file that %s has written, so they do not share the place", s.cfg.Addr)
+			}
+			answers <- saidBy(addr, err)
+		}()
+	}
+	var failures []error
+	for seen, voters := 1, 1+len(others); seen <= voters/2; {
+		if seen+len(failures) == voters {
+			return mostTelling(failures)
+		}
+		switch err := <-answers; status.Code(err) {
+		case codes.OK:
+			seen++
+		case codes.Unimplemented: // a node of an older version cannot tell
+			voters--
+		default:
+			failures = append(failures, err)
+		}
+	}
+	return nil
+}
+
+// withProbe runs fn while a place has an empty file whose name is new.
+func withProbe(ctx context.Context, b backup.Bucket, fn func(file string) error) error {
+	file := "probe-" + rand.Text()
+	if err := b.Create(ctx, file, func(io.Writer) error { return nil }); err != nil && !errors.Is(err, fs.ErrExist) { // S3 may have had it twice
+		return err
+	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seeWithin)
+		defer cancel()
+		_ = b.Delete(ctx, file) // the nodes need no right to delete
+	}()
+	return fn(file)
+}
+
+// claim returns the name under which a place has its job, or will. A job that follows has made its place already,
+// and does not get another where that one was: its mount may be missing.
+func (s *Service) claim(ctx context.Context, to string, jobs *seampb.BackupJobs) (string, error) {
+	known, err := bounded(ctx, placeWithin, func(ctx context.Context) (string, error) {
+		known, err := s.knownAs(ctx, to, jobs)
+		if j := jobs.To(known); err != nil || j.GetFollow() && j.LatestFull != 0 {
+			return known, err
+		}
+		bucket, err := s.open(to)
+		if err == nil {
+			err = backup.Claim(ctx, bucket, s.cfg.ClusterID())
+		}
+		return known, err
+	})
+	if errors.Is(err, errNoAnswer) {
+		err = fmt.Errorf("%w %s", err, s.cfg.Addr)
+	}
+	return known, err
+}
+
+// knownAs returns the name of the job that backs up to a place, or else the name that it is given. It fails if the place is another cluster's.
+func (s *Service) knownAs(ctx context.Context, to string, jobs *seampb.BackupJobs) (string, error) {
+	bucket, err := s.open(to)
+	if err != nil {
+		return "", err
+	}
+	if ours, err := backup.Inspect(ctx, bucket, s.cfg.ClusterID()); !ours || jobs.To(to) != nil || len(jobs.GetJobs()) == 0 {
+		return to, err
+	}
+	var known string
+	err = withProbe(ctx, bucket, func(file string) error {
+		found := make(chan string, len(jobs.Jobs))
+		for _, j := range jobs.Jobs {
+			go func() {
+				name, _ := bounded(ctx, aliasWithin, func(ctx context.Context) (string, error) {
+					if _, err := s.See(ctx, &SeeRequest{Cluster: s.cfg.ClusterID(), To: j.To, File: file}); err != nil {
+						return "", err
+					}
+					return j.To, nil
+				})
+				found <- name
+			}()
+		}
+		for i := 0; i < len(jobs.Jobs) && known == ""; i++ {
+			known = <-found
+		}
+		return nil
+	})
+	return cmp.Or(known, to), err
+}
+
+var errNoAnswer = errors.New("it does not answer")
+
+// bounded stops waiting for a folder, which may hang for good.
+func bounded(ctx context.Context, limit time.Duration, fn func(context.Context) (string, error)) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var result string
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = fn(ctx)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return "", errNoAnswer
+	}
+}

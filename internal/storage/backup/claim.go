@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+)
+
+// OwnerFile holds the ID of the one cluster that may back up to a place. The manifests say the same, so it can be made again.
+const OwnerFile = "cluster"
+
+// Inspect reports whether a place is a cluster's. It fails if it is another's, or holds a salvage.
+func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error) {
+	owner, err := readAll(ctx, b, OwnerFile)
+	if ours = err == nil; ours && string(bytes.TrimSpace(owner)) != cluster {
+		return false, taken(string(bytes.TrimSpace(owner)), cluster)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	names, err := ListManifests(ctx, b)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	} else if slices.Contains(names, Name{}) {
+		return false, errors.New("it holds a salvage, so choose another place")
+	}
+	// Whichever cluster came first has the oldest manifest that can be read.
+	var unreadable error
+	for _, n := range names {
+		switch m, err := ReadNamed(ctx, b, n); {
+		case Lost(err):
+			unreadable = err
+		case err != nil:
+			return false, err
+		case m.Cluster != cluster:
+			return false, taken(m.Cluster, cluster)
+		default:
+			return true, nil
+		}
+	}
+	if !ours && unreadable != nil {
+		return false, fmt.Errorf("it holds backups that may be another cluster's, so choose another place: %v", unreadable)
+	}
+	return ours, nil
+}
+
+func taken(owner, cluster string) error {
+	return fmt.Errorf("it holds the backups of cluster %.64q, and this is %s, so choose another place", owner, cluster)
+}
+
+// Claim makes a place a cluster's, unless it is another's, or holds a salvage.
+// It reads before and after it writes, since some S3 servers replace a file when they are asked not to.
+func Claim(ctx context.Context, b Bucket, cluster string) error {
+	if _, err := Inspect(ctx, b, cluster); err != nil {
+		return err
+	}
+	if _, err := b.Size(ctx, OwnerFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err := b.Create(ctx, OwnerFile, func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, cluster)
+		return err
+	})
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		_, err = Inspect(ctx, b, cluster)
+	}
+	return err
+}
+
+// sameCluster requires two manifests of a place to be one cluster's.
+func sameCluster(a, b *Manifest) error {
+	if a.Cluster == b.Cluster {
+		return nil
+	}
+	return fmt.Errorf("the place holds the backups of two clusters: %s is of %s, and %s is of %s", a.Name().File(), a.Cluster, b.Name().File(), b.Cluster)
+}

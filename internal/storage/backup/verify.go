@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// check reads every byte of a manifest and of its data.
+func check(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
+	m, err := ReadNamed(ctx, b, n)
+	if err != nil {
+		return nil, err
+	}
+	return m, inGroups(m.Spans, func(s *Span) (bool, error) { return true, Verify(ctx, b, s) }, func(bool) error { return nil })
+}
+
+// VerifyPlace reads every byte of a place's backups, and returns their timeline. It may run beside a backup or a prune.
+func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) (checked Timeline, _ error) {
+	t, err := ReadTimeline(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	var first *Manifest
+	for i, n := range t {
+		progress(i, len(t))
+		m, err := check(ctx, b, n)
+		if errors.Is(err, fs.ErrNotExist) {
+			if listed, err := b.List(ctx, n.File()); err == nil && !slices.Contains(listed, n.File()) {
+				continue // it was pruned, or else it shows below
+			}
+		}
+		if err != nil {
+			return nil, err
+		} else if first == nil {
+			first = m
+		} else if err := sameCluster(first, m); err != nil {
+			return nil, err
+		}
+		checked = append(checked, n)
+	}
+	if first == nil {
+		return nil, errors.New("its backups were deleted while they were checked")
+	}
+	// A listing is of no one moment, so a break must show in two.
+	if err = firstBreak(ctx, b); Lost(err) {
+		err = firstBreak(ctx, b)
+	}
+	return checked, err
+}
+
+func firstBreak(ctx context.Context, b Bucket) error {
+	names, err := ListManifests(ctx, b)
+	t := timelineOf(names)
+	for _, n := range slices.Backward(names) {
+		if broken := t.breakBefore(names, n.Since); err == nil && broken != nil && !n.Full() {
+			return &Break{broken.Missing, n.Timestamp}
+		}
+	}
+	return err
+}
+
+// An Auditor finds the files that a job's backups have lost. It reads each manifest once, and a data file only if its
+// size or its time says that it has changed. It is safe for concurrent use, and its zero value is ready.
+type Auditor struct {
+	// sound has the states of each manifest's files, its own among them, from when they were found whole.
+	sound sync.Map
+}
+
+// An Audit asks whether a place can restore a time of a cluster, from a full backup that is no older than From.
+type Audit struct {
+	Cluster  string
+	From, At int64
+	// Moved is called for each piece of work, from any goroutine.
+	Moved func()
+}
+
+// Check reports whether the time rests on the place's newest full backup. If it cannot be restored, the error is Lost.
+func (a *Auditor) Check(ctx context.Context, b Bucket, q Audit) (onNewest bool, err error) {
+	if onNewest, err = a.check(ctx, b, q); Lost(err) { // a prune may have overtaken it
+		return a.check(ctx, b, q)
+	}
+	return onNewest, err
+}
+
+func (a *Auditor) check(ctx context.Context, b Bucket, q Audit) (onNewest bool, _ error) {
+	earlier := fmt.Sprintf("%019d", q.From)
+	manifests, err := b.Survey(ctx, manifestPrefix, manifestPrefix+earlier)
+	if err != nil {
+		return false, err
+	}
+	q.Moved()
+	names := manifestsAmong(slices.Collect(maps.Keys(manifests)))
+	t := timelineOf(names)
+	if broken := t.breakBefore(names, q.At); broken != nil {
+		return false, broken
+	}
+	chain, err := t.chain(q.At)
+	if err != nil {
+		return false, err
+	}
+	files, err := b.Survey(ctx, dataPrefix, dataPrefix+earlier)
+	if err != nil {
+		return false, err
+	}
+	maps.Copy(files, manifests)
+	for n := range a.sound.Range {
+		if n.(Name).compare(chain[0]) < 0 {
+			a.sound.Delete(n)
+		}
+	}
+	onNewest = !slices.ContainsFunc(t, func(n Name) bool { return n.Full() && n.compare(chain[0]) > 0 })
+	return onNewest, inGroups(chain, func(n Name) (bool, error) { return true, a.checkOne(ctx, b, q, n, files) }, func(bool) error { return nil })
+}
+
+func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files map[string]FileState) error {
+	q.Moved()
+	known, unchanged := a.sound.Load(n)
+	before, _ := known.(map[string]FileState)
+	for file, state := range before {
+		unchanged = unchanged && files[file] == state
+	}
+	if unchanged {
+		return nil
+	}
+	m, err := ReadNamed(ctx, b, n)
+	if err != nil {
+		return err
+	} else if m.Cluster != q.Cluster {
+		return damaged(n.File(), "it is of cluster %s, not %s", m.Cluster, q.Cluster)
+	}
+	spansIn, states := map[string][]*Span{}, map[string]FileState{n.File(): files[n.File()]}
+	for _, s := range m.Spans {
+		if s.File != "" {
+			spansIn[s.File], states[s.File] = append(spansIn[s.File], s), files[s.File]
+		}
+	}
+	for file, spans := range spansIn {
+		if files[file].Size == sizeWith(spans) && files[file].Modified <= files[n.File()].Modified {
+			continue
+		}
+		for _, s := range spans {
+			if err := ReadSpan(ctx, b, s, func(*Chunk) error { q.Moved(); return nil }); err != nil {
+				return err
+			}
+		}
+		if _, err := readIndex(ctx, b, file); err != nil {
+			return err
+		}
+	}
+	a.sound.Store(n, states)
+	return nil
+}
+
+// sizeWith returns the size of a data file that has just these spans.
+func sizeWith(spans []*Span) int64 {
+	size := int64(headerSize + (&Index{Spans: spans}).SizeVT() + sha256.Size + 4)
+	for _, s := range spans {
+		size += s.FileBytes()
+	}
+	return size
+}

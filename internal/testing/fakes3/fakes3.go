@@ -1,0 +1,158 @@
+// Package fakes3 is an S3 server on loopback, with one bucket in memory, that fails when it is told to.
+package fakes3
+
+import (
+	"bytes"
+	"fmt"
+	"html"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Env gives a process credentials of its own, so that it looks for no others. The server takes any.
+var Env = []string{"AWS_ACCESS_KEY_ID=tester", "AWS_SECRET_ACCESS_KEY=no-secret-at-all", "AWS_SESSION_TOKEN="}
+
+// A Fault is what becomes of a request.
+type Fault int
+
+// A request that meets AnswerLost takes effect. One that meets the others does not.
+const (
+	None Fault = iota
+	SlowDown
+	Denied
+	Reset
+	AnswerLost
+)
+
+// Server is safe for concurrent use.
+type Server struct {
+	web           *httptest.Server
+	unconditional bool
+
+	mu      sync.Mutex
+	fault   func(*http.Request) Fault
+	files   map[string]file
+	uploads map[string]map[string][]byte
+	largest int
+}
+
+type file struct {
+	data    []byte
+	written time.Time
+}
+
+// Start runs a server. An unconditional one replaces a file even when it is asked not to, as some do.
+func Start(unconditional bool) *Server {
+	s := &Server{unconditional: unconditional, files: map[string]file{}, uploads: map[string]map[string][]byte{}}
+	s.web = httptest.NewServer(s)
+	return s
+}
+
+// Close ends the server.
+func (s *Server) Close() { s.web.Close() }
+
+// Place names a prefix of the bucket, with the server's address.
+func (s *Server) Place(prefix string) string {
+	return "s3://backups/" + prefix + "?endpoint=" + s.web.URL + "&region=us-east-1"
+}
+
+// Fail has fault decide on each request from now on, one at a time. It may be nil.
+func (s *Server) Fail(fault func(*http.Request) Fault) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fault = fault
+}
+
+// Stats returns the size of the largest request, and how many uploads in parts are unfinished.
+func (s *Server) Stats() (largest, unfinished int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.largest, len(s.uploads)
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	answer, fault := httptest.NewRecorder(), None
+	s.mu.Lock()
+	if s.largest = max(s.largest, len(body)); s.fault != nil {
+		fault = s.fault(r)
+	}
+	switch fault {
+	case SlowDown:
+		refuse(answer, http.StatusServiceUnavailable, "SlowDown")
+	case Denied:
+		refuse(answer, http.StatusForbidden, "AccessDenied")
+	case None, AnswerLost:
+		s.serve(answer, r, body)
+	}
+	if s.mu.Unlock(); fault == Reset || fault == AnswerLost {
+		panic(http.ErrAbortHandler)
+	}
+	maps.Copy(w.Header(), answer.Header())
+	w.WriteHeader(answer.Code)
+	_, _ = answer.Body.WriteTo(w) // the client may have gone
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%[1]s</Message></Error>", code)
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request, body []byte) {
+	key, query := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/backups"), "/"), r.URL.Query()
+	f, exists := s.files[key]
+	parts, inParts := s.uploads[query.Get("uploadId")]
+	switch {
+	case key == "":
+		s.list(w, query.Get("prefix"), query.Get("start-after"))
+	case query.Has("uploads"):
+		id := fmt.Sprint(time.Now().UnixNano())
+		s.uploads[id] = map[string][]byte{}
+		fmt.Fprintf(w, "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>", id)
+	case query.Has("uploadId") && !inParts:
+		refuse(w, http.StatusNotFound, "NoSuchUpload")
+	case exists && r.Header.Get("If-None-Match") == "*" && !s.unconditional:
+		refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+	case inParts && r.Method == http.MethodPut:
+		parts[query.Get("partNumber")] = body
+	case inParts && r.Method == http.MethodPost:
+		var data []byte
+		for i := range len(parts) {
+			data = append(data, parts[fmt.Sprint(i+1)]...)
+		}
+		s.files[key] = file{data, time.Now()}
+		delete(s.uploads, query.Get("uploadId"))
+		fmt.Fprint(w, "<CompleteMultipartUploadResult><Bucket>backups</Bucket></CompleteMultipartUploadResult>")
+	case inParts:
+		delete(s.uploads, query.Get("uploadId"))
+		w.WriteHeader(http.StatusNoContent)
+	case r.Method == http.MethodPut:
+		s.files[key] = file{body, time.Now()}
+	case r.Method == http.MethodDelete:
+		delete(s.files, key)
+		w.WriteHeader(http.StatusNoContent)
+	case !exists:
+		refuse(w, http.StatusNotFound, "NoSuchKey")
+	default:
+		http.ServeContent(w, r, "", f.written, bytes.NewReader(f.data))
+	}
+}
+
+func (s *Server) list(w io.Writer, prefix, after string) {
+	fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated>")
+	for _, key := range slices.Sorted(maps.Keys(s.files)) {
+		if f := s.files[key]; strings.HasPrefix(key, prefix) && key > after {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified></Contents>", html.EscapeString(key), len(f.data), f.written.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	fmt.Fprint(w, "</ListBucketResult>")
+}
