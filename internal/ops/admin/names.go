@@ -88,11 +88,22 @@ func Find(status *seampb.StatusResponse, name string) (found *seampb.NodeStatus,
 }
 
 // FindDown is Find for a node that is meant to be down. A name that has passed to a new
-// store then stands for the old one, until that is gone and no range names it.
+// store then stands for the old one, until that is gone and no range names it. If the new one is down too, the name is refused.
 func FindDown(status *seampb.StatusResponse, name string) (*seampb.NodeStatus, error) {
 	node, err := Find(status, name)
-	if err != nil || node.State != seampb.NodeStatus_LIVE || name == strconv.FormatUint(node.Store, 10) {
+	if err != nil || name == strconv.FormatUint(node.Store, 10) {
 		return node, err
+	} else if node.State != seampb.NodeStatus_LIVE {
+		var fits []string
+		for _, n := range slices.Concat(status.Nodes, status.Departed) {
+			if n.Addr == node.Addr && (n.State != seampb.NodeStatus_GONE || n.Replicas > 0) {
+				fits = append(fits, strconv.FormatUint(n.Store, 10)+map[bool]string{true: " (replaced)"}[n.Displaced])
+			}
+		}
+		if len(fits) > 1 {
+			return nil, fmt.Errorf(`several stores that are down have run at %s: name one of %s`, node.Addr, strings.Join(fits, ", "))
+		}
+		return node, nil
 	}
 	for _, old := range slices.Concat(status.Nodes, status.Departed) {
 		if old.Addr == node.Addr && (old.Displaced || old.State == seampb.NodeStatus_GONE && old.Replicas > 0) {

@@ -37,6 +37,22 @@ func TestFind(t *testing.T) {
 	}
 }
 
+// The machine has a new disk, and is down for a moment when its lost store is to be removed by force.
+func TestAddressOfTwoStoresThatAreDownNamesNeither(t *testing.T) {
+	for _, old := range []*seampb.NodeStatus{{State: seampb.NodeStatus_DEAD, Displaced: true}, {State: seampb.NodeStatus_GONE, Replicas: 1}} {
+		old.Store, old.Addr = 1, "a:1"
+		status := &seampb.StatusResponse{Nodes: []*seampb.NodeStatus{old, {Store: 2, Addr: "a:1", Machine: "a", State: seampb.NodeStatus_SILENT}}}
+		for _, name := range []string{"a:1", "a"} {
+			if n, err := FindDown(status, name); err == nil {
+				t.Errorf("beside %v, %q names store %d", old, name, n.Store)
+			}
+		}
+		if n, _ := FindDown(status, "1"); n != old {
+			t.Errorf("its ID names %v", n)
+		}
+	}
+}
+
 func TestNameTellsAWipedStoreFromItsSuccessor(t *testing.T) {
 	status := &seampb.StatusResponse{
 		Nodes:    []*seampb.NodeStatus{{Store: 2, Addr: "a:1"}},
