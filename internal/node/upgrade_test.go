@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,4 +88,27 @@ func TestClusterVersionRisesOnlyWhenAllCan(t *testing.T) {
 	if !errors.Is(err, membership.ErrVersion) {
 		t.Errorf("an older build that joins: %v", err)
 	}
+}
+
+// Gossip takes a moment to miss a node.
+func TestUpgradeDoesNotBeginJustAfterANodeHasDied(t *testing.T) {
+	t.Parallel()
+	const now, next = version.Newest, version.Newest + 1
+	build := now
+	c := testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.NewestVersion = build }})
+	build = next
+	for i := range 3 {
+		c.Restart(i)
+		c.WaitHealthy()
+	}
+	eventually(t, "the new builds to be heard of", func() bool {
+		status, _ := c.Admin(0).Status(t.Context(), new(seampb.StatusRequest))
+		return len(status.GetNodes()) == 3 && !slices.ContainsFunc(status.Nodes, func(n *seampb.NodeStatus) bool { return n.NewestVersion != next })
+	})
+	c.Kill(2)
+	if _, err := c.Admin(0).Upgrade(t.Context(), &seampb.UpgradeRequest{}); err == nil || !strings.Contains(err.Error(), "is down") {
+		t.Fatalf("the upgrade ended with %v", err)
+	}
+	build = now
+	c.Restart(0) // whose folder the old build still opens
 }

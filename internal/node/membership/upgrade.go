@@ -1,8 +1,12 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/placement"
@@ -105,13 +109,38 @@ func (s *Protocol) Upgrade(v *View) bool {
 
 // BeginUpgrade is that of the Protocol, and returns once the folder has the version.
 func (m *Membership) BeginUpgrade() (version.Version, error) {
+	view := m.rollCall()
 	m.mu.Lock()
-	to, err := m.protocol.BeginUpgrade(m.View())
+	to, err := m.protocol.BeginUpgrade(view)
 	m.mu.Unlock()
 	if err != nil {
 		return 0, err
 	}
 	return to, m.saveVital()
+}
+
+// rollCall returns the view, with what each store that gossip calls live says of itself now. One that does not answer is silent.
+func (m *Membership) rollCall() *View {
+	view := *m.View()
+	view.Members = slices.Clone(view.Members)
+	var all errgroup.Group
+	all.SetLimit(surveyWidth)
+	for i := range view.Members {
+		if member := &view.Members[i]; member.Status == placement.Live && member.Store != m.self.store {
+			all.Go(func() error {
+				ctx, cancel := context.WithTimeout(m.ctx, seedTimeout)
+				defer cancel()
+				if p, err := m.reach(ctx, member.Store, member.Facts.GetAddr()); err != nil {
+					member.Status = placement.Silent
+				} else {
+					member.Facts = &Facts{Addr: member.Facts.GetAddr(), NewestVersion: p.Credentials.GetNewestVersion()}
+				}
+				return nil
+			})
+		}
+	}
+	_ = all.Wait()
+	return &view
 }
 
 // checkVersion stops the node if a peer shows that the cluster's version has left it behind. A peer
