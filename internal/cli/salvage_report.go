@@ -28,11 +28,11 @@ type salvageJSON struct {
 	// Doubtful spans are in key order.
 	Doubtful     []doubtfulSpanJSON `json:"doubtful"`
 	Transactions []doubtJSON        `json:"transactions"`
-	// Unreadable describes the damaged replicas that were passed over.
+	// Unreadable describes the damaged parts of replicas that were passed over.
 	Unreadable []string `json:"unreadable,omitempty"`
-	// SettingsLost is set if no replica of the first range is left, which keeps the settings and policies.
-	SettingsLost bool `json:"settings_lost,omitempty"`
-	Done         bool `json:"done"`
+	// FirstRangeLost is set if the settings and policies are the nodes' copies, since no replica of that range is left.
+	FirstRangeLost bool `json:"first_range_lost,omitempty"`
+	Done           bool `json:"done"`
 }
 
 type survivorJSON struct {
@@ -78,7 +78,7 @@ type settledLegJSON struct {
 var fates = map[salvage.Fate]string{salvage.Undecided: "undecided", salvage.Presumed: "presumed", salvage.Partial: "partial"}
 
 func describeSalvage(run *admin.Salvage, result *salvage.Result) (salvageJSON, error) {
-	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []doubtJSON{}, SettingsLost: result.First == nil}
+	r := salvageJSON{Cluster: run.Cluster, Missing: run.Missing(), Doubtful: []doubtfulSpanJSON{}, Transactions: []doubtJSON{}, FirstRangeLost: result.First == nil}
 	earlier, err := readEarlierSalvage(result.First.GetSalvageReport())
 	if err != nil {
 		return r, fmt.Errorf("the report of an earlier salvage: %w", err)
@@ -110,7 +110,7 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) (salvageJSON, e
 		})
 	}
 	for _, s := range result.Unreadable {
-		r.Unreadable = append(r.Unreadable, fmt.Sprintf("range %d on %s: %s", s.Range, run.Addrs[s.Store], s.Reason))
+		r.Unreadable = append(r.Unreadable, fmt.Sprintf("range %d on %s, from %q to %q: %s", s.Range, run.Addrs[s.Store], s.Start, s.End, s.Reason))
 	}
 	return r, nil
 }
@@ -200,8 +200,8 @@ func (r salvageJSON) write(w io.Writer) {
 	for _, why := range slices.Concat(r.Missing, r.Unreadable) {
 		fmt.Fprintf(w, "Left out: %s\n", why)
 	}
-	if r.SettingsLost {
-		fmt.Fprintln(w, "The settings and policies are lost with the first range. Set them again before the restore, above all request.keep.")
+	if r.FirstRangeLost {
+		fmt.Fprintln(w, "The first range is lost, and the audit trail with it. The settings and policies are the nodes' copies, so check them after the restore.")
 	}
 	fmt.Fprintf(w, "%s, with every acknowledged write. %s.\n", plural(r.SoundSpans, "sound span"), plural(len(r.Doubtful), "doubtful span"))
 	if len(r.Doubtful) == 0 {

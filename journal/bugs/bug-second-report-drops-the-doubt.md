@@ -9,7 +9,7 @@
 **The fix.** A replica says whether it is in doubt, and since when. The report lists such a span with the worse of the two supports and the earlier of the two times, and repeats the first report's transactions.
 It reads those from the report that the first range keeps. If that is gone, the support is `minority`. An upgrade's doubt lost no write, and is not listed.
 
-Reading this code showed two more faults. A span with no replica was restored with the doubt of an upgrade, which vouches for the writes that other ranges' records name. It now has a salvage's.
-And a salvage that lost the first range did not say that the settings went with it. It cost nothing.
+Reading this code showed another fault. A span with no replica was restored with the doubt of an upgrade, which vouches for the writes that other ranges' records name. It now has a salvage's.
+The fixes cost nothing.
 
 **The test** is `TestSecondSalvageKeepsTheDoubtOfTheFirst`.

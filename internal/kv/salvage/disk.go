@@ -42,14 +42,26 @@ func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
 	return response, nil
 }
 
-// failed answers with the source if it is damaged, so that another can be tried.
-func (d Disk) failed(s *Source, err error) (*Response, error) {
-	if !d.IsDamage(err) {
-		return nil, err
+// failed answers with what is damaged of a source, so that the rest can be taken, and other sources tried.
+func (d Disk) failed(s *Source, failure error) (*Response, error) {
+	if !d.IsDamage(failure) {
+		return nil, failure
 	}
-	s = proto.CloneOf(s)
-	s.Reason = err.Error()
-	return &Response{Unreadable: s}, nil
+	whole := s.over(s.Span())
+	whole.Reason = failure.Error()
+	if _, err := d.Replay(d.Engine.NewBatch(), s, func(uint64, *wire.Writes, *eval.State) {}); err != nil {
+		whole.Tail = true
+		return &Response{Unreadable: []*Source{whole}}, nil
+	}
+	holes, err := d.Engine.Holes(s.Span(), d.IsDamage)
+	if len(holes) == 0 { // the fault is not in its pages
+		holes = append(holes, s.Span())
+	}
+	response := &Response{}
+	for _, hole := range holes {
+		response.Unreadable = append(response.Unreadable, whole.over(hole))
+	}
+	return response, err
 }
 
 // Export writes the parts to a file. The request fixes its name and all that it holds, so one that is there already is kept.

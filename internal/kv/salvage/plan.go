@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/directory"
@@ -20,9 +18,8 @@ func (s *Source) Span() keys.Span { return keys.Span{Start: s.Start, End: s.End}
 // Doubtful reports whether the source may lack an acknowledged write.
 func (s *Source) Doubtful() bool { return s.Support != Support_SOUND }
 
-// Plan returns sources that tile the keys, in order. It uses no replica that an unreadable source names.
-// The plan is exact if all the survivors have ended, and otherwise only a forecast.
-func Plan(survivors []*Survivor, unreadable []*Source) (sources []*Source) {
+// bestOffers returns the best source of each key. The unreadable replicas still count as voters.
+func bestOffers(survivors []*Survivor, unreadable []replicaID) *keys.Map[*Source] {
 	p := newPlanner(survivors, unreadable)
 	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
 		p.elect(id)
@@ -40,17 +37,12 @@ func Plan(survivors []*Survivor, unreadable []*Source) (sources []*Source) {
 	for _, o := range offers {
 		best = best.Assign(o.Span(), o.Source)
 	}
-	for piece := range best.Overlapping(keys.Span{}) {
-		s := proto.CloneOf(piece.Value)
-		s.Start, s.End = piece.Start, piece.End
-		sources = append(sources, s)
-	}
-	return sources
+	return best
 }
 
 type planner struct {
 	stores     map[uint64]*Survivor
-	unreadable []*Source
+	unreadable []replicaID
 	outdated   bool
 	reached    reaches
 	// known has the newest committed descriptors.
@@ -62,7 +54,7 @@ type planner struct {
 	work map[uint64]int64
 }
 
-func newPlanner(survivors []*Survivor, unreadable []*Source) *planner {
+func newPlanner(survivors []*Survivor, unreadable []replicaID) *planner {
 	p := &planner{
 		stores: map[uint64]*Survivor{}, unreadable: unreadable, reached: pool(survivors), known: directory.New(),
 		replicas: map[uint64][]*candidate{}, elected: map[uint64]*candidate{}, work: map[uint64]int64{},
@@ -86,7 +78,7 @@ func newPlanner(survivors []*Survivor, unreadable []*Source) *planner {
 }
 
 func (p *planner) readable(c *candidate) bool {
-	return !slices.ContainsFunc(p.unreadable, func(s *Source) bool { return s.Store == c.on.Store && s.Range == c.final().Range.Id })
+	return !slices.Contains(p.unreadable, replicaID{c.on.Store, c.final().Range.Id})
 }
 
 // elect chooses a range's best replica. Among equals it spreads the work over the stores.

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -196,35 +195,4 @@ func TestPlanDuringAMerge(t *testing.T) {
 	expectPlan(t, "only a minority has the Commit", "- MINORITY s2 r1 @11", committing(2))
 	expectPlan(t, "the right range has thawed", "-m MINORITY s2 r1 @10; m- MINORITY s4 r2 @10", committing(2), store(4, copyOf(rangeOf(2, "m", "", 7), 2)))
 	expectPlan(t, "the left range may have decided elsewhere", "-m MINORITY s1 r1 @10; m- MINORITY s2 r2 @10", undecided(1), store(2, copyOf(frozen, 2)).with(removed(1)))
-}
-
-// badPages is stores whose ranges, one on each, cannot be exported.
-type badPages map[uint64]uint64
-
-func (badPages) Examine(requests []*Request) (responses []*Response, _ error) {
-	for _, req := range requests {
-		responses = append(responses, &Response{Sessions: make([]*Sessions, len(req.Parts))})
-	}
-	return responses, nil
-}
-
-func (bad badPages) Export(requests []*Request) (responses []*Response, _ error) {
-	for _, req := range requests {
-		response := &Response{File: "file"}
-		if i := slices.IndexFunc(req.Parts, func(p *Part) bool { return p.Source.Range == bad[req.Store] }); i >= 0 {
-			response = &Response{Unreadable: req.Parts[i].Source}
-		}
-		responses = append(responses, response)
-	}
-	return responses, nil
-}
-
-func TestDamagedReplicasArePassedOver(t *testing.T) {
-	both := func(id uint64) *Survivor {
-		return store(id, copyOf(rangeOf(1, "", "m", 5), 2), copyOf(rangeOf(2, "m", "", 5), 2))
-	}
-	result, err := Run([]*Survivor{both(1), both(2)}, badPages{1: 1, 2: 2})
-	if got := summarize(result.Sources); err != nil || got != "-m SOUND s2 r1 @10; m- SOUND s1 r2 @10" || len(result.Unreadable) != 2 || len(result.Files) != 2 {
-		t.Errorf("%s, with %v and %v: %v", got, result.Unreadable, result.Files, err)
-	}
 }

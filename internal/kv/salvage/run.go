@@ -24,21 +24,42 @@ type Result struct {
 	Sources []*Source
 	Doubts  []*Doubt
 	Files   []string
-	// Unreadable are the sources that were passed over for damage.
+	// Unreadable are the parts of sources that were passed over for damage.
 	Unreadable []*Source
-	// First is the state of the first range, if a replica of it is left. It has the settings, and any earlier salvage's report.
+	// First is the state of the first range, if a replica of it is left. It has any earlier salvage's report.
 	First *wire.RangeState
+	// System is its system keyspace, or else the survivors' copy of the settings and policies.
+	System []*seampb.SystemRecord
 }
 
 // Forecast returns the part of a result that the plan gives.
 func Forecast(survivors []*Survivor, unreadable []*Source) *Result {
-	sources := Plan(survivors, unreadable)
-	return &Result{Sources: sources, Unreadable: unreadable, First: firstRange(sources[0], survivors)}
+	// A range's state is in memory, so no bad page costs it.
+	r := &Result{Sources: Plan(survivors, unreadable), Unreadable: unreadable, First: firstRange(bestOffers(survivors, nil).At(nil), survivors)}
+	if r.System = r.First.GetSystem(); r.First == nil {
+		r.System = commonestSystem(survivors)
+	}
+	return r
+}
+
+// commonestSystem returns the copy of the settings and policies that most survivors have.
+func commonestSystem(survivors []*Survivor) (records []*seampb.SystemRecord) {
+	most := 0
+	for _, s := range survivors {
+		count := 0
+		for _, other := range survivors {
+			count += int(bit(slices.EqualFunc(s.System, other.System, (*seampb.SystemRecord).EqualVT)))
+		}
+		if count > most && len(s.System) > 0 {
+			most, records = count, s.System
+		}
+	}
+	return records
 }
 
 var errUnreadable = errors.New("a source is unreadable")
 
-// Run plans, settles and exports what some ended stores hold. If a replica proves to be damaged, it begins again without it.
+// Run plans, settles and exports what some ended stores hold. If a replica proves to be damaged, it begins again without the damaged part.
 func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 	if slices.ContainsFunc(survivors, func(s *Survivor) bool { return !s.Ended }) {
 		return nil, errors.New("a store has not ended")
@@ -79,7 +100,7 @@ func firstRange(source *Source, survivors []*Survivor) (state *wire.RangeState) 
 
 // Finishing returns the request that writes the manifest.
 func (r *Result) Finishing(cluster string, about *backup.Salvage) *FinishRequest {
-	m := &backup.Manifest{Cluster: cluster, Salvage: about, System: r.First.GetSystem()}
+	m := &backup.Manifest{Cluster: cluster, Salvage: about, System: r.System}
 	for _, s := range r.Sources {
 		if s.Support == Support_NONE {
 			m.Spans = append(m.Spans, &backup.Span{Start: s.Start, End: s.End, Doubtful: true, Intact: 1}) // 0 would be an upgrade's doubt, which lost no write
@@ -150,8 +171,8 @@ func (r *Result) check(responses []*Response, err error) ([]*Response, error) {
 		return nil, err
 	}
 	for _, response := range responses {
-		if response.Unreadable != nil {
-			r.Unreadable, err = append(r.Unreadable, response.Unreadable), errUnreadable
+		if len(response.Unreadable) > 0 {
+			r.Unreadable, err = append(r.Unreadable, response.Unreadable...), errUnreadable
 		}
 	}
 	return responses, err

@@ -104,8 +104,10 @@ type Survivor struct {
 	// How far it has heard the incarnations get that its ranges have recorded.
 	Heard []*wire.Reach `protobuf:"bytes,11,rep,name=heard,proto3" json:"heard,omitempty"`
 	// Where disks ended that its node knows a quorum to have taken for sound, and those of them for which no others could make up.
-	Trusted       []*wire.Reach `protobuf:"bytes,12,rep,name=trusted,proto3" json:"trusted,omitempty"`
-	TrustedAlone  []*wire.Reach `protobuf:"bytes,13,rep,name=trusted_alone,json=trustedAlone,proto3" json:"trusted_alone,omitempty"`
+	Trusted      []*wire.Reach `protobuf:"bytes,12,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	TrustedAlone []*wire.Reach `protobuf:"bytes,13,rep,name=trusted_alone,json=trustedAlone,proto3" json:"trusted_alone,omitempty"`
+	// Its copy of the settings and policies.
+	System        []*seampb.SystemRecord `protobuf:"bytes,14,rep,name=system,proto3" json:"system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Survivor) GetTrusted() []*wire.Reach {
 func (x *Survivor) GetTrustedAlone() []*wire.Reach {
 	if x != nil {
 		return x.TrustedAlone
+	}
+	return nil
+}
+
+func (x *Survivor) GetSystem() []*seampb.SystemRecord {
+	if x != nil {
+		return x.System
 	}
 	return nil
 }
@@ -422,9 +431,11 @@ type Source struct {
 	// No write up to this is missing. It is 0 if the history may have a hole anywhere.
 	Complete int64 `protobuf:"fixed64,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	// As in the Replica.
-	LiveBytes     int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	InDoubt       bool  `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	Intact        int64 `protobuf:"fixed64,12,opt,name=intact,proto3" json:"intact,omitempty"`
+	LiveBytes int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	InDoubt   bool  `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Intact    int64 `protobuf:"fixed64,12,opt,name=intact,proto3" json:"intact,omitempty"`
+	// Of an unreadable one: the fault is in applying its log.
+	Tail          bool `protobuf:"varint,13,opt,name=tail,proto3" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +552,13 @@ func (x *Source) GetIntact() int64 {
 		return x.Intact
 	}
 	return 0
+}
+
+func (x *Source) GetTail() bool {
+	if x != nil {
+		return x.Tail
+	}
+	return false
 }
 
 // Sessions is what a source shows, at the end of its tail, of those that were under way.
@@ -732,7 +750,7 @@ var File_internal_kv_salvage_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1cinternal/kv/wire/state.proto\"\xc9\x04\n" +
+	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x1cinternal/kv/wire/state.proto\"\xf8\x04\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -748,7 +766,8 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	" \x01(\x04R\trewoundAt\x12)\n" +
 	"\x05heard\x18\v \x03(\v2\x13.seam.wire.v1.ReachR\x05heard\x12-\n" +
 	"\atrusted\x18\f \x03(\v2\x13.seam.wire.v1.ReachR\atrusted\x128\n" +
-	"\rtrusted_alone\x18\r \x03(\v2\x13.seam.wire.v1.ReachR\ftrustedAlone\x1a:\n" +
+	"\rtrusted_alone\x18\r \x03(\v2\x13.seam.wire.v1.ReachR\ftrustedAlone\x12-\n" +
+	"\x06system\x18\x0e \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x1a:\n" +
 	"\fRemovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
@@ -766,7 +785,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xce\x02\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xe2\x02\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -781,7 +800,8 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"live_bytes\x18\n" +
 	" \x01(\x03R\tliveBytes\x12\x19\n" +
 	"\bin_doubt\x18\v \x01(\bR\ainDoubt\x12\x16\n" +
-	"\x06intact\x18\f \x01(\x10R\x06intact\"\xad\x01\n" +
+	"\x06intact\x18\f \x01(\x10R\x06intact\x12\x12\n" +
+	"\x04tail\x18\r \x01(\bR\x04tail\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
@@ -816,21 +836,22 @@ func file_internal_kv_salvage_salvage_proto_rawDescGZIP() []byte {
 var file_internal_kv_salvage_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_kv_salvage_salvage_proto_goTypes = []any{
-	(Support)(0),               // 0: seam.salvage.v1.Support
-	(*Survivor)(nil),           // 1: seam.salvage.v1.Survivor
-	(*Replica)(nil),            // 2: seam.salvage.v1.Replica
-	(*Stage)(nil),              // 3: seam.salvage.v1.Stage
-	(*Source)(nil),             // 4: seam.salvage.v1.Source
-	(*Sessions)(nil),           // 5: seam.salvage.v1.Sessions
-	(*Held)(nil),               // 6: seam.salvage.v1.Held
-	(*Batch)(nil),              // 7: seam.salvage.v1.Batch
-	nil,                        // 8: seam.salvage.v1.Survivor.RemovedEntry
-	(*seampb.Descriptor)(nil),  // 9: seam.v1.Descriptor
-	(*wire.Reach)(nil),         // 10: seam.wire.v1.Reach
-	(*wire.Position)(nil),      // 11: seam.wire.v1.Position
-	(*wire.RangeState)(nil),    // 12: seam.wire.v1.RangeState
-	(*seampb.SessionStep)(nil), // 13: seam.v1.SessionStep
-	(*seampb.Session)(nil),     // 14: seam.v1.Session
+	(Support)(0),                // 0: seam.salvage.v1.Support
+	(*Survivor)(nil),            // 1: seam.salvage.v1.Survivor
+	(*Replica)(nil),             // 2: seam.salvage.v1.Replica
+	(*Stage)(nil),               // 3: seam.salvage.v1.Stage
+	(*Source)(nil),              // 4: seam.salvage.v1.Source
+	(*Sessions)(nil),            // 5: seam.salvage.v1.Sessions
+	(*Held)(nil),                // 6: seam.salvage.v1.Held
+	(*Batch)(nil),               // 7: seam.salvage.v1.Batch
+	nil,                         // 8: seam.salvage.v1.Survivor.RemovedEntry
+	(*seampb.Descriptor)(nil),   // 9: seam.v1.Descriptor
+	(*wire.Reach)(nil),          // 10: seam.wire.v1.Reach
+	(*seampb.SystemRecord)(nil), // 11: seam.v1.SystemRecord
+	(*wire.Position)(nil),       // 12: seam.wire.v1.Position
+	(*wire.RangeState)(nil),     // 13: seam.wire.v1.RangeState
+	(*seampb.SessionStep)(nil),  // 14: seam.v1.SessionStep
+	(*seampb.Session)(nil),      // 15: seam.v1.Session
 }
 var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	2,  // 0: seam.salvage.v1.Survivor.replicas:type_name -> seam.salvage.v1.Replica
@@ -840,20 +861,21 @@ var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	10, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
 	10, // 5: seam.salvage.v1.Survivor.trusted:type_name -> seam.wire.v1.Reach
 	10, // 6: seam.salvage.v1.Survivor.trusted_alone:type_name -> seam.wire.v1.Reach
-	3,  // 7: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
-	11, // 8: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
-	12, // 9: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
-	0,  // 10: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
-	6,  // 11: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
-	7,  // 12: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
-	13, // 13: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
-	14, // 14: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
-	13, // 15: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 7: seam.salvage.v1.Survivor.system:type_name -> seam.v1.SystemRecord
+	3,  // 8: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
+	12, // 9: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
+	13, // 10: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
+	0,  // 11: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
+	6,  // 12: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	7,  // 13: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	14, // 14: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	15, // 15: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	14, // 16: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }

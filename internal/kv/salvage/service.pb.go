@@ -728,8 +728,8 @@ type Response struct {
 	Sessions []*Sessions `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// Export: its name.
 	File string `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	// In place of either: a source whose replica is damaged, with the error as its reason.
-	Unreadable    *Source `protobuf:"bytes,3,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// In place of either: the damaged parts of a source, with the error as their reason.
+	Unreadable    []*Source `protobuf:"bytes,3,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,7 +778,7 @@ func (x *Response) GetFile() string {
 	return ""
 }
 
-func (x *Response) GetUnreadable() *Source {
+func (x *Response) GetUnreadable() []*Source {
 	if x != nil {
 		return x.Unreadable
 	}
@@ -968,7 +968,7 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\v2\x19.seam.salvage.v1.SessionsR\bsessions\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
 	"\n" +
-	"unreadable\x18\x03 \x01(\v2\x17.seam.salvage.v1.SourceR\n" +
+	"unreadable\x18\x03 \x03(\v2\x17.seam.salvage.v1.SourceR\n" +
 	"unreadable\"k\n" +
 	"\rFinishRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x124\n" +

@@ -92,6 +92,11 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 		proto.Merge(v, s.hearsayAtEnd)
 	}
 	proto.Merge(v, s.hearsay())
+	for _, saved := range savedRecords {
+		if value := s.System().Records.Get(saved.key); value != nil {
+			v.System = append(v.System, &seampb.SystemRecord{Key: saved.key, Value: value})
+		}
+	}
 	return v, s.whileOpen(func() error {
 		s.world.Lock()
 		defer s.world.Unlock()

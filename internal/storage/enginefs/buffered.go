@@ -112,9 +112,9 @@ func (f *tableReader) ReadAt(p []byte, offset int64) (int, error) {
 	if offset < f.offset || offset+int64(len(p)) > f.offset+int64(len(f.held)) {
 		before := int(offset % pageBytes)
 		f.offset = offset - int64(before)
-		n, err := f.File.ReadAt(f.buffer[:], f.offset)
-		if f.held = f.buffer[:n]; n < before+len(p) {
-			return copy(p, f.held[min(before, n):]), err
+		n, _ := f.File.ReadAt(f.buffer[:], f.offset)
+		if f.held = f.buffer[:n]; n < before+len(p) { // a bad page further on must not fail this read
+			return f.File.ReadAt(p, offset)
 		}
 	}
 	return copy(p, f.held[offset-f.offset:]), nil

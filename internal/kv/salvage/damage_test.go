@@ -1,0 +1,76 @@
+package salvage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// badPages is stores whose ranges, one on each, cannot be exported.
+type badPages map[uint64]uint64
+
+func (badPages) Examine(requests []*Request) (responses []*Response, _ error) {
+	for _, req := range requests {
+		responses = append(responses, &Response{Sessions: make([]*Sessions, len(req.Parts))})
+	}
+	return responses, nil
+}
+
+func (bad badPages) Export(requests []*Request) (responses []*Response, _ error) {
+	for _, req := range requests {
+		response := &Response{File: "file"}
+		if i := slices.IndexFunc(req.Parts, func(p *Part) bool { return p.Source.Range == bad[req.Store] }); i >= 0 {
+			response = &Response{Unreadable: []*Source{req.Parts[i].Source}}
+		}
+		responses = append(responses, response)
+	}
+	return responses, nil
+}
+
+func TestDamagedReplicasArePassedOver(t *testing.T) {
+	both := func(id uint64) *Survivor {
+		return store(id, copyOf(rangeOf(1, "", "m", 5), 2), copyOf(rangeOf(2, "m", "", 5), 2))
+	}
+	result, err := Run([]*Survivor{both(1), both(2)}, badPages{1: 1, 2: 2})
+	if got := summarize(result.Sources); err != nil || got != "-m SOUND s2 r1 @10; m- SOUND s1 r2 @10" || len(result.Unreadable) != 2 || len(result.Files) != 2 {
+		t.Errorf("%s, with %v and %v: %v", got, result.Unreadable, result.Files, err)
+	}
+}
+
+func TestDamageCostsOnlyWhatNoSurvivorCanRead(t *testing.T) {
+	all := rangeOf(1, "", "", 5)
+	short, long := func(id uint64) *Survivor { return store(id, copyOf(all, 2)) }, func(id uint64) *Survivor { return store(id, copyOf(all, 2, nil)) }
+	hole := func(store uint64, start, end string) *Source {
+		return &Source{Store: store, Range: 1, Start: []byte(start), End: []byte(end)}
+	}
+	tail := &Source{Store: 1, Range: 1, Tail: true}
+	for name, c := range map[string]struct {
+		survivors  []*Survivor
+		unreadable []*Source
+		want       string
+	}{
+		"holes apart":           {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "c"), hole(2, "m", "n")}, "-m SOUND s2 r1 @11; m-n SOUND s1 r1 @11; n- SOUND s2 r1 @11"},
+		"holes that overlap":    {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "d"), hole(2, "c", "e")}, "-c SOUND s2 r1 @11; c-d NONE s0 r0 @0; d-e SOUND s1 r1 @11; e- SOUND s2 r1 @11"},
+		"one survivor":          {[]*Survivor{long(1)}, []*Source{hole(1, "b", "c")}, "-b MINORITY s1 r1 @11; b-c NONE s0 r0 @0; c- MINORITY s1 r1 @11"},
+		"the other is behind":   {[]*Survivor{long(1), short(2)}, []*Source{hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s2 r1 @10; c- SOUND s1 r1 @11"},
+		"two others will do":    {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(1, "b", "c")}, "- SOUND s2 r1 @10"},
+		"the logs differ":       {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(2, "", ""), hole(3, "m", "n"), hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s3 r1 @10; c- SOUND s1 r1 @11"},
+		"a tail needs the page": {[]*Survivor{long(1)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
+		"nothing replays":       {[]*Survivor{long(1)}, []*Source{tail, tail}, "- NONE s0 r0 @0"},
+	} {
+		if got := summarize(Plan(c.survivors, c.unreadable)); got != c.want {
+			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
+		}
+	}
+}
+
+func TestSettingsOutliveTheFirstRange(t *testing.T) {
+	having := func(id uint64, value string) *Survivor {
+		return store(id, copyOf(rangeOf(2, "m", "", 5), 2)).with(func(s *Survivor) { s.System = []*seampb.SystemRecord{{Key: "settings", Value: []byte(value)}} })
+	}
+	result := Forecast([]*Survivor{having(1, "stale"), having(2, "new"), having(3, "new"), store(4)}, nil)
+	if kept := result.Finishing("", nil).Manifest.System; result.First != nil || len(kept) != 1 || string(kept[0].Value) != "new" {
+		t.Errorf("the files have %v", kept)
+	}
+}
