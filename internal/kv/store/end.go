@@ -92,11 +92,6 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 		proto.Merge(v, s.hearsayAtEnd)
 	}
 	proto.Merge(v, s.hearsay())
-	for _, saved := range savedRecords {
-		if value := s.System().Records.Get(saved.key); value != nil {
-			v.System = append(v.System, &seampb.SystemRecord{Key: saved.key, Value: value})
-		}
-	}
 	return v, s.whileOpen(func() error {
 		s.world.Lock()
 		defer s.world.Unlock()
@@ -105,6 +100,7 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 				return err
 			}
 		}
+		v.System, _ = s.savedSystem() // another store's copy will do
 		return apply.EachReplicaTombstone(s.env.Engine, v.AddTombstone)
 	})
 }

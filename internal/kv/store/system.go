@@ -27,16 +27,23 @@ type savedRecord struct {
 // longestHorizonStep bounds how far the horizon lags. Each step is an entry in the first range's log.
 const longestHorizonStep = 5 * time.Second
 
-// loadSystem puts the saved records in force.
-func (s *Store) loadSystem() error {
-	var records system.Records
+func (s *Store) savedSystem() (records system.Records, _ error) {
 	for _, r := range savedRecords {
 		if err := s.env.Engine.ScanMeta(r.under, func(_, value []byte) error {
 			records = append(records, &seampb.SystemRecord{Key: r.key, Value: bytes.Clone(value)})
 			return nil
 		}); err != nil {
-			return err
+			return nil, err
 		}
+	}
+	return records, nil
+}
+
+// loadSystem puts the saved records in force.
+func (s *Store) loadSystem() error {
+	records, err := s.savedSystem()
+	if err != nil {
+		return err
 	}
 	saved, err := system.Decode(records)
 	if err != nil {
