@@ -57,6 +57,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | | the question |
 | --- | --- |
 | [backups](backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
+| [trusting a place](trusting-a-place.md) | How do the nodes know that a backup is in the right place, and whole? |
 | [feed](feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
 | [lost-majority](lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
 | [salvage](salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |

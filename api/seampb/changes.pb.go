@@ -172,7 +172,9 @@ type Changes struct {
 	DatedThreshold   int64 `protobuf:"fixed64,8,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
 	Doubt            int64 `protobuf:"fixed64,9,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// While there is doubt, no write up to this time is missing.
-	Intact        int64 `protobuf:"fixed64,590,opt,name=intact,proto3" json:"intact,omitempty"`
+	Intact int64 `protobuf:"fixed64,590,opt,name=intact,proto3" json:"intact,omitempty"`
+	// A replica that was then found wrong may have served reads of the times up to this.
+	Suspect       int64 `protobuf:"fixed64,12,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Changes) GetIntact() int64 {
 	return 0
 }
 
+func (x *Changes) GetSuspect() int64 {
+	if x != nil {
+		return x.Suspect
+	}
+	return 0
+}
+
 // Feed is what a reader of changes says of itself. Only status, metrics and alerts go by it.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +383,7 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\bR\bprevious\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xb3\x03\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xcd\x03\n" +
 	"\aChanges\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x12)\n" +
 	"\bprevious\x18\v \x03(\v2\r.seam.v1.ItemR\bprevious\x120\n" +
@@ -389,7 +398,8 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\x0ecall_threshold\x18\a \x01(\x10R\rcallThreshold\x12'\n" +
 	"\x0fdated_threshold\x18\b \x01(\x10R\x0edatedThreshold\x12\x14\n" +
 	"\x05doubt\x18\t \x01(\x10R\x05doubt\x12\x17\n" +
-	"\x06intact\x18\xce\x04 \x01(\x10R\x06intact\"X\n" +
+	"\x06intact\x18\xce\x04 \x01(\x10R\x06intact\x12\x18\n" +
+	"\asuspect\x18\f \x01(\x10R\asuspect\"X\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x10\n" +

@@ -76,6 +76,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.DatedThreshold = m.DatedThreshold
 	r.Doubt = m.Doubt
 	r.Intact = m.Intact
+	r.Suspect = m.Suspect
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -272,6 +273,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 			}
 		}
 	}
+	if this.Suspect != that.Suspect {
+		return false
+	}
 	if this.Intact != that.Intact {
 		return false
 	}
@@ -465,6 +469,12 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.Suspect != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Suspect))
+		i--
+		dAtA[i] = 0x61
 	}
 	if len(m.Previous) > 0 {
 		for iNdEx := len(m.Previous) - 1; iNdEx >= 0; iNdEx-- {
@@ -714,6 +724,9 @@ func (m *Changes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Suspect != 0 {
+		n += 9
 	}
 	if m.Intact != 0 {
 		n += 10
@@ -1260,6 +1273,16 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			m.Suspect = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspect = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 590:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
@@ -1969,6 +1992,16 @@ func (m *Changes) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			m.Suspect = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspect = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 590:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)

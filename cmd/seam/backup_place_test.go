@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/testing/fakes3"
 )
 
@@ -132,7 +134,7 @@ func TestAPlaceHasOneJobUnderAllItsNames(t *testing.T) {
 }
 
 // Two jobs come to share a place, as two that an older version has made may.
-func TestBackupRestsOnThePlacesNewestFullOne(t *testing.T) {
+func TestOnlyTheLaterOfTwoJobsInAPlaceGoesOn(t *testing.T) {
 	t.Parallel()
 	_, s := startCluster(t, local.Config{Nodes: 1})
 	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
@@ -141,9 +143,49 @@ func TestBackupRestsOnThePlacesNewestFullOne(t *testing.T) {
 	s.backup(link)
 	repoint(t, link, dir)
 	s.backup(link)
-	if next := s.backup(dir); !next.Full {
+	if _, stderr, code := s.run("backup", "--to", dir); code != 1 || !strings.Contains(stderr, "another job") {
+		t.Errorf("exit %d: %s", code, stderr)
+	}
+	s.ok("backup", "stop", dir)
+	if next := s.backup(dir); next.Full {
 		t.Errorf("the backup was %+v", next)
 	}
+}
+
+// To a copy of a cluster's folders, the place has gone on as it does here.
+func TestAnOldCopyOfAClusterAddsNothingToItsBackups(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.backup(dir)
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	m, err := backup.ReadManifest(t.Context(), bucket)
+	must(t, err)
+	m.Since, m.Timestamp = m.Timestamp, m.Timestamp+1
+	m.Spans = []*backup.Span{{Since: m.Since, Timestamp: m.Timestamp}}
+	must(t, backup.WriteManifest(t.Context(), bucket, m))
+	for _, flag := range []string{"--pin=1h", "--full"} {
+		if _, stderr, code := s.run("backup", "--to", dir, flag); code != 1 || !strings.Contains(stderr, "a copy of this cluster") {
+			t.Errorf("exit %d: %s", code, stderr)
+		}
+	}
+	if list := s.stretches(dir); len(list) != 1 || list[0].To != fmt.Sprint(m.Timestamp) {
+		t.Errorf("the place has %v", list)
+	}
+}
+
+// To a machine whose clock is a month ahead, the backups of this hour look like these.
+func TestPruneCountsBackFromTheLatestBackup(t *testing.T) {
+	t.Parallel()
+	dir, month := t.TempDir(), time.Now().AddDate(0, -1, 0).UnixNano()
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	for _, age := range []time.Duration{200 * time.Hour, time.Hour, 0} {
+		at := month - int64(age)
+		must(t, backup.WriteManifest(t.Context(), bucket, &backup.Manifest{Cluster: "c", Timestamp: at, Spans: []*backup.Span{{Timestamp: at}}}))
+	}
+	newShell(t).mentions("Deleted 1 file.", "backup", "prune", dir, "--before", "-168h")
 }
 
 func TestRestoreTakesTheTimesThatListPrints(t *testing.T) {

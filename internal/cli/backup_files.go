@@ -97,6 +97,11 @@ func newBackupVerify() *cobra.Command {
 	})
 }
 
+// pruneClock is the time from which a prune counts back. The backups vouch for it, so one wrong clock costs a minute of them at most.
+func pruneClock(now time.Time, timeline backup.Timeline) int64 {
+	return min(now.UnixNano(), timeline.Latest().Timestamp+int64(time.Minute))
+}
+
 func newBackupPrune() *cobra.Command {
 	var before moment
 	cmd := placeCommand(&cobra.Command{
@@ -104,10 +109,11 @@ func newBackupPrune() *cobra.Command {
 		Short: "Delete the files that only older times need",
 		Long: `Delete the files that only a restore of a time before --before could need. The latest time
 always stays, and so does the full backup on which the oldest kept time rests. That is
-checked first. It is safe while a backup is being written.`,
+checked first. It is safe while a backup is being written. A time ago counts from no
+later than a minute after the latest backup, in case this machine's clock is wrong.`,
 		Example: "  seam backup prune s3://backups/ledger --before -168h",
-	}, func(ctx context.Context, s *session, bucket backup.Bucket, _ backup.Timeline) error {
-		deleted, err := backup.Prune(ctx, bucket, before.resolve(time.Now().UnixNano()))
+	}, func(ctx context.Context, s *session, bucket backup.Bucket, timeline backup.Timeline) error {
+		deleted, err := backup.Prune(ctx, bucket, before.resolve(pruneClock(time.Now(), timeline)))
 		if err != nil {
 			return err
 		}

@@ -13,12 +13,12 @@ import (
 // The changes of a span are read from its history, through the gate (R41). A reader keeps only a key and
 // two timestamps, so splits, merges, snapshots and elections mean no more to it than to a scan.
 
-// Recall is how far back a range remembers request IDs. See State.
-type Recall struct{ RequestThreshold, CallThreshold, DatedThreshold, Doubt, Intact int64 }
+// Recall is how far back a range remembers request IDs, and has served only what is right. See State.
+type Recall struct{ RequestThreshold, CallThreshold, DatedThreshold, Doubt, Intact, Suspect int64 }
 
 // Recall returns the range's.
 func (s *State) Recall() Recall {
-	return Recall{s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt, s.Intact}
+	return Recall{s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt, s.Intact, s.Suspect}
 }
 
 // PeriodOf returns the times that a read of CHANGES asks for.
@@ -30,7 +30,7 @@ func PeriodOf(read *seampb.Read) mvcc.Period {
 func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, out *seampb.Response) error {
 	p := changesPage{period: PeriodOf(read), room: roomFor(read), Changes: &seampb.Changes{
 		RequestThreshold: recall.RequestThreshold, CallThreshold: recall.CallThreshold, DatedThreshold: recall.DatedThreshold,
-		Doubt: recall.Doubt, Intact: recall.Intact,
+		Doubt: recall.Doubt, Intact: recall.Intact, Suspect: recall.Suspect,
 	}}
 	if read.Changes.Previous {
 		p.earlier = v

@@ -29,6 +29,7 @@ func (s *State) Join(o *State) {
 	s.RequestThreshold, s.RecordsUntil = max(s.RequestThreshold, o.RequestThreshold), max(s.RecordsUntil, o.RecordsUntil)
 	s.CallThreshold, s.RareUntil = max(s.CallThreshold, o.CallThreshold), max(s.RareUntil, o.RareUntil)
 	s.RaiseDoubt(o.Doubt, o.Intact)
+	s.Suspect = max(s.Suspect, o.Suspect)
 	s.Tombstones = s.Tombstones.Join(o.Tombstones)
 	s.Locks = s.Locks.Join(o.Locks)
 	s.LiveBytes, s.GarbageBytes = s.LiveBytes+o.LiveBytes, s.GarbageBytes+o.GarbageBytes

@@ -36,6 +36,8 @@ type State struct {
 	Intact int64
 	// RareUntil is the timestamp of the latest rare record. Once that has expired, a request ID takes one lookup.
 	RareUntil int64
+	// Suspect is the time up to which a replica that was then found wrong may have served reads, or 0.
+	Suspect int64
 
 	// Tombstones go with this replica's data. Another replica may have collected
 	// some away, or deleted the same keys one by one.
@@ -72,6 +74,9 @@ type State struct {
 func (s *State) Digest() uint64 {
 	h := hasher{s.Locks.Digest()}
 	h.numbers(s.Closed, s.GCThreshold, s.RequestThreshold, s.DatedThreshold, s.CallThreshold, s.RecordsUntil, s.Doubt, s.Intact, s.RareUntil)
+	if s.Suspect != 0 { // or else the digest is the one that older versions take
+		h.numbers(s.Suspect)
+	}
 	return h.sum
 }
 

@@ -42,7 +42,7 @@ func (h *SnapshotHeader) WellFormed() bool {
 func (c *Change) WellFormed() bool {
 	parts := 0
 	c.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
-		if name := field.Name(); name != "generation" && (name != "convert" || c.Thaw == nil) && name != "parties" && name != "only_keys_differ" && name != "urgent" {
+		if name := field.Name(); name != "generation" && (name != "convert" || c.Thaw == nil) && name != "parties" && name != "only_keys_differ" && name != "urgent" && name != "suspect" {
 			parts++
 		}
 		return true

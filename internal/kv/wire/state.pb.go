@@ -745,6 +745,7 @@ type Progress struct {
 	CallThreshold    int64                  `protobuf:"fixed64,60,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	Doubt            int64                  `protobuf:"fixed64,100,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	RareUntil        int64                  `protobuf:"fixed64,101,opt,name=rare_until,json=rareUntil,proto3" json:"rare_until,omitempty"`
+	Suspect          int64                  `protobuf:"fixed64,102,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	Intact           int64                  `protobuf:"fixed64,320,opt,name=intact,proto3" json:"intact,omitempty"`
 	LiveBytes        int64                  `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	GarbageBytes     int64                  `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
@@ -860,6 +861,13 @@ func (x *Progress) GetDoubt() int64 {
 func (x *Progress) GetRareUntil() int64 {
 	if x != nil {
 		return x.RareUntil
+	}
+	return 0
+}
+
+func (x *Progress) GetSuspect() int64 {
+	if x != nil {
+		return x.Suspect
 	}
 	return 0
 }
@@ -1442,6 +1450,8 @@ type Change struct {
 	Differing []*Party `protobuf:"bytes,64,rep,name=differing,proto3" json:"differing,omitempty"`
 	// With check: the range's other changes wait for it.
 	Urgent bool `protobuf:"varint,65,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// With a verdict, from version.Strict on: what the range has served until now may be wrong.
+	Suspect bool `protobuf:"varint,66,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// Alone, or with a thaw.
 	Convert       *Convert `protobuf:"bytes,110,opt,name=convert,proto3" json:"convert,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1642,6 +1652,13 @@ func (x *Change) GetDiffering() []*Party {
 func (x *Change) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *Change) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
 	}
 	return false
 }
@@ -2236,7 +2253,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"3\n" +
 	"\aAgeMark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xc8\x06\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xe2\x06\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -2248,7 +2265,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x0ecall_threshold\x18< \x01(\x10R\rcallThreshold\x12\x14\n" +
 	"\x05doubt\x18d \x01(\x10R\x05doubt\x12\x1d\n" +
 	"\n" +
-	"rare_until\x18e \x01(\x10R\trareUntil\x12\x17\n" +
+	"rare_until\x18e \x01(\x10R\trareUntil\x12\x18\n" +
+	"\asuspect\x18f \x01(\x10R\asuspect\x12\x17\n" +
 	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12#\n" +
@@ -2301,7 +2319,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
 	"\x06spills\x18d \x01(\bR\x06spills\x12\x16\n" +
 	"\x06strict\x18e \x01(\bR\x06strict\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\x83\t\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\x9d\t\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2333,7 +2351,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05check\x18> \x01(\bR\x05check\x12(\n" +
 	"\x10only_keys_differ\x18? \x01(\bR\x0eonlyKeysDiffer\x121\n" +
 	"\tdiffering\x18@ \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x16\n" +
-	"\x06urgent\x18A \x01(\bR\x06urgent\x12/\n" +
+	"\x06urgent\x18A \x01(\bR\x06urgent\x12\x18\n" +
+	"\asuspect\x18B \x01(\bR\asuspect\x12/\n" +
 	"\aconvert\x18n \x01(\v2\x15.seam.wire.v1.ConvertR\aconvert\"-\n" +
 	"\aDispute\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\b\n" +

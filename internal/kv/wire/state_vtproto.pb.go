@@ -281,6 +281,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.CallThreshold = m.CallThreshold
 	r.Doubt = m.Doubt
 	r.RareUntil = m.RareUntil
+	r.Suspect = m.Suspect
 	r.Intact = m.Intact
 	r.LiveBytes = m.LiveBytes
 	r.GarbageBytes = m.GarbageBytes
@@ -489,6 +490,7 @@ func (m *Change) CloneVT() *Change {
 	r.Check = m.Check
 	r.OnlyKeysDiffer = m.OnlyKeysDiffer
 	r.Urgent = m.Urgent
+	r.Suspect = m.Suspect
 	r.Convert = m.Convert.CloneVT()
 	if rhs := m.Begin; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Descriptor }); ok {
@@ -1167,6 +1169,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 	if this.RareUntil != that.RareUntil {
 		return false
 	}
+	if this.Suspect != that.Suspect {
+		return false
+	}
 	if this.Intact != that.Intact {
 		return false
 	}
@@ -1492,6 +1497,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		}
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if this.Suspect != that.Suspect {
 		return false
 	}
 	if !this.Convert.EqualVT(that.Convert) {
@@ -2447,6 +2455,14 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x81
 	}
+	if m.Suspect != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Suspect))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.RareUntil != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RareUntil))
@@ -3180,6 +3196,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Suspect {
+		i--
+		if m.Suspect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Urgent {
 		i--
@@ -4210,6 +4238,9 @@ func (m *Progress) SizeVT() (n int) {
 	if m.RareUntil != 0 {
 		n += 10
 	}
+	if m.Suspect != 0 {
+		n += 10
+	}
 	if m.Intact != 0 {
 		n += 10
 	}
@@ -4475,6 +4506,9 @@ func (m *Change) SizeVT() (n int) {
 		}
 	}
 	if m.Urgent {
+		n += 3
+	}
+	if m.Suspect {
 		n += 3
 	}
 	if m.Convert != nil {
@@ -6555,6 +6589,16 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RareUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 102:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			m.Suspect = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspect = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 320:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
@@ -8232,6 +8276,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspect = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Convert", wireType)
@@ -11234,6 +11298,16 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RareUntil = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 102:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			m.Suspect = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspect = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 320:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
@@ -12911,6 +12985,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspect = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Convert", wireType)

@@ -26,10 +26,39 @@ type chainWatch struct {
 	suspect atomic.Bool
 	// shared is set once other nodes have seen a probe of this owner's.
 	shared atomic.Bool
+	// nextLook is when a round that no command waits for next looks for another writer's manifests.
+	nextLook atomic.Pointer[time.Time]
 }
 
-// checkPlace requires the place that the job has claimed, and the first and the last of the manifests that changes are added to.
+// checkPlace requires the place that the job has claimed and is alone in, and the first and the last of the manifests that changes are added to.
 func (r *round) checkPlace(ctx context.Context) error {
+	if err := r.requireFiles(ctx); err != nil {
+		return err
+	}
+	return r.requireAlone(ctx)
+}
+
+// requireAlone fails with AlreadyExists if the place has gone on without the job. Copies of the nodes' folders have the
+// cluster's ID and its jobs, and must not add their old state to the real backups.
+func (r *round) requireAlone(ctx context.Context) error {
+	began := time.Now()
+	if next := r.chain.nextLook.Load(); r.after == 0 || next != nil && began.Before(*next) && !r.awaited && !r.name.Full() {
+		return nil
+	}
+	later, err := backup.ListLater(ctx, r.bucket, r.after)
+	if err != nil {
+		return err
+	}
+	for _, n := range later {
+		if n != r.name {
+			return status.Errorf(codes.AlreadyExists, `a copy of this cluster, or another job, has written %s there; end that or this one, run "seam backup stop", and back up to a new place`, n.File())
+		}
+	}
+	r.chain.nextLook.Store(new(time.Now().Add(min(patrolRest*time.Since(began), longestRest))))
+	return nil
+}
+
+func (r *round) requireFiles(ctx context.Context) error {
 	if r.name.Full() {
 		return r.requirePlace(ctx)
 	}

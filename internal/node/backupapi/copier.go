@@ -67,7 +67,14 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 	name := backup.Name{Since: req.Since, Timestamp: req.Timestamp}
 	tempo, began, copied := tempoOf(name), time.Now(), 0
 	idleSince.Store(&began)
-	spans, err := backup.Copy{Name: name, Read: s.cfg.Cluster.ReadChanges, Enough: func(page *seampb.Changes) bool {
+	read := func(ctx context.Context, read *seampb.Read) (*seampb.Changes, error) {
+		page, err := s.cfg.Cluster.ReadChanges(ctx, read)
+		if err == nil && req.Base != 0 && req.Base <= page.Suspect {
+			return nil, status.Error(codes.DataLoss, "a replica that the backup may have read was found wrong, so a new full one is being written")
+		}
+		return page, err
+	}
+	spans, err := backup.Copy{Name: name, Read: read, Enough: func(page *seampb.Changes) bool {
 		size := page.SizeVT()
 		s.copied.Add(uint64(size))
 		idleSince.Store(nil)

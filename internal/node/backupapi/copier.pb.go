@@ -39,7 +39,9 @@ type CopyRequest struct {
 	// The job follows, so backup.rate does not slow its changes.
 	Following bool `protobuf:"varint,8,opt,name=following,proto3" json:"following,omitempty"`
 	// A node that does not see the place's claim writes nothing there.
-	Claimed       bool `protobuf:"varint,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Claimed bool `protobuf:"varint,9,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// The time of the full backup that this is, or rests on. The copy fails with DATA_LOSS if a wrong replica may have given some of that.
+	Base          int64 `protobuf:"fixed64,10,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *CopyRequest) GetClaimed() bool {
 		return x.Claimed
 	}
 	return false
+}
+
+func (x *CopyRequest) GetBase() int64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
 }
 
 type CopyResponse struct {
@@ -371,7 +380,7 @@ var File_internal_node_backupapi_copier_proto protoreflect.FileDescriptor
 
 const file_internal_node_backupapi_copier_proto_rawDesc = "" +
 	"\n" +
-	"$internal/node/backupapi/copier.proto\x12\x0eseam.copier.v1\x1a$internal/storage/backup/backup.proto\"\xdb\x01\n" +
+	"$internal/node/backupapi/copier.proto\x12\x0eseam.copier.v1\x1a$internal/storage/backup/backup.proto\"\xef\x01\n" +
 	"\vCopyRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -381,7 +390,9 @@ const file_internal_node_backupapi_copier_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x06R\x02id\x12\x1c\n" +
 	"\tfollowing\x18\b \x01(\bR\tfollowing\x12\x18\n" +
-	"\aclaimed\x18\t \x01(\bR\aclaimed\":\n" +
+	"\aclaimed\x18\t \x01(\bR\aclaimed\x12\x12\n" +
+	"\x04base\x18\n" +
+	" \x01(\x10R\x04base\":\n" +
 	"\fCopyResponse\x12*\n" +
 	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"!\n" +
 	"\x0fProgressRequest\x12\x0e\n" +

@@ -34,6 +34,7 @@ func (m *CopyRequest) CloneVT() *CopyRequest {
 	r.Id = m.Id
 	r.Following = m.Following
 	r.Claimed = m.Claimed
+	r.Base = m.Base
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -182,6 +183,9 @@ func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
 		return false
 	}
 	if this.Claimed != that.Claimed {
+		return false
+	}
+	if this.Base != that.Base {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -339,6 +343,12 @@ func (m *CopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Base != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Base))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.Claimed {
 		i--
@@ -667,6 +677,9 @@ func (m *CopyRequest) SizeVT() (n int) {
 	if m.Claimed {
 		n += 2
 	}
+	if m.Base != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -982,6 +995,16 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Claimed = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Base = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1659,6 +1682,16 @@ func (m *CopyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Claimed = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Base = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -39,6 +40,31 @@ func TestClaimOfAFolderThatHangsEnds(t *testing.T) {
 	if f, err := os.OpenFile(pipe, os.O_WRONLY, 0); err == nil { // which waits for the claim, and frees it
 		f.Close()
 	}
+}
+
+func TestPlaceThatIsMountedAnewWorksThoughItsOldCallsHang(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, back := New(Config{}), make(chan struct{})
+		defer close(back)
+		b, err := s.open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var hung atomic.Int32
+		for range 2000 { // for most of a day
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			go b.(limited).do(ctx, func() error { hung.Add(1); <-back; return nil })
+			<-ctx.Done()
+			cancel()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+		defer cancel()
+		err = b.Create(ctx, "data", func(io.Writer) error { return nil })
+		if held := len(b.(limited).slots); err != nil || held > 0 || hung.Load() > 500 {
+			t.Errorf("%d calls hang, %d have slots, and a write gives %v", hung.Load(), held, err)
+		}
+	})
 }
 
 func TestPlaceThatHangsHoldsFewCallsAndStopsNoOther(t *testing.T) {

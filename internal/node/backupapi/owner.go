@@ -107,6 +107,7 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		}
 		if j.Active() {
 			c.Schedule(j, now)
+			noteBegun(j)
 		}
 		return c.PutBackup(j, now)
 	})
@@ -123,6 +124,15 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 	return j, nil
 }
 
+// noteBegun tells each new round which of the place's manifests may be the job's own.
+func noteBegun(j *seampb.BackupJob) {
+	for _, r := range j.Rounds() {
+		if known := max(j.Begun, j.Latest); r.Timestamp > known {
+			r.After, j.Begun = known, r.Timestamp
+		}
+	}
+}
+
 func nameOf(j *seampb.BackupJob, r *seampb.BackupRound) backup.Name {
 	if r == j.Full {
 		return backup.Name{Timestamp: r.Timestamp}
@@ -136,7 +146,7 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	for _, recorded := range j.Rounds() {
 		name := nameOf(j, recorded)
 		if named[name] = o.rounds[name]; named[name] == nil {
-			named[name] = o.start(ctx, name, j)
+			named[name] = o.start(ctx, name, j, recorded.After)
 		}
 	}
 	for name, r := range o.rounds {
@@ -147,11 +157,11 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	o.rounds = named
 }
 
-func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob) *round {
+func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob, after int64) *round {
 	owning := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{
-		Service: o.Service, to: o.to, name: name, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull,
+		Service: o.Service, to: o.to, name: name, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, after: after,
 		awaited: j.Latest < j.Wanted, following: j.Follow, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
 	}
 	if name.Full() {
@@ -211,12 +221,15 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 		j.Full = nil
 	case code == codes.OutOfRange:
 		j.BreakChain()
+		j.Full = nil // or the next changes would fork from its time
 	case code == codes.DataLoss:
-		if r == j.Full {
+		j.BreakChain()
+		j.Latest, j.Full = 0, nil
+	case code == codes.AlreadyExists: // the round is forgotten, so that the next finds the same strangers
+		j.Begun, j.Failed = r.After, !j.Follow
+		if j.Changes = nil; r == j.Full {
 			j.Full = nil
 		}
-		j.BreakChain()
-		j.Latest = 0
 	case errors.Is(rep.err, errStalled) && rep.turns > 1: // another node may reach the place
 		j.Owner = ""
 	case code == codes.FailedPrecondition, code == codes.Aborted:

@@ -69,6 +69,17 @@ func TestABrokenChainIsReportedAndCountsForNothing(t *testing.T) {
 	}
 }
 
+func TestAJobThatHasMetAnotherWriterKeepsMeetingIt(t *testing.T) {
+	j := &seampb.BackupJob{Follow: true, Latest: 5, LatestFull: 5}
+	for now := int64(10); now < 40; now += 10 {
+		j.Full = &seampb.BackupRound{Timestamp: now}
+		if noteBegun(j); j.Full.After != 5 {
+			t.Fatalf("the job is %v", j)
+		}
+		report{ended: true, err: status.Error(codes.AlreadyExists, "a copy")}.record(j, j.Full, now)
+	}
+}
+
 func TestARoundThatHangsIsReportedAsEnded(t *testing.T) {
 	now := time.Now()
 	r := &round{name: backup.Name{Since: 1, Timestamp: 2}, movedAt: now}

@@ -41,8 +41,8 @@ type round struct {
 	name backup.Name
 	// restsOn has the first and the last of the manifests that changes are added to.
 	restsOn []string
-	// from is the time of the job's latest full backup.
-	from int64
+	// from is the time of the job's latest full backup, and after is as in seampb.BackupRound.
+	from, after int64
 	// awaited is set if a command waits for the round, and following if its job follows.
 	awaited, following bool
 	chain              *chainWatch
@@ -212,7 +212,7 @@ func (r *round) copySome(ctx context.Context, span keys.Span) ([]*backup.Span, e
 
 // mostTelling chooses among several nodes' failures.
 func mostTelling(failures []error) error {
-	weight := map[codes.Code]int{codes.FailedPrecondition: 1, codes.Aborted: 2, codes.OutOfRange: 3}
+	weight := map[codes.Code]int{codes.FailedPrecondition: 1, codes.Aborted: 2, codes.OutOfRange: 3, codes.DataLoss: 4}
 	return slices.MaxFunc(failures, func(a, b error) int { return cmp.Compare(weight[status.Code(a)], weight[status.Code(b)]) })
 }
 
@@ -226,7 +226,7 @@ func (r *round) ask(ctx context.Context, addr string, span keys.Span, getsOn cha
 	defer cancel()
 	copier, req := NewCopierClient(conn), &CopyRequest{
 		Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End,
-		Id: rand.Uint64(), Following: r.following, Claimed: true,
+		Id: rand.Uint64(), Following: r.following, Claimed: true, Base: r.from,
 	}
 	go r.watch(ctx, copier, req.Id, getsOn)
 	resp, err := copier.Copy(ctx, req)

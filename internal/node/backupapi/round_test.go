@@ -38,6 +38,19 @@ func TestRoundOutlastsAPruneAndNotALoss(t *testing.T) {
 	}
 }
 
+func TestACommandIsNotAnsweredBeneathANewerFullBackup(t *testing.T) {
+	r := roundWith(t, new(slowCopier))
+	r.name, r.from, r.awaited, r.chain = backup.Name{Since: 1, Timestamp: 3}, 1, true, new(chainWatch)
+	for _, n := range []backup.Name{{Timestamp: 1}, {Timestamp: 2}, r.name} {
+		if err := backup.WriteManifest(t.Context(), r.bucket, &backup.Manifest{Cluster: "c", Since: n.Since, Timestamp: n.Timestamp, Spans: []*backup.Span{{Since: n.Since, Timestamp: n.Timestamp}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := r.confirm(t.Context(), false); status.Code(err) != codes.OutOfRange {
+		t.Error(err)
+	}
+}
+
 // slowCopier takes ten minutes for a file, and says that it has been idle for some time.
 type slowCopier struct {
 	UnimplementedCopierServer

@@ -60,7 +60,7 @@ type Service struct {
 	copied atomic.Uint64
 	// owned has the places whose jobs the node owns, or is trying to.
 	owned sync.Map
-	// calls has a channel for each place, with an element for each call that is under way there.
+	// calls has a *calls for each place.
 	calls sync.Map
 	// copies has, for each that is under way, the time since which it has been idle, or nil.
 	copies sync.Map

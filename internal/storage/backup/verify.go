@@ -89,7 +89,7 @@ func (a *Auditor) Check(ctx context.Context, b Bucket, q Audit) (onNewest bool, 
 }
 
 func (a *Auditor) check(ctx context.Context, b Bucket, q Audit) (onNewest bool, _ error) {
-	earlier := fmt.Sprintf("%019d", q.From)
+	earlier := justBefore(q.From)
 	manifests, err := b.Survey(ctx, manifestPrefix, manifestPrefix+earlier)
 	if err != nil {
 		return false, err
@@ -156,6 +156,15 @@ func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files
 	a.sound.Store(n, states)
 	return nil
 }
+
+// ListLater returns the manifests that end after a time.
+func ListLater(ctx context.Context, b Bucket, after int64) ([]Name, error) {
+	files, err := b.Survey(ctx, manifestPrefix, manifestPrefix+justBefore(after+1))
+	return manifestsAmong(slices.Collect(maps.Keys(files))), err
+}
+
+// justBefore sorts before the names of a time, and after those of all earlier ones.
+func justBefore(ts int64) string { return fmt.Sprintf("%019d", ts) }
 
 // sizeWith returns the size of a data file that has just these spans.
 func sizeWith(spans []*Span) int64 {

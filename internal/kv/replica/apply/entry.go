@@ -152,7 +152,9 @@ func (m *Machine) applyChange(c *wire.Change, at rangestate.Position) bool {
 	if c.Thresholds != nil && old.Frozen == nil {
 		m.raiseThresholds(c.Thresholds)
 	}
-	m.setState(old.Apply(c, at))
+	if m.setState(old.Apply(c, at)); c.Suspect && m.State != old {
+		m.Data.Suspect = m.Data.Closed
+	}
 	return m.State != old
 }
 

@@ -101,7 +101,7 @@ func (m *Machine) progress(at rangestate.Position) wire.Progress {
 		Closed: d.Closed, GcThreshold: d.GCThreshold, RequestThreshold: d.RequestThreshold, RecordsUntil: d.RecordsUntil,
 		LiveBytes: d.LiveBytes, GarbageBytes: d.GarbageBytes, GarbageSince: d.GarbageSince,
 		DatedThreshold: d.DatedThreshold, DatedSince: d.DatedSince, NamedBytes: d.NamedBytes, DatedBytes: d.DatedBytes,
-		CallThreshold: d.CallThreshold, Doubt: d.Doubt, Intact: d.Intact, RareUntil: d.RareUntil, RequestsSince: d.RequestsSince, SizeStale: m.SizeStale(),
+		CallThreshold: d.CallThreshold, Doubt: d.Doubt, Intact: d.Intact, RareUntil: d.RareUntil, Suspect: d.Suspect, RequestsSince: d.RequestsSince, SizeStale: m.SizeStale(),
 		StoredBytes: d.StoredBytes, Divided: d.Divided, DeletedBytes: d.DeletedBytes, DeletedSince: d.DeletedSince, VacantAt: d.VacantAt,
 	}
 }
@@ -112,7 +112,7 @@ func (a Attachment) Data(p *wire.Progress) eval.State {
 		Closed: p.Closed, GCThreshold: p.GcThreshold, RequestThreshold: p.RequestThreshold, RecordsUntil: p.RecordsUntil,
 		LiveBytes: p.LiveBytes, GarbageBytes: p.GarbageBytes, GarbageSince: p.GarbageSince,
 		DatedThreshold: p.DatedThreshold, DatedSince: p.DatedSince, NamedBytes: p.NamedBytes, DatedBytes: p.DatedBytes,
-		CallThreshold: p.CallThreshold, Doubt: p.Doubt, Intact: p.Intact, RareUntil: p.RareUntil, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Locks: a.locks,
+		CallThreshold: p.CallThreshold, Doubt: p.Doubt, Intact: p.Intact, RareUntil: p.RareUntil, Suspect: p.Suspect, RequestsSince: p.RequestsSince, SizeStale: p.SizeStale, Tombstones: a.tombstones, Locks: a.locks,
 		StoredBytes: p.StoredBytes, Divided: p.Divided, DeletedBytes: p.DeletedBytes, DeletedSince: p.DeletedSince, VacantAt: p.VacantAt,
 	}
 }
