@@ -39,4 +39,4 @@ One key took 224,000 to 228,000 adds a second before, and 228,000 to 252,000 aft
 
 ## What is left
 
-`revision + 1` in a double is still `revision`. More than 16 writes to one range in a burst get revisions that print unchanged, but may not convert back.
+`revision + 1` in a double is still `revision`. Bursts [now take a step of 6.4 µs](bugs/bug-revision-in-a-double.md), so only a range that takes over 156,250 writes a second gives out revisions that may not convert back.

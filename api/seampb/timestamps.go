@@ -1,6 +1,9 @@
 package seampb
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Scripts keep numbers in doubles, which are 256 ns apart at today's timestamps. So Seam gives out only round
 // timestamps. One that a caller sends is never rounded, and those of earlier versions are as they were.
@@ -8,9 +11,12 @@ const (
 	// A double holds a multiple of exactStep exactly, and prints a multiple of printedStep as it read it.
 	exactStep   = int64(32 * time.Microsecond)
 	printedStep = int64(time.Microsecond)
+	// burstStep is the shortest that a double both holds and prints, until 2043.
+	burstStep = exactStep / 5
 	// A range that is written faster than a step allows gets ahead of the clock. Past these leads it takes
 	// shorter steps. So it is never slowed, and never gets far enough to move the cluster's clock.
 	exactLead   = 16 * exactStep
+	burstLead   = 4000 * burstStep
 	printedLead = int64(500 * time.Millisecond)
 )
 
@@ -21,9 +27,16 @@ func Round(timestamp int64) int64 { return roundUp(timestamp, exactStep) }
 
 // CommitAt returns the timestamp of a write that may commit from earliest on, when the clock shows now.
 // It never falls as earliest rises.
-func CommitAt(earliest, now int64) int64 {
+func CommitAt(earliest, now int64) int64 { return commitAt(earliest, now, burstLead) }
+
+// CommitAtVersion2 is CommitAt for the entries of cluster version 2, which took no burstStep.
+func CommitAtVersion2(earliest, now int64) int64 { return commitAt(earliest, now, math.MinInt64) }
+
+func commitAt(earliest, now, burstLead int64) int64 {
 	earliest = CommitFrom(earliest)
 	if at := Round(CommitFrom(Round(earliest))); at-now <= exactLead {
+		return at
+	} else if at = roundUp(CommitFrom(roundUp(earliest, burstStep)), burstStep); at-now <= burstLead {
 		return at
 	} else if at = roundUp(CommitFrom(roundUp(earliest, printedStep)), printedStep); at-now <= printedLead {
 		return at

@@ -19,7 +19,9 @@ func TestTimestampsAreAsRoundAsTheirRateAllows(t *testing.T) {
 		held, printed bool
 	}{
 		{33 * time.Microsecond, time.Millisecond, true, true},
-		{1010 * time.Nanosecond, time.Millisecond, false, true},
+		{6500 * time.Nanosecond, time.Millisecond, true, true},
+		{5200 * time.Nanosecond, 26 * time.Millisecond, true, true}, // a burst: it could not go on
+		{1010 * time.Nanosecond, 26 * time.Millisecond, false, true},
 		{100 * time.Nanosecond, 501 * time.Millisecond, false, false},
 	} {
 		for _, year := range []int{2027, 2042} {
@@ -32,6 +34,20 @@ func TestTimestampsAreAsRoundAsTheirRateAllows(t *testing.T) {
 				}
 				last = at
 			}
+		}
+	}
+}
+
+// A leader's bound on what its log will reach depends on this.
+func TestCommitTimestampNeverFallsAsTheEarliestRises(t *testing.T) {
+	now := time.Date(2027, 1, 2, 3, 4, 5, 6, time.UTC).UnixNano()
+	for _, commitAt := range []func(earliest, now int64) int64{CommitAt, CommitAtVersion2} {
+		for earliest, last := now, int64(0); earliest < now+printedLead+1e6; earliest += 199 {
+			at := commitAt(earliest, now)
+			if at < max(last, earliest) || at != CommitFrom(at) {
+				t.Fatalf("from %d on a write commits at %d, and from just before at %d", earliest, at, last)
+			}
+			last = at
 		}
 	}
 }

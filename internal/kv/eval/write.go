@@ -29,11 +29,15 @@ type Proposal struct {
 }
 
 // after returns the timestamp of the entry's next write, which must be later than another.
-func (p *Proposal) after(timestamp int64) int64 { return seampb.CommitAt(max(p.At, timestamp+1), p.At) }
+func (p *Proposal) after(timestamp int64) int64 {
+	if !p.Strict {
+		return seampb.CommitAtVersion2(max(p.At, timestamp+1), p.At)
+	}
+	return seampb.CommitAt(max(p.At, timestamp+1), p.At)
+}
 
 // Reach returns the latest that the closed timestamp can be after an entry, if it was no later than closed before.
-func Reach(closed, proposedAt int64, writes []*seampb.Write) int64 {
-	p := Proposal{At: proposedAt}
+func Reach(closed int64, p Proposal, writes []*seampb.Write) int64 {
 	for _, w := range writes {
 		if w.Step.Unlocks() {
 			closed = max(p.after(closed), steps.Latest(w.Step.Parts))
@@ -45,7 +49,7 @@ func Reach(closed, proposedAt int64, writes []*seampb.Write) int64 {
 		}
 		closed = p.after(closed)
 	}
-	return max(closed, proposedAt)
+	return max(closed, p.At)
 }
 
 // Write applies w, whose key is within bounds, at a timestamp no earlier than

@@ -128,14 +128,27 @@ func TestNoWriteCommitsAtOrNextToAProvisionalTimestamp(t *testing.T) {
 	}
 }
 
+// A replica of version 2 must give its entries the same timestamps.
+func TestOnlyAStrictEntryGivesABurstTimestampsThatADoubleHolds(t *testing.T) {
+	for strict, step := range map[bool]int64{true: 6400, false: 1000} {
+		r := newReplica(t)
+		r.proposal.At, r.proposal.Strict = 16e6, strict
+		r.Closed = r.proposal.At + 1600e3
+		from := r.Closed
+		if at := r.do("k", put("v")).Timestamp; at-from != step {
+			t.Errorf("with Strict %v, the write after %d commits at %d", strict, from, at)
+		}
+	}
+}
+
 func TestReachCoversAnEntrysWrites(t *testing.T) {
 	r, rnd := newReplica(t), rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
 		r.Closed = seampb.ProvisionalFrom(r.Closed+1e9) - rnd.Int64N(1<<rnd.IntN(18))
-		r.proposal.At = r.Closed - rnd.Int64N(1<<rnd.IntN(31))
+		r.proposal.At, r.proposal.Strict = r.Closed-rnd.Int64N(1<<rnd.IntN(31)), rnd.IntN(2) == 0
 		writes := []*seampb.Write{r.newWrite("a", put("")), r.newWrite("b", put("")), r.newWrite("c", put(""))}
 		writes[1].Born += rnd.Int64N(1 << rnd.IntN(18))
-		reach := Reach(r.Closed+rnd.Int64N(1<<rnd.IntN(18)), r.proposal.At, writes)
+		reach := Reach(r.Closed+rnd.Int64N(1<<rnd.IntN(18)), r.proposal, writes)
 		for _, w := range writes {
 			if at := r.apply(w).Timestamp; at > reach || at != seampb.CommitFrom(at) {
 				t.Fatalf("an entry was to reach %d, and a write commits at %d", reach, at)

@@ -282,7 +282,7 @@ func (q *Queue) RaiseHighWater(entry *wire.Writes) {
 	if q.machine.State.Merge != nil || !q.raft.Leads() { // its log may take on a right range's time
 		from = max(from, seampb.Round(q.env.Peers.Closed()))
 	}
-	if q.reach = eval.Reach(from, entry.Proposed, entry.Writes); len(entry.Writes) > 0 {
+	if q.reach = eval.Reach(from, eval.Proposal{At: entry.Proposed, Strict: entry.Strict}, entry.Writes); len(entry.Writes) > 0 {
 		q.env.Peers.MayWrite(q.reach)
 	}
 }
