@@ -438,7 +438,7 @@ It read every range at the largest of their timestamps, and timestamps do not fo
 An empty bound meant an open end, in the command and in the Go client. Both now want it asked for by name, and the command says how many keys went.
 An empty `--request-id` was a trap of the same kind, since it silently named nothing, and is refused too.
 
-## An etcd page looked like the end of its list (`TestCountStopsAThousandKeysPastTheLimit`, `TestAgainstModel`)
+## An etcd page looked like the end of its list (`TestCountIsWholeWhateverTheLimit`, `TestAgainstModel`)
 
 With a limit, `count` stopped at the keys returned, which Kubernetes takes to mean that there are no more. And `RangeStream` sent the revision and
 `more` only after the chunk that filled the page. The model test had been written to excuse the first, and did not try the second.

@@ -516,7 +516,7 @@ Watches of one span share their work on a node, and so do many that lie in one r
 | --- | --- |
 | `range_end`, with `\0` as the open end | as in etcd; a reversed span is empty |
 | `limit`, `more` | as in etcd |
-| `count` | as in etcd, except that with a `limit` it may stop 1,000 keys past those returned |
+| `count` | as in etcd |
 | `count_only`, `keys_only`, the four revision filters | as in etcd |
 | `sort_order`, `sort_target` | as in etcd. The whole span is always sorted before the limit applies; ties are in key order. Sorted by key, in either order, a limit reads little more than it returns. |
 | `create_revision`, `mod_revision`, `version` | as in etcd |

@@ -15,9 +15,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
@@ -89,7 +88,7 @@ func TestCertificatesLimitWhatTheirHoldersMayDo(t *testing.T) {
 			mayWrite := mayRead && test.role == certs.Client
 			expect := func(what string, allowed bool) func(any, error) {
 				return func(_ any, err error) {
-					if refused := err != nil && strings.Contains(err.Error(), "refused: the certificate") || status.Code(err) == codes.PermissionDenied; allowed && err != nil || !allowed && !refused {
+					if refused := err != nil && strings.Contains(err.Error(), "refused: the certificate") || errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied); allowed && err != nil || !allowed && !refused {
 						t.Errorf("%s of %q, a %s limited to %q: %v", what, key, test.role, test.prefix, err)
 					}
 				}

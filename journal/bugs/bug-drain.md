@@ -50,3 +50,11 @@ A response is still lost with its connection, at its deadline, or if its client 
 ## Changed fault tests
 
 `TestResponseIsBoundedByTheNodesMemory` required a `Txn` with too large a response to commit, and end in `Unknown`. The first test above has that case, and requires that nothing changes.
+
+## A second reading, beside etcd
+
+Node's `etcd3` deleted six keys with `prev_kv`. Once a proxy dropped the answer and the connection, and once the values were over the library's 4 MiB.
+etcd 3.4.16 and Seam did the same in both cases: the library repeated the call, which returned nothing, no key was left, and all six could be read at the revision before.
+
+A server cannot know that its response was read, and the API has no second step in which the caller could say so. So no fix is possible.
+Seam differs in that its history lasts for `history.keep`, and etcd's until it is compacted. The warning is back in [the guide](../../docs/etcd.md#writes-and-transactions), with the safe way.

@@ -34,3 +34,17 @@ A write that may have applied, or has, ends in `DataLoss`.
 ## Changed fault tests
 
 The replay's callers excused `Unknown` for a `Txn`, and now excuse `DataLoss` in its place. They judge its outcome as before.
+
+## A second reading, beside etcd
+
+A proxy dropped the answer to the STM's `Txn`, and then the connection. Each figure is of five transfers by `etcd3` 1.1.2.
+
+| | etcd 3.4.16 | Seam |
+| --- | --- | --- |
+| no fault | none paid twice | none paid twice |
+| the library's defaults | 5 paid twice, with no error | 5 paid twice, with no error |
+| its repeats off | none paid twice, 5 errors | none paid twice, 5 errors |
+
+Could a node notice the repeat? It has the same bytes as the `Txn` of a second caller who read the same balance and pays the same amount, and it may come on any connection.
+Answering it with success would lose that caller's payment. Answering `DataLoss` whenever the keys look as if the `Txn` had applied would turn every conflict on a counter into an error, where etcd says `succeeded: false`.
+So the showing stands: no server can fix this.

@@ -6,9 +6,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/net/certs"
@@ -22,11 +21,10 @@ func guard(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.U
 	return handler(ctx, req)
 }
 
+// permit refuses in etcd's own words, by which its clients know the error. Their health check takes it for health.
 func permit(ctx context.Context, req any) error {
-	if g := certs.GrantIn(ctx); !g.Unlimited() {
-		if err := allows(g, req); err != nil {
-			return status.Error(codes.PermissionDenied, "seam: "+err.Error())
-		}
+	if g := certs.GrantIn(ctx); !g.Unlimited() && allows(g, req) != nil {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return nil
 }

@@ -183,9 +183,11 @@ func TestResponseIsBoundedByTheNodesMemory(t *testing.T) {
 	check(t, gets(20))
 }
 
-func TestCountStopsAThousandKeysPastTheLimit(t *testing.T) {
+func TestCountIsWholeWhateverTheLimit(t *testing.T) {
 	t.Parallel()
-	c, ctx := dial(t, startCluster(t).Endpoints()[0]), t.Context()
+	cluster, ctx := startCluster(t), t.Context()
+	split(t, cluster, "k/0500")
+	c := dial(t, cluster.Endpoints()[0])
 	var wg sync.WaitGroup
 	for i := range 1020 {
 		wg.Go(func() {
@@ -195,10 +197,35 @@ func TestCountStopsAThousandKeysPastTheLimit(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	for limit, want := range map[int64]int64{10: 1010, 21: 1020, 1019: 1020, 1020: 1020} {
-		page, err := c.Get(ctx, "k/", clientv3.WithPrefix(), clientv3.WithLimit(limit))
-		if check(t, err); page.Count != want || page.More != (limit < 1020) {
-			t.Errorf("with a limit of %d the count is %d, and more is %v", limit, page.Count, page.More)
+	for _, limit := range []int64{1, 10, 21, 1019, 1020} {
+		for _, order := range []clientv3.SortOrder{clientv3.SortAscend, clientv3.SortDescend} {
+			page, err := c.Get(ctx, "k/", clientv3.WithPrefix(), clientv3.WithLimit(limit), clientv3.WithSort(clientv3.SortByKey, order))
+			if check(t, err); page.Count != 1020 || page.More != (limit < 1020) {
+				t.Errorf("with a limit of %d in order %d the count is %d, and more is %v", limit, order, page.Count, page.More)
+			}
+		}
+	}
+}
+
+// Each nested Txn doubles what the whole may do to its one key.
+func TestTxnOnOneKeyMayHaveManyOutcomes(t *testing.T) {
+	t.Parallel()
+	c, ctx := dial(t, startCluster(t).Endpoints()[0]), t.Context()
+	for _, nested := range []int{7, 9, 40} {
+		var deletes []clientv3.Op
+		for i := range nested {
+			is := clientv3.Compare(clientv3.Value("k"), "=", fmt.Sprint(i))
+			deletes = append(deletes, clientv3.OpTxn([]clientv3.Cmp{is}, []clientv3.Op{clientv3.OpDelete("k")}, nil))
+		}
+		for value, want := range map[string]int64{"5": 1, "none": 0} {
+			_, err := c.Put(ctx, "k", value)
+			check(t, err)
+			r, err := c.Txn(ctx).If(clientv3.Compare(clientv3.Version("k"), "=", 0)).Then(deletes...).Else(deletes...).Commit()
+			check(t, err)
+			left, err := c.Get(ctx, "k")
+			if check(t, err); r.Responses[5].GetResponseTxn().Succeeded != (want == 1) || left.Count != 1-want {
+				t.Errorf("%d nested deletes of the value %q get %v, and leave %v", nested, value, r.Responses, left.Kvs)
+			}
 		}
 	}
 }

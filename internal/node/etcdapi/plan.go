@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +12,9 @@ import (
 
 // maxOutcomes is the longest chain that a range accepts.
 const maxOutcomes = 128
+
+// errLongChain means that a Txn on one key does not fit in a chain, and must run as one on several does.
+var errLongChain = errors.New("the chain is too long")
 
 // A plan lists what a part of a transaction may do. The first outcome whose
 // conditions hold is the one that happens, and the last has no conditions.
@@ -66,6 +70,9 @@ func (t *txn) planTxn(r *pb.TxnRequest) (plan, error) {
 	if err != nil || success.idle() && failure.idle() {
 		return failure, err
 	}
+	if len(success)+len(failure) > maxOutcomes {
+		return nil, errLongChain
+	}
 	var conditions []*seampb.Condition
 	for _, c := range r.Compare {
 		if condition := conditionOf(c); condition != nil {
@@ -88,7 +95,7 @@ func (t *txn) planOps(ops []*pb.RequestOp) (plan, error) {
 			return nil, err
 		}
 		if len(sofar)*len(next) > maxOutcomes {
-			return nil, rpctypes.ErrGRPCTooManyOps
+			return nil, errLongChain
 		}
 		both := make(plan, 0, len(sofar)*len(next))
 		for _, a := range sofar {

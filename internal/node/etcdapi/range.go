@@ -18,10 +18,6 @@ import (
 	"github.com/seamkv/seam/internal/net/rpc"
 )
 
-// maxBeyond is how far past its limit a Range counts. To count all that is left would
-// make paging through a span cost the square of its size.
-const maxBeyond = 1000
-
 // footprint is about what a KeyValue takes in memory.
 func footprint(key, value []byte) int { return len(key) + len(value) + 128 }
 
@@ -191,9 +187,8 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.R
 	return resp, nil
 }
 
-// countBeyond counts the keys that a limit left out, up to maxBeyond. Kubernetes takes
-// a count that is no more than the keys returned for the end of a list.
-func (s *kvServer) countBeyond(ctx context.Context, r *pb.RangeRequest, page *pb.RangeResponse, when []client.ReadOption) (n int64, _ error) {
+// countBeyond counts the keys that a limit left out, at the page's revision.
+func (s *kvServer) countBeyond(ctx context.Context, r *pb.RangeRequest, page *pb.RangeResponse, when []client.ReadOption) (int64, error) {
 	if r.Revision <= 0 && !r.Serializable { // the page's revision is current for the whole span, even if it is provisional
 		when = nil
 	}
@@ -202,14 +197,8 @@ func (s *kvServer) countBeyond(ctx context.Context, r *pb.RangeRequest, page *pb
 	if r.SortOrder == pb.RangeRequest_DESCEND {
 		start, end = r.Key, last
 	}
-	options := slices.Concat(when, []client.ReadOption{client.AtConfirmed(page.Header.Revision), client.KeysOnly(), client.Limit(maxBeyond), direction(r)})
-	for p, err := range s.c.Pages(ctx, start, end, options...) {
-		if err != nil {
-			return 0, err
-		}
-		n += int64(len(p.Items))
-	}
-	return n, nil
+	n, _, err := s.c.Count(ctx, start, end, append(slices.Clip(when), client.AtConfirmed(page.Header.Revision))...)
+	return n, err
 }
 
 // A selection filters, sorts and limits items that arrive in key order. With a

@@ -164,7 +164,9 @@ func (s *kvServer) runTxn(ctx context.Context, t txn, r *pb.TxnRequest) (*pb.Txn
 		return s.writeTxn(ctx, &t, r, &held)
 	}
 	st, err := s.txnStep(&t, r)
-	if err != nil {
+	if errors.Is(err, errLongChain) {
+		return s.writeTxn(ctx, &t, r, &held)
+	} else if err != nil {
 		return nil, err
 	}
 	if t.serializable() && t.readsOnlyThePast() && latest > 0 { // nothing depends on the key's present state
