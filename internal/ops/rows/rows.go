@@ -120,6 +120,8 @@ func parse(text []byte, escaped bool) (key, value []byte, _ error) {
 	}
 	switch {
 	case err != nil:
+	case !escaped && (l.Created != nil || l.Version != nil) && (l.Key != nil && mayBeEscaped(key) || l.Value != nil && mayBeEscaped(value)):
+		err = errors.New(`it has \xNN, which is one byte in the rows of "seam scan" and "seam get": pass --escaped for those, or leave out "created" and "version" to keep the text`)
 	case len(key) == 0:
 		err = errors.New("the key is empty")
 	case len(key) > keys.MaxKeySize:
@@ -128,6 +130,12 @@ func parse(text []byte, escaped bool) (key, value []byte, _ error) {
 		err = fmt.Errorf("the value has %d bytes; the limit is %d", len(value), keys.MaxValueSize)
 	}
 	return key, value, err
+}
+
+// mayBeEscaped reports whether some other bytes are printed as this text.
+func mayBeEscaped(text []byte) bool {
+	b, err := keys.Unescape(string(text))
+	return err == nil && len(b) != len(text) && keys.Escape(b) == string(text)
 }
 
 func field(name string, text jsontext.Value, encoded *string, escaped bool) ([]byte, error) {
@@ -167,7 +175,7 @@ func explain(text []byte, err error) error {
 	case !utf8.Valid(text):
 		return errors.New(`it is not UTF-8: save the file as that, and give other bytes as "key_base64" or "value_base64"`)
 	case text[0] == '[':
-		return fmt.Errorf(`it begins an array, but %s; "jq -c '.[]'" converts one`, example)
+		return fmt.Errorf(`it begins an array, but %s; "jq -c '.[]'" converts one, and that of "seam scan" also needs --escaped`, example)
 	case text[0] != '{':
 		return fmt.Errorf("it begins with %.20q, but %s", text, example)
 	case errors.Is(err, io.ErrUnexpectedEOF):

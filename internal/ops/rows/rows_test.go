@@ -67,6 +67,21 @@ func TestOnlyEscapedReadsEscapes(t *testing.T) {
 	}
 }
 
+// A scan escapes its text and a feed does not, and their rows look alike.
+func TestRowThatMayBeAScansIsNotGuessedAt(t *testing.T) {
+	for text, want := range map[string]string{
+		`"key":"a","value":"C:\\x5cx41"`:      "",
+		`"key":"\\xff","value":"1"`:           "",
+		`"key":"a","value":"C:\\x41\\new"`:    `"a"="C:\\x41\\new" `,
+		`"key":"a","value_base64":"XHhmZg=="`: `"a"="\\xff" `,
+	} {
+		got, err := readAll("{"+text+`,"timestamp":"2","created":"1","version":2}`, false)
+		if got != want || strings.Contains(fmt.Sprint(err), "pass --escaped") != (want == "") {
+			t.Errorf("%s is read as %s, with the error %v", text, got, err)
+		}
+	}
+}
+
 func FuzzEveryItemComesBack(f *testing.F) {
 	f.Add([]byte("\ufeff\x00\r\n\u2028"), []byte("\xff\\x41"))
 	f.Add(bytes.Repeat([]byte{1}, keys.MaxKeySize), bytes.Repeat([]byte{1}, keys.MaxValueSize))
