@@ -60,6 +60,6 @@ func (c statusJSON) writeUpgrade(w io.Writer) {
 	case len(behind) > 0:
 		fmt.Fprintf(w, "The cluster is at version %d, and stays there until %s can run at a newer one, among them %s.\n", c.Version, plural(len(behind), "more node"), behind[0])
 	default:
-		fmt.Fprintf(w, "The cluster is at version %d, and its nodes can still go back. \"seam upgrade\" takes it to version %d for good.\n", c.Version, newest)
+		fmt.Fprintf(w, "The cluster is at version %d, and its nodes can still go back. \"seam upgrade\" takes it to version %d for good. Some fixes are off until then.\n", c.Version, newest)
 	}
 }

@@ -55,10 +55,22 @@ func TestOldClusterKeepsItsRecordsThroughAnUpgrade(t *testing.T) {
 	if made := time.Unix(0, want.Versions[0].At); time.Since(made) < 22*time.Hour { // no pin lasts over a day
 		seam(t, c, "month-end", "pin", "list")
 	}
-	seam(t, c, "version", "upgrade")
+	seam(t, c, `at version 2, .* "seam upgrade" takes it to version`, "status")
+	seam(t, c, "is now at version", "upgrade")
 	requireRecords(t, c)
 	want.verify(t, c.Endpoints())
 	requireEqualReplicas(t, c, want.Found["replicas"])
+}
+
+func TestFirstReleasesClusterGoesOnToTheNewestVersion(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	want := unpack(t, "9dd52c34/frozen", vfs.Default, dir)
+	c := start(t, nil, dir, forever)
+	c.WaitHealthy()
+	seam(t, c, `at version 2, .* "seam upgrade" takes it to version`, "status")
+	seam(t, c, "is now at version", "upgrade")
+	want.verify(t, c.Endpoints())
 }
 
 func TestOldBackupsRestoreWhole(t *testing.T) {
