@@ -16,6 +16,9 @@ const getsAtOnce = 128
 // BatchGet reads some keys at one timestamp, and returns a result for each, in their order. By default
 // they are together one linearizable read, whatever ranges they are in. An absent key is no error: see [Result.Found].
 func (c *Client) BatchGet(ctx context.Context, keys [][]byte, options ...ReadOption) ([]Result, error) {
+	if o := readOptionsOf(options); len(keys) == 0 { // which needs no timestamp, and so no key that a certificate might not allow
+		return []Result{}, o.check(aBatchGet)
+	}
 	results, _, err := c.BatchGetWithin(ctx, keys, func(Item) error { return nil }, options...)
 	return results, err
 }

@@ -45,7 +45,12 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 		page, err := c.Scan(ctx, start, end)
 		return page.Timestamp, err
 	default:
-		w := walk{c: c, width: maxWidth, ask: d.deletePiece, take: d.take}
+		// The first piece goes alone, so that a caller who may not delete is told that nothing has changed.
+		w := walk{c: c, width: 1, ask: d.deletePiece}
+		w.take = func(piece keys.Span, resp *seampb.Response) bool {
+			w.width = maxWidth
+			return d.take(piece, resp)
+		}
 		err = w.run(ctx, span)
 		d.reporting.Lock()
 		d.ended = true

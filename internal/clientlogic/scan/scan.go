@@ -59,7 +59,8 @@ func (s *Scan) Run() error {
 	if s.Span.Empty() {
 		// There is nothing to read, but the timestamp must still be a real one.
 		s.Shape, s.Reverse = seampb.Read_BOUNDS, false
-		resp, err := askOne(s.Cluster, s.request(keys.Span{Start: s.Span.Start}))
+		// It names one key, since a certificate may allow no more.
+		resp, err := askOne(s.Cluster, s.request(keys.Only(s.Span.Start[:min(len(s.Span.Start), keys.MaxKeySize)])))
 		s.Timestamp = resp.GetTimestamp()
 		if u, ok := errors.AsType[Uncovered](err); ok {
 			s.Timestamp, err = u.Fix(s.Cluster, keys.Only(s.Span.Start))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -46,6 +47,8 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return permitTxn(g, req.Txn.Txn)
 	case op.GetKind() == seampb.RangeOp_LOCKS && !g.SeesAll():
 		return errHolds
+	case req.Write != nil && req.PartOf != nil: // or what a refused span delete deletes would depend on the splits
+		return cmp.Or(g.Allows(keys.Span{Start: req.PartOf.Start, End: req.PartOf.End}, true), permitWrite(g, req.Write))
 	case req.Write != nil:
 		return permitWrite(g, req.Write)
 	case req.Read.GetShape() != seampb.Read_GET:
