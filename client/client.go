@@ -760,10 +760,16 @@ type RequestStatus = impl.RequestStatus
 
 // RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
 //
-// The key is that of a single write, the start of a span delete, or empty for a transaction. For a span delete with
-// an empty start, add [FromStart]. If the key has no such ID, but a transaction has, the question is [ErrInvalid].
-func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption, options ...WriteOption) (RequestStatus, error) {
-	return (*impl.Client)(c).RequestStatus(ctx, key, id, options...)
+// The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
+// such ID, but the history shows that a transaction with it wrote the key, the question is [ErrInvalid].
+func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
+	return (*impl.Client)(c).RequestStatus(ctx, key, id)
+}
+
+// KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for
+// no transaction, and an empty key is the start of a span that was deleted [FromStart].
+func (c *Client) KeyRequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
+	return (*impl.Client)(c).KeyRequestStatus(ctx, key, id)
 }
 
 // Page is the result of a scan: the state of its keys at one timestamp.

@@ -36,7 +36,7 @@ type Outcome struct {
 	SawTooMuch bool `protobuf:"varint,20,opt,name=saw_too_much,json=sawTooMuch,proto3" json:"saw_too_much,omitempty"`
 	// That of the Txn.
 	Call uint64 `protobuf:"fixed64,100,opt,name=call,proto3" json:"call,omitempty"`
-	// It came to a nested transaction whose checks all held. For a write that has spilled, a later mutation of its chain ran.
+	// It stands for a write that has spilled, and a later mutation of that write's chain ran.
 	NestedHeld    bool `protobuf:"varint,101,opt,name=nested_held,json=nestedHeld,proto3" json:"nested_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

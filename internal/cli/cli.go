@@ -66,7 +66,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		return err
 	}
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil && cmd.Flags().Changed("help") && cmd.Flags().NArg() > 0 && !cmd.HasSubCommands() {
+	if help, _ := cmd.Flags().GetBool("help"); err == nil && help && cmd.Flags().NArg() > 0 && !cmd.HasSubCommands() {
 		err, running = invalid(errors.New(`nothing was done, since -h and --help ask for help; a key or value that begins with a dash must follow "--"`)), true
 	} else if err == nil {
 		return 0

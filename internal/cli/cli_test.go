@@ -38,6 +38,7 @@ func TestNoArgumentIsDroppedInSilence(t *testing.T) {
 		"add a 70 --request-id --json":            "--request-id has no value",
 		"put a 1 --if-value --timeout=1s":         "--if-value has no value",
 		"put a 1 --if-value=--json":               `"nowhere" is not HOST:PORT`,
+		"put a 1 --help=false":                    `"nowhere" is not HOST:PORT`,
 		"put option -h":                           "nothing was done",
 		"transfer a b --help":                     "nothing was done",
 		"add a -5 --min 0 --min -9":               "only one could count",

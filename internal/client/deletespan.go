@@ -45,22 +45,24 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 		page, err := c.Scan(ctx, start, end)
 		return page.Timestamp, err
 	default:
-		// The first piece goes alone, so that a caller who may not delete is told that nothing has changed.
-		w := walk{c: c, width: 1, ask: d.deletePiece}
-		w.take = func(piece keys.Span, resp *seampb.Response) bool {
-			w.width = maxWidth
-			return d.take(piece, resp)
+		pieces, cancel := context.WithCancel(ctx)
+		defer cancel()
+		w := walk{c: c, width: maxWidth, take: d.take}
+		w.ask = func(_ context.Context, piece keys.Span) (*seampb.Response, error) {
+			return d.deletePiece(pieces, piece)
 		}
-		err = w.run(ctx, span)
-		d.reporting.Lock()
+		// After a refusal the other pieces are left to get theirs, which shows that nothing has changed.
+		if err = w.run(ctx, span); !errors.Is(err, ErrRefused) {
+			cancel()
+		}
+		d.running.Lock()
 		d.ended = true
-		d.reporting.Unlock()
+		d.running.Unlock()
 	}
 	if err == nil {
 		return d.timestamp, nil
 	}
-	// Pieces that are still running can no longer start, so the count is final.
-	if d.effective.Add(stopped) != stopped && !errors.Is(err, ErrUnknownOutcome) {
+	if d.effective.Load() > 0 && !errors.Is(err, ErrUnknownOutcome) {
 		return 0, unknownAfter(ctx, "a part of the span may be deleted", err)
 	}
 	return 0, err
@@ -74,9 +76,6 @@ func (o *WriteOption) checkBounds(start, end []byte) error {
 	return nil
 }
 
-// stopped is added to spanDelete.effective to keep more pieces from starting.
-const stopped = 1 << 62
-
 type spanDelete struct {
 	c         *Client
 	asked     time.Duration
@@ -84,9 +83,9 @@ type spanDelete struct {
 	whole     *seampb.SpanDelete
 	timestamp int64
 	effective atomic.Int64 // pieces started and not known to have changed nothing
-	// A piece may outlast a walk that has failed. reporting is held shared while one is given to the caller.
-	reporting sync.RWMutex
-	ended     bool
+	// A piece may outlast a walk that has failed. Each holds running shared, and none starts once it has ended.
+	running sync.RWMutex
+	ended   bool
 }
 
 func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
@@ -118,9 +117,12 @@ func (d *spanDelete) take(_ keys.Span, resp *seampb.Response) bool {
 
 // deletePiece deletes as much of a span as lies in the range of its start.
 func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.Response, error) {
-	if d.effective.Add(1) > stopped {
+	d.running.RLock()
+	defer d.running.RUnlock()
+	if d.ended {
 		return nil, context.Canceled
 	}
+	d.effective.Add(1)
 	k := d.c.newCall(ctx)
 	k.asked, k.req.PartOf = d.asked, d.whole
 	k.mutation.Kind, k.mutation.End = seampb.Mutation_DELETE_SPAN, span.End
@@ -131,11 +133,6 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 	}
 	if err != nil || d.options.eachPiece == nil {
 		return resp, err
-	}
-	d.reporting.RLock()
-	defer d.reporting.RUnlock()
-	if d.ended {
-		return nil, context.Canceled
 	}
 	span = span.Intersect(keys.Span{End: resp.Resume})
 	return resp, d.options.eachPiece(Piece{Start: span.Start, End: span.End, Timestamp: resp.Timestamp})

@@ -27,8 +27,10 @@ const (
 
 	// optValue has the two that ask for the key's value.
 	optValue = optPrevious | optTotal
-	// optsOfAnyRead includes Snapshot and ForPaging, whose promises a read keeps also where they save or add no work.
-	optsOfAnyRead = optAt | optRecent | optSnapshot | optCovering | optNode | optForPaging
+	// optsOfAnyRead either hold for every read, or only shape a scan's items, and so guard nothing elsewhere.
+	optsOfAnyRead = optAt | optRecent | optSnapshot | optCovering | optNode | optForPaging | optLimit | optKeysOnly | optReverse
+	// optsThatAllow ask for nothing, so any call takes them.
+	optsThatAllow = optFromStart | optToEnd
 )
 
 var optionNames = [...]string{
@@ -46,26 +48,26 @@ type callKind struct {
 }
 
 var (
-	aGet      = &callKind{"a get", optsOfAnyRead | optLimit | optReverse} // one key is within any limit, and in either order
+	aGet      = &callKind{"a get", optsOfAnyRead}
 	aBatchGet = &callKind{"BatchGet", optsOfAnyRead}
-	aScan     = &callKind{"a scan", optsOfAnyRead | optLimit | optKeysOnly | optReverse}
-	aCount    = &callKind{"Count", optsOfAnyRead | optKeysOnly | optReverse}
+	aScan     = &callKind{"a scan", optsOfAnyRead}
+	aCount    = &callKind{"Count", optsOfAnyRead}
 	aDigest   = &callKind{"Digest", optsOfAnyRead}
 
-	aPutOrDelete = &callKind{"a put or a delete", optRequestID | optPrevious | optIf}
+	aPutOrDelete = &callKind{"a put or a delete", optRequestID | optValue | optIf}
 	anAdd        = &callKind{"an add", optRequestID | optValue | optIf | optFloor | optMustExist}
 	aChain       = &callKind{"a chain of mutations", optRequestID | optValue}
-	aSpanDelete  = &callKind{"DeleteSpan", optRequestID | optEachPiece | optFromStart | optToEnd}
-	aQuestion    = &callKind{"RequestStatus", optRequestID | optFromStart}
+	aSpanDelete  = &callKind{"DeleteSpan", optRequestID | optEachPiece}
+	aQuestion    = &callKind{"RequestStatus", optRequestID}
 
 	aCommit       = &callKind{"Commit", optRequestID}
-	aLeg          = &callKind{"a leg that puts or deletes", optPrevious | optIf}
+	aLeg          = &callKind{"a leg that puts or deletes", optValue | optIf}
 	aLegThatAdds  = &callKind{"a leg that adds", optValue | optIf | optFloor | optMustExist}
-	aLegOverASpan = &callKind{"a leg that deletes a span", optPrevious | optIf | optFromStart | optToEnd}
+	aLegOverASpan = &callKind{"a leg that deletes a span", optValue | optIf}
 )
 
 func (c *callKind) refuse(given optionSet) error {
-	if rest := given &^ c.takes; rest != 0 {
+	if rest := given &^ (c.takes | optsThatAllow); rest != 0 {
 		return invalid("%s does not take %s", c.name, optionNames[bits.TrailingZeros32(uint32(rest))])
 	}
 	return nil

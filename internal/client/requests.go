@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -37,36 +39,55 @@ type RequestStatus struct {
 
 // RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
 //
-// The key is that of a single write, the start of a span delete, or empty for a transaction. For a span delete with
-// an empty start, add [FromStart]. If the key has no such ID, but a transaction has, the question is [ErrInvalid].
-func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption, options ...WriteOption) (RequestStatus, error) {
-	o := mergeWriteOptions(append([]WriteOption{id}, options...))
-	switch err := o.check(aQuestion); {
-	case err != nil:
+// The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
+// such ID, but the history shows that a transaction with it wrote the key, the question is [ErrInvalid].
+func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
+	if err := id.checkQuestion(); err != nil {
 		return RequestStatus{State: RequestUnknown}, err
-	case o.requestID == "":
-		return RequestStatus{State: RequestUnknown}, invalid("RequestStatus needs a RequestID")
-	case len(key) == 0 && !o.given.has(optFromStart):
-		return c.KeyRequestStatus(ctx, []byte(o.requestID), WriteOption{date: o.date})
+	} else if len(key) == 0 {
+		return c.follow(ctx, []byte(id.requestID), WriteOption{date: id.date})
 	}
-	status, err := c.KeyRequestStatus(ctx, key, o)
-	if err != nil || status.State != RequestAbsent {
-		return status, err
-	}
-	// A caller that means a transfer, and names one of its accounts, would take "absent" for "not paid".
-	// The question as it was asked has its answer, so it does not wait long for another range.
-	ctx, cancel := context.WithTimeout(ctx, secondLook)
-	defer cancel()
-	if other, _ := c.askStatus(ctx, []byte(o.requestID), WriteOption{}); other.GetTimestamp() != 0 {
+	status, err := c.follow(ctx, key, id)
+	if err == nil && status.State == RequestAbsent && c.writtenByTransaction(ctx, key, id.requestID) {
 		return RequestStatus{State: RequestUnknown}, invalid("no write to the key has this request ID, but a transaction has: ask about that without a key")
 	}
-	return status, nil
+	return status, err
 }
 
-const secondLook = 2 * time.Second
+// writtenByTransaction finds a caller that means a transfer and names one of its accounts, and would take "absent"
+// for "not paid". The question as it was asked has its answer, so this does not wait long for another range.
+func (c *Client) writtenByTransaction(ctx context.Context, key []byte, id string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	other, _ := c.askStatus(ctx, []byte(id), WriteOption{})
+	if other.GetState() != RequestApplied {
+		return false
+	}
+	got, err := c.Get(ctx, key, AtConfirmed(other.Timestamp))
+	if errors.Is(err, ErrTooOld) {
+		got, err = c.Get(ctx, key)
+	}
+	return err == nil && got.Modified == other.Timestamp
+}
 
-// KeyRequestStatus is RequestStatus that looks under the key alone. It follows a span delete through its pieces.
+// KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for
+// no transaction, and an empty key is the start of a span that was deleted [FromStart].
 func (c *Client) KeyRequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
+	if err := id.checkQuestion(); err != nil {
+		return RequestStatus{State: RequestUnknown}, err
+	}
+	return c.follow(ctx, key, id)
+}
+
+func (o *WriteOption) checkQuestion() error {
+	if err := o.check(aQuestion); err != nil || o.requestID != "" {
+		return err
+	}
+	return invalid("RequestStatus needs a RequestID")
+}
+
+// follow goes through the pieces of a span delete. Any other request has one.
+func (c *Client) follow(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
 	var deleted int64
 	for {
 		piece, err := c.askStatus(ctx, key, id)
@@ -94,4 +115,39 @@ func (c *Client) askStatus(ctx context.Context, key []byte, id WriteOption) (*se
 		err = fmt.Errorf("%w: the node gave no status", ErrUnavailable)
 	}
 	return resp.GetRequest(), err
+}
+
+// dateAhead ends the attempts at a write whose date is far ahead of the clock. No caller sees it.
+type dateAhead struct{ error }
+
+// repeatIfRecorded owns such a call. A repeat gets the first answer whatever its date, so it is sent again with that answer's.
+func (k *call) repeatIfRecorded(refusal error) {
+	k.mu.Lock()
+	if k.finished {
+		k.mu.Unlock()
+		return
+	}
+	key, id := bytes.Clone(k.req.Write.Key), WriteOption{requestID: string(k.req.Write.RequestId)}
+	if k.req.Write.Asks { // and one that is ahead has outlived no record
+		k.req.Write.Date = 0
+		k.mu.Unlock()
+		k.attempt()
+		return
+	}
+	k.mu.Unlock()
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+	defer cancel()
+	switch first, err := k.c.askStatus(ctx, key, id); {
+	case err != nil:
+		k.finish(nil, err)
+	case first.State == RequestAbsent:
+		k.finish(nil, refusal)
+	case first.State == RequestUnknown:
+		k.finish(nil, fmt.Errorf("%w: %s", ErrForgotten, seampb.WhyForgotten))
+	default:
+		k.mu.Lock()
+		k.req.Write.Date = min(first.Timestamp, k.c.estimate())
+		k.mu.Unlock()
+		k.attempt()
+	}
 }

@@ -55,7 +55,9 @@ func (k *call) failed(e *seampb.Error) {
 	k.mu.Lock()
 	again, err := k.judge(e)
 	k.mu.Unlock()
-	switch {
+	switch ahead, isAhead := err.(dateAhead); {
+	case isAhead:
+		go k.repeatIfRecorded(ahead.error)
 	case err == errSpill:
 		k.spill()
 	case err == errPassedBack:
@@ -172,7 +174,11 @@ func (k *call) verdict(e *seampb.Error) error {
 		}
 		t, now := k.req.Txn.GetTxn(), max(k.c.estimate(), k.c.clock.floor.Load())
 		if ahead := time.Duration(max(k.req.Write.GetDate(), t.GetDate()) - now); ahead > maxDateAhead && !t.GetGenerated() && !k.retry.InDoubt() {
-			return invalid("the request ID's date is ahead of the cluster's clock by %v", ahead.Round(time.Second))
+			err := invalid("the request ID's date is ahead of the cluster's clock by %v", ahead.Round(time.Second))
+			if t == nil { // a range judges a write's date before it looks for its record
+				return dateAhead{err}
+			}
+			return err
 		}
 	case seampb.Error_OVERLOADED:
 		if limit := k.c.config.OverloadTimeout; limit > 0 && k.sent-k.began > limit && !k.retry.InDoubt() {

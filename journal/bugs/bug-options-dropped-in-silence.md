@@ -16,7 +16,8 @@ Each call lists the options that it honors, in `optionset.go`, and one function 
 
 ## What it cost
 
-A program that passed `RequestID("")` for no ID must pass the zero `WriteOption`, and one that gave `Count` a `Limit` must leave it out.
+A program that passed `RequestID("")` for no ID must pass the zero `WriteOption`. `Recent` with `Covering` is invalid. An add with `MustExist` is a different request from the one that an earlier client sent for it.
+Options that guard nothing, such as `KeysOnly` on a get, were refused at first. That broke programs for no gain, so they are taken again.
 
 ## The test
 

@@ -13,11 +13,11 @@ A node judged each piece alone. The client sent all pieces at once, and at the f
 
 ## The fix
 
-A node also judges the whole that a piece names. The first piece goes alone. An empty span names one key, and a `BatchGet` of no keys asks nothing.
+A node also judges the whole that a piece names. After a refusal, the client waits for the pieces that are under way. An empty span names one key, and a `BatchGet` of no keys asks nothing.
 
 ## What it cost
 
-A span delete of several ranges takes one more round trip.
+Nothing.
 
 ## The test
 

@@ -13,7 +13,7 @@ The caller's ID names the first piece alone, and the status ignored that piece's
 ## The fix
 
 A piece that ended with its range has the status `PARTIAL`, with where the next begins. The client follows the pieces by their derived IDs, as a repeat does, and says `APPLIED` only at the last.
-An empty span with an ID now leaves a record too. The status is new, so an earlier client shows it as the number 4, which is neither applied nor absent.
+An empty span with an ID now leaves a record too. The status is new, and an earlier client does not follow the pieces. It shows the number 4 for any delete of several ranges, even a finished one, which is safer than `APPLIED` for one that is not.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ A range evaluates a single write, and a coordinator a transaction, each with lim
 ## The fix
 
 `api/seampb/writes.go` has the limits and the reasons of both. A transaction may nest as deep as a chain is long, and is no longer charged for the values that no commit carries.
-A write with an ID that could not be made as a transaction is refused from the start. The client ends any request whose date a node finds ahead, if it is over a minute ahead. One table turns errors into codes and back.
+A write with an ID that could not be made as a transaction is refused from the start. The client ends any request whose date a node finds ahead, if it is over a minute ahead. It first asks for a write's record, since the test of this fix found the repeat of a payment called invalid (`TestRepeatThatIsDatedAheadGetsTheFirstAnswer`). One table turns errors into codes and back.
 
 ## What it cost
 

@@ -23,6 +23,7 @@ A backup is still restored at one time. The runbook says to restore at several, 
 ## What it cost
 
 While the command runs, the span's readers and writers wait for its locks. If one of its ranges is unavailable, it deletes nothing, where it used to delete the rest.
+The delete is one revision, so an etcd watch of the span is canceled sooner for its size: at 200,000 keys on a node with 512 MiB.
 
 ## The test
 

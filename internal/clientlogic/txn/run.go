@@ -189,7 +189,7 @@ func (r *Run) Decide() bool {
 		if !o.Takes(s.guard) {
 			continue
 		}
-		if s.Kind == seampb.Step_NESTED && o.FirstFailed(s.block) == nil {
+		if s.Kind == seampb.Step_NESTED && o.FirstFailed(s.block) == nil && r.plan.isSpill() {
 			o.NestedHeld = true
 		}
 		if again += r.retold(s); again > seampb.MaxSeen {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -20,6 +21,16 @@ const MaxPrefix = seampb.MaxRequestIDSize - 1 - 2*hashSize
 func SpillID(key, requestID []byte) []byte {
 	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(key), key, requestID))
 	return fmt.Appendf(nil, "%s\x00%x", key[:min(len(key), MaxPrefix)], hash[:hashSize])
+}
+
+// isSpill reports whether a transaction stands for a write, by the form of its request ID.
+func (p *Plan) isSpill() bool {
+	if len(p.Legs) == 0 {
+		return false
+	}
+	key := p.Legs[0].Key
+	hash, ok := bytes.CutPrefix(p.Txn.RequestId, key[:min(len(key), MaxPrefix)])
+	return ok && len(hash) == 1+2*hashSize && hash[0] == 0
 }
 
 var stepKinds = map[seampb.Mutation_Kind]seampb.Step_Kind{

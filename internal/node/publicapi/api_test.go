@@ -345,6 +345,7 @@ func TestAddAndTransferAreDeclinedAlike(t *testing.T) {
 		`transfer {"from":"a","to":"full","amount":"2","request_id":"t"}`, `400 REQUEST_ID_REUSED`,
 		`add {"key":"a","amount":"1","request_id":"f","request_date":"4000000000000000000"}`, `400 ahead of the cluster's clock`,
 		`transfer {"from":"a","to":"b","amount":"1","request_id":"f","request_date":"9223372036854775807"}`, `400 ahead of the cluster's clock`,
-		`request-status?request_id=t&key=a`, `400 a transaction has`,
+		`transfer {"from":"a","to":"b","amount":"1","request_id":"paid"}`, `200 timestamp`,
+		`request-status?request_id=paid&key=a`, `400 a transaction has`,
 	)
 }

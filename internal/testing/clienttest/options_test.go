@@ -40,21 +40,19 @@ func TestEveryWriteRefusesTheOptionsThatItDoesNotHonor(t *testing.T) {
 	options := map[string]client.WriteOption{
 		"Floor": client.Floor(0), "WithPrevious": client.WithPrevious(), "WithTotal": client.WithTotal(), "MustExist": client.MustExist(),
 		"If": client.If(client.VersionIs(0)), "EachPiece": client.EachPiece(func(client.Piece) error { return nil }),
-		"FromStart": client.FromStart(), "ToEnd": client.ToEnd(),
 	}
 	type option = client.WriteOption
 	commit := func(txn *client.Txn) error { return errOf(c.Commit(ctx, txn)) }
 	for call, do := range map[string]func(option) error{
-		"Put: WithPrevious If":                                    func(o option) error { return errOf(c.Put(ctx, k, []byte("1"), o)) },
-		"Delete: WithPrevious If":                                 func(o option) error { return errOf(c.Delete(ctx, k, o)) },
+		"Put: WithPrevious WithTotal If":                          func(o option) error { return errOf(c.Put(ctx, k, []byte("1"), o)) },
+		"Delete: WithPrevious WithTotal If":                       func(o option) error { return errOf(c.Delete(ctx, k, o)) },
 		"Add: WithPrevious WithTotal If Floor MustExist":          func(o option) error { return errOf(c.Add(ctx, k, 1, o)) },
 		"Mutate: WithPrevious WithTotal":                          func(o option) error { return errOf(c.Mutate(ctx, k, nil, o)) },
-		"DeleteSpan: EachPiece FromStart ToEnd":                   func(o option) error { return errOf(c.DeleteSpan(ctx, k, end, o)) },
+		"DeleteSpan: EachPiece":                                   func(o option) error { return errOf(c.DeleteSpan(ctx, k, end, o)) },
 		"Commit:":                                                 func(o option) error { return errOf(c.Commit(ctx, client.NewTxn().Get(k), o)) },
-		"RequestStatus: FromStart":                                func(o option) error { return errOf(c.RequestStatus(ctx, k, client.RequestID("x"), o)) },
-		"Txn.Put: WithPrevious If":                                func(o option) error { return commit(client.NewTxn().Put(k, []byte("1"), o)) },
+		"Txn.Put: WithPrevious WithTotal If":                      func(o option) error { return commit(client.NewTxn().Put(k, []byte("1"), o)) },
 		"Txn.Transfer: WithPrevious WithTotal If Floor MustExist": func(o option) error { return commit(client.NewTxn().Transfer(k, end, 1, o)) },
-		"Txn.DeleteSpan: WithPrevious If FromStart ToEnd":         func(o option) error { return commit(client.NewTxn().DeleteSpan(k, end, o)) },
+		"Txn.DeleteSpan: WithPrevious WithTotal If":               func(o option) error { return commit(client.NewTxn().DeleteSpan(k, end, o)) },
 	} {
 		for name, o := range options {
 			if err := do(o); errors.Is(err, client.ErrInvalid) == slices.Contains(strings.Fields(call), name) {
@@ -82,7 +80,6 @@ func TestWhatCannotBeHonoredIsRefused(t *testing.T) {
 		refusals["RequestStatus with "+name] = errOf(c.RequestStatus(ctx, k, id))
 	}
 	longKey := append(key("k"), bytes.Repeat([]byte("k"), 4000)...)
-	_, _, countErr := c.Count(ctx, k, end, client.Limit(1))
 	for name, err := range map[string]error{
 		"a date that is hours ahead":   errOf(c.Add(ctx, k, 1, client.DatedRequestID("x", now+int64(time.Hour)))),
 		"a transfer dated hours ahead": errOf(c.Commit(ctx, pay(), client.DatedRequestID("x", now+int64(time.Hour)))),
@@ -93,9 +90,6 @@ func TestWhatCannotBeHonoredIsRefused(t *testing.T) {
 		"a put with a floor":           errOf(c.Mutate(ctx, k, &seampb.Mutation{Kind: seampb.Mutation_PUT, Floor: new(int64(0))})),
 		"a step with no kind":          errOf(c.Transact(ctx, &seampb.Txn{Then: []*seampb.Step{{Key: k, Value: k}}})),
 		"a write that could not spill": errOf(c.Put(ctx, longKey, nil, client.RequestID("x"), client.If(slices.Repeat([]*seampb.Condition{client.VersionIs(0)}, 1000)...))),
-		"a count with a limit":         countErr,
-		"a get of keys only":           errOf(c.Get(ctx, k, client.KeysOnly())),
-		"a batch of gets in reverse":   errOf(c.BatchGet(ctx, [][]byte{k}, client.Reverse())),
 		"a recent read at a time":      errOf(c.Get(ctx, k, client.At(now), client.Recent())),
 		"a recent scan that covers":    errOf(c.Scan(ctx, k, end, client.Covering(), client.Recent())),
 	} {
@@ -109,4 +103,12 @@ func TestWhatCannotBeHonoredIsRefused(t *testing.T) {
 	if page := must(c.Scan(ctx, k, end)); len(page.Items) > 0 {
 		t.Errorf("%q was written", page.Items[0].Key)
 	}
+}
+
+func TestHarmlessOptionsStayHarmless(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	ctx, k, ofAScan := t.Context(), key("k"), []client.ReadOption{client.Limit(1), client.KeysOnly(), client.Reverse()}
+	_, _, count := c.Count(ctx, k, key("l"), ofAScan...)
+	check(t, errors.Join(count, errOf(c.Get(ctx, k, ofAScan...)), errOf(c.BatchGet(ctx, [][]byte{k}, ofAScan...)), errOf(c.Put(ctx, k, nil, client.ToEnd()))))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
@@ -116,7 +117,7 @@ func TestSpanDeleteIsAppliedOnlyOnceAllItsPiecesAre(t *testing.T) {
 	ctx, stop := t.Context(), errors.New("stop")
 	for name, start := range map[string][]byte{"a key": key("a"), "the keyspace's": nil} {
 		id := client.RequestID(name)
-		status := func() client.RequestStatus { return must(c.RequestStatus(ctx, start, id, client.FromStart())) }
+		status := func() client.RequestStatus { return must(c.KeyRequestStatus(ctx, start, id)) }
 		for _, last := range []string{"h", "t"} {
 			var reached int64
 			_, err := c.DeleteSpan(ctx, start, key("z"), id, client.FromStart(), client.EachPiece(func(p client.Piece) error {
@@ -152,8 +153,34 @@ func TestTransferIsNotCalledAbsentAtOneOfItsAccounts(t *testing.T) {
 	if got, err := c.RequestStatus(ctx, key("a"), id); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("after it, the status is %v (%v)", got, err)
 	}
+	if got := must(c.RequestStatus(ctx, key("fees"), id)); got.State != client.RequestAbsent {
+		t.Errorf("its fee, which is yet to be paid under the same ID, has the status %v", got)
+	}
 	added := must(c.Add(ctx, key("a"), 1, id))
 	if got := must(c.RequestStatus(ctx, key("a"), id)); got.Timestamp != added.Timestamp {
 		t.Errorf("the key's own write has the status %v", got)
+	}
+}
+
+func TestFailedConditionIsDeclinedWhateverItsOtherwiseNests(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	note := &seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_PUT, Key: key("a")}}}
+	must(c.Transact(t.Context(), &seampb.Txn{
+		RequestId: key("a"), Checks: []*seampb.Check{{Key: key("a"), Condition: client.VersionIs(9)}}, Otherwise: []*seampb.Step{{Kind: seampb.Step_NESTED, Nested: note}},
+	}))
+	if got := must(c.RequestStatus(t.Context(), nil, client.RequestID(string(key("a"))))); got.State != client.RequestDeclined {
+		t.Errorf("the status is %v", got)
+	}
+}
+
+func TestRepeatThatIsDatedAheadGetsTheFirstAnswer(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	ctx, ahead := t.Context(), client.DatedRequestID("pay", c.Now()+int64(time.Hour))
+	first := must(c.Add(ctx, key("a"), 70, client.RequestID("pay")))
+	again, status := must(c.Add(ctx, key("a"), 70, ahead)), must(c.RequestStatus(ctx, key("a"), ahead))
+	if again.Timestamp != first.Timestamp || again.Total != 70 || status.Timestamp != first.Timestamp {
+		t.Errorf("it got %+v, then %+v, and its status is %v", first, again, status)
 	}
 }
