@@ -453,7 +453,9 @@ type StatusResponse struct {
 	// The nodes that were left out.
 	Departed []*NodeStatus `protobuf:"bytes,33,rep,name=departed,proto3" json:"departed,omitempty"`
 	// The cluster's version, which says what formats its nodes may use.
-	Version       uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,34,opt,name=version,proto3" json:"version,omitempty"`
+	// The cluster's clock, or 0 if the node is unsure of it.
+	Now           int64 `protobuf:"fixed64,141,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,13 @@ func (x *StatusResponse) GetDeparted() []*NodeStatus {
 func (x *StatusResponse) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetNow() int64 {
+	if x != nil {
+		return x.Now
 	}
 	return 0
 }
@@ -2140,7 +2149,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x01(\rR\x06voters\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissingJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\x0f\n" +
-	"\rStatusRequest\"\xcf\x03\n" +
+	"\rStatusRequest\"\xe2\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12)\n" +
@@ -2154,7 +2163,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\bfindings\x18  \x03(\v2\x10.seam.v1.FindingR\bfindings\x12.\n" +
 	"\x06system\x18\x8c\x01 \x01(\v2\x15.seam.v1.SystemStatusR\x06system\x12/\n" +
 	"\bdeparted\x18! \x03(\v2\x13.seam.v1.NodeStatusR\bdeparted\x12\x18\n" +
-	"\aversion\x18\" \x01(\rR\aversionJ\x04\b#\x10$\"\xdb\x01\n" +
+	"\aversion\x18\" \x01(\rR\aversion\x12\x11\n" +
+	"\x03now\x18\x8d\x01 \x01(\x10R\x03nowJ\x04\b#\x10$\"\xdb\x01\n" +
 	"\aFinding\x12/\n" +
 	"\x06effect\x18\x01 \x01(\x0e2\x17.seam.v1.Finding.EffectR\x06effect\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +

@@ -94,6 +94,7 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 	r.Full = m.Full
 	r.System = m.System.CloneVT()
 	r.Version = m.Version
+	r.Now = m.Now
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -768,6 +769,9 @@ func (this *StatusResponse) EqualVT(that *StatusResponse) bool {
 		return false
 	}
 	if !this.System.EqualVT(that.System) {
+		return false
+	}
+	if this.Now != that.Now {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1688,6 +1692,14 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Now != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Now))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.System != nil {
 		size, err := m.System.MarshalToSizedBufferVT(dAtA[:i])
@@ -3442,6 +3454,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 		l = m.System.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Now != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4643,6 +4658,16 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			m.Now = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Now = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9064,6 +9089,16 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			m.Now = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Now = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

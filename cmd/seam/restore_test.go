@@ -111,6 +111,8 @@ func TestRestoreOfASalvage(t *testing.T) {
 	s.mentions("CLOSED", "status")
 	s.mentions("3 doubtful spans", "doubt", "report")
 	refusesApplications(t, c.Node(1), awaitsOpen)
+	s.check()
+	s.fails(1, "may have lost some", "restore", "--from", dir, "--prefix", "lost/")
 
 	s.ok("put", "g", "corrected")
 	s.restore(dir)

@@ -48,10 +48,11 @@ func describeBackup(j *seampb.BackupJob) backupJSON {
 
 func clockTime(ts int64) string { return time.Unix(0, ts).Format(time.RFC3339) }
 
-func (b backupJSON) writeStatus(w io.Writer) {
+// writeStatus takes the cluster's clock, which may be far ahead of this machine's.
+func (b backupJSON) writeStatus(w io.Writer, now int64) {
 	text := "has not finished"
 	if b.Timestamp != 0 {
-		text = fmt.Sprintf("is %v old", max(time.Since(time.Unix(0, int64(b.Timestamp))), 0).Round(time.Second))
+		text = fmt.Sprintf("is %v old", time.Duration(max(now-int64(b.Timestamp), 0)).Round(time.Second))
 	}
 	if b.Following {
 		text += ", and follows the cluster"

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -96,11 +97,12 @@ type systemJSON struct {
 	HistoryBytes int64 `json:"history_bytes"`
 	// SystemStale is set if the node that answered cannot read the settings and pins just now.
 	SystemStale bool `json:"system_stale,omitempty"`
+	now         int64
 }
 
 func describeSystem(r *seampb.StatusResponse) systemJSON {
 	s := systemJSON{Settings: notableSettings(r), Policies: describePolicies(r.System.GetPolicies()), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
-	s.LaggingFeeds = admin.LaggingFeeds(r)
+	s.LaggingFeeds, s.now = admin.LaggingFeeds(r), cmp.Or(r.Now, time.Now().UnixNano())
 	for _, j := range r.System.GetBackups() {
 		s.Backups = append(s.Backups, describeBackup(j))
 	}
@@ -118,7 +120,7 @@ func (s systemJSON) writeSystem(w io.Writer) {
 		fmt.Fprintf(w, "Policies apply to %s, which \"seam policy list\" shows.\n", plural(len(s.Policies), "span"))
 	}
 	for _, b := range s.Backups {
-		b.writeStatus(w)
+		b.writeStatus(w, s.now)
 	}
 	for _, line := range s.LaggingFeeds {
 		fmt.Fprintln(w, line)

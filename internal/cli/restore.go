@@ -65,11 +65,11 @@ that come back without their counterparts leave a ledger unbalanced. See docs/ba
 		if err != nil {
 			return invalid(fmt.Errorf("--from: %w", err))
 		}
-		f, timestamp := cmd.Flags(), at.resolve(time.Now().UnixNano())
+		f := cmd.Flags()
 		if !f.Changed("prefix") && f.Changed("as") {
 			return invalid(errors.New("--as needs --prefix"))
 		} else if !f.Changed("prefix") {
-			return s.restore(ctx, c, from, timestamp, oldIsGone)
+			return s.restore(ctx, c, from, at, oldIsGone)
 		} else if !f.Changed("as") {
 			as = prefix
 		}
@@ -80,7 +80,7 @@ that come back without their counterparts leave a ledger unbalanced. See docs/ba
 		} else if len(old) == 0 || len(renamed) == 0 {
 			return invalid(errors.New("a prefix must not be empty"))
 		}
-		return s.restorePrefix(ctx, c, from, timestamp, old, renamed)
+		return s.restorePrefix(ctx, c, from, at, old, renamed)
 	})
 	f := cmd.Flags()
 	f.StringVar(&from, "from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
@@ -94,11 +94,43 @@ that come back without their counterparts leave a ledger unbalanced. See docs/ba
 	return cmd
 }
 
-func (s *session) restorePrefix(ctx context.Context, c *client.Client, from string, at int64, prefix, as []byte) error {
+// timeToRestore counts a time ago back from the cluster's clock, as every read does.
+func timeToRestore(ctx context.Context, c *client.Client, at moment) (int64, error) {
+	if at.text == "" || at.timestamp != 0 {
+		return at.timestamp, nil
+	} else if err := connect(ctx, c); err != nil {
+		return 0, err
+	}
+	return at.resolve(c.Now()), nil
+}
+
+// checkTimeAgo refuses one if the backups are of a cluster whose time was ahead of this one's, for which it means an earlier state.
+func checkTimeAgo(c *client.Client, at moment, reached int64) error {
+	const clocksDiffer = 2 * time.Second
+	if at.text == "" || at.timestamp != 0 {
+		return nil
+	} else if ahead := time.Duration(reached - c.Now()); ahead > clocksDiffer {
+		return invalid(fmt.Errorf(`--at: the backups' times are %v ahead of this cluster's, so give a time from "seam backup list", and not a time ago`, ahead.Round(time.Second)))
+	}
+	return nil
+}
+
+func (s *session) restorePrefix(ctx context.Context, c *client.Client, from string, when moment, prefix, as []byte) error {
+	at, err := timeToRestore(ctx, c, when)
+	if err != nil {
+		return err
+	}
 	var image *backup.Image
 	var count *backup.Count
+	var reached int64
 	bucket, err := place.Open(from)
 	if err == nil {
+		reached, err = backup.Reached(ctx, bucket)
+	}
+	if err == nil {
+		if err := checkTimeAgo(c, when, reached); err != nil {
+			return err
+		}
 		image, err = backup.Find(ctx, bucket, at)
 	}
 	if err == nil {
@@ -106,7 +138,14 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	}
 	if err != nil {
 		return fmt.Errorf("cannot restore from %s: %w", from, err)
-	} else if count.Keys == 0 {
+	}
+	doubtful := slices.ContainsFunc(image.Outline().Spans, func(s *backup.Span) bool { return s.Doubtful && s.Bounds().Overlaps(keys.Prefix(prefix)) })
+	if doubtful && count.Keys == 0 {
+		return fmt.Errorf("the salvage has no key that begins with %q, but may have lost some: see its report", prefix)
+	} else if doubtful {
+		fmt.Fprintf(s.err, "warning: the salvage may have lost writes to keys that begin with %q, so they may be old or missing: see its report\n", prefix)
+	}
+	if count.Keys == 0 {
 		return exitError{exitNo, fmt.Errorf(`at that time no key began with %q: if they had been deleted, give an earlier --at`, prefix)}
 	} else if err := connect(ctx, c); err != nil {
 		return err
@@ -140,10 +179,16 @@ func toLeaders(c *client.Client) restore.Send {
 	}
 }
 
-func (s *session) restore(ctx context.Context, c *client.Client, from string, at int64, oldIsGone bool) error {
+func (s *session) restore(ctx context.Context, c *client.Client, from string, when moment, oldIsGone bool) error {
+	at, err := timeToRestore(ctx, c, when)
+	if err != nil {
+		return err
+	}
 	send := toLeaders(c)
 	loaders, err := s.admin.FindLoaders(ctx, from, at)
 	if err != nil {
+		return err
+	} else if err := checkTimeAgo(c, when, loaders.Reached); err != nil {
 		return err
 	}
 	// The same words can mean another time by now, and other words a change of mind. Only the user knows which.
@@ -158,7 +203,7 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, at
 	m, steps := loaders.Manifest, s.steps()
 	count, err := restore.Run(ctx, restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
-		Now: time.Now().UnixNano(),
+		Now: time.Now().UnixNano(), Reached: loaders.Reached,
 	})
 	steps.bar.clear()
 	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
@@ -168,6 +213,9 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, at
 		return fmt.Errorf("%w; run the command again to go on", err)
 	} else if err != nil {
 		return err
+	}
+	if loaders.Inexact {
+		fmt.Fprintln(s.err, `warning: the settings or policies were changed about that time, and the backup does not say how: check "seam config list" and "seam policy list"`)
 	}
 	result := restoreJSON{
 		Cluster: loaders.Cluster, FromCluster: m.Cluster, Timestamp: stamp(cmp.Or(m.Timestamp, m.Latest())), Keys: count.Keys, RequestRecords: count.Records, Bytes: count.Bytes,

@@ -30,34 +30,50 @@ const (
 type restoreService struct {
 	restore.UnimplementedRestoreServer
 	n *Node
-	// loaders has a func() (restore.Loader, error) for each run of the command.
-	loaders sync.Map
+	// runs has a *restoreRun for each run of the command.
+	runs sync.Map
+}
+
+type restoreRun struct {
+	place place.Watch
+	// find reads the manifests once.
+	find func() (foundImage, error)
+}
+
+type foundImage struct {
+	restore.Loader
+	reached int64
 }
 
 func (s *restoreService) Ping(_ context.Context, req *restore.Request) (*restore.Response, error) {
 	if s.n.clusterID() != req.Cluster {
 		return nil, status.Errorf(codes.Unavailable, "the node is not running in cluster %s", req.Cluster)
+	} else if run, ok := s.runs.Load(req.Run); ok && run.(*restoreRun).place.Hung() {
+		return nil, status.Error(codes.Unavailable, "the backup's folder does not answer this node")
 	}
 	return &restore.Response{}, nil
 }
 
-func (s *restoreService) loader(req *restore.Request) (restore.Loader, error) {
-	find, known := s.loaders.LoadOrStore(req.Run, sync.OnceValues(func() (l restore.Loader, _ error) {
-		bucket, err := place.Open(req.From)
+func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
+	run := new(restoreRun)
+	run.find = sync.OnceValues(func() (l foundImage, _ error) {
+		bucket, err := run.place.Open(req.From)
 		if err != nil {
 			return l, err
 		}
 		if l.Image, err = backup.Find(s.n.ctx, bucket, req.At); err == nil {
 			l.Backup, l.Send = l.Outline().ID(), s.send
+			l.reached, err = backup.Reached(s.n.ctx, bucket)
 		}
 		return l, err
-	}))
-	if run := req.Run; !known {
-		time.AfterFunc(imageKept, func() { s.loaders.Delete(run) })
+	})
+	first, known := s.runs.LoadOrStore(req.Run, run)
+	if id := req.Run; !known {
+		time.AfterFunc(imageKept, func() { s.forget(id, run) })
 	}
-	l, err := find.(func() (restore.Loader, error))()
+	l, err := first.(*restoreRun).find()
 	if err != nil { // the next try must look again
-		s.loaders.Delete(req.Run)
+		s.runs.CompareAndDelete(req.Run, first)
 	}
 	switch {
 	case req.Backup == 0:
@@ -68,6 +84,15 @@ func (s *restoreService) loader(req *restore.Request) (restore.Loader, error) {
 		return l, errors.New("another node sees another backup there")
 	default:
 		return l, nil
+	}
+}
+
+// forget keeps a run for as long as its reads wait, so that Ping can tell if they hang.
+func (s *restoreService) forget(id uint64, run *restoreRun) {
+	if run.place.Busy() {
+		time.AfterFunc(imageKept, func() { s.forget(id, run) })
+	} else {
+		s.runs.CompareAndDelete(id, run)
 	}
 }
 
@@ -82,7 +107,7 @@ func (s *restoreService) send(ctx context.Context, req *seampb.Request) (*seampb
 }
 
 // with runs fn on the files that a request names, and says by the code whether another try could help.
-func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func(restore.Loader, keys.Span) error) error {
+func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func(foundImage, keys.Span) error) error {
 	if _, err := s.Ping(ctx, req); err != nil {
 		return err
 	}
@@ -105,16 +130,17 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 	if s.n.certs != nil {
 		d.Authorities = s.n.certs.Authorities()
 	}
-	return d, s.with(ctx, req, func(l restore.Loader, _ keys.Span) error {
+	return d, s.with(ctx, req, func(l foundImage, _ keys.Span) error {
 		if req.Backup == 0 {
-			d.Manifest = l.Outline()
+			_, exact := l.System()
+			d.Manifest, d.Reached, d.Inexact = l.Outline(), l.reached, !exact
 		}
 		return nil
 	})
 }
 
 func (s *restoreService) Verify(ctx context.Context, req *restore.Request) (count *backup.Count, _ error) {
-	err := s.with(ctx, req, func(l restore.Loader, span keys.Span) (err error) {
+	err := s.with(ctx, req, func(l foundImage, span keys.Span) (err error) {
 		count, err = l.Verify(ctx, span)
 		return err
 	})
@@ -122,7 +148,7 @@ func (s *restoreService) Verify(ctx context.Context, req *restore.Request) (coun
 }
 
 func (s *restoreService) Load(ctx context.Context, req *restore.Request) (*restore.Response, error) {
-	return &restore.Response{}, s.with(ctx, req, func(l restore.Loader, span keys.Span) error { return l.Load(ctx, span) })
+	return &restore.Response{}, s.with(ctx, req, func(l foundImage, span keys.Span) error { return l.Load(ctx, span) })
 }
 
 func (n *Node) closedForRestore() bool {

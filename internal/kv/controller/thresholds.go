@@ -96,6 +96,9 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	// A merge gives the threshold to a neighbor, whose records these marks say nothing of,
 	// and a monotonic clock that gains a little at a time ages the marks unseen. So the cluster's clock must agree.
 	t := &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep+grace+peers.Overrun)), RequestMarks: marks}
+	if c := ctl.env.System.Copy.Load(); c != nil { // a restore of an earlier time needs the records that have expired since
+		t.Requests = min(t.Requests, c.Uncopied())
+	}
 	if t.Requests > d.RequestThreshold {
 		t.Calls = ctl.env.Peers.Ago(grace)
 	}

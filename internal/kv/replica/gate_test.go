@@ -56,6 +56,7 @@ func liveReplica(t *testing.T) (*Replica, *idleHost) {
 		Peers: peers.NewTable(1, 1, 1, host), Directory: directory.New(),
 	}}
 	env.SetSettings(&defaults)
+	env.Used.Store(true) // as if another range had data
 	var err error
 	if env.Engine, err = mvcc.Open(fs, "state", mvcc.Options{CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: env.Logger}); err != nil {
 		t.Fatal(err)

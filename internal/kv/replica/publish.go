@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -57,6 +58,9 @@ func (r *Replica) progress() lifecycle.Progress {
 	p := lifecycle.Progress{
 		Applied: r.raft.Applied().Index, Closed: d.Closed,
 		Sizes: lifecycle.Sizes{Live: d.LiveBytes, Stored: d.SnapshotBytes(), Data: d.DataBytes(), History: d.GarbageBytes},
+	}
+	if !r.env.Used.Load() && p.Sizes.Stored > 0 && r.machine.State.Phase() == seampb.Restoration_NONE {
+		r.env.Used.Store(true)
 	}
 	r.env.Peers.MayClose(p.Closed)
 	if old := r.View(); old != nil && old.Closed() == p.Closed {

@@ -41,6 +41,8 @@ type Env struct {
 	Logger    *slog.Logger
 	Counters  Counters
 	System    System
+	// Used is set once a replica that was never restored has held data. Until then the cluster may be waiting for a restore.
+	Used atomic.Bool
 
 	settings atomic.Pointer[settings.Settings]
 	space    atomic.Int32

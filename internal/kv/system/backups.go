@@ -3,6 +3,7 @@ package system
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	leastPin = 10 * time.Minute
 	// pinRenewal is how much later a pin must end to be worth changing. Whoever else changes the pins has to try again.
 	pinRenewal = time.Minute
+	byBackup   = "a backup"
 )
 
 // ErrTooManyBackups refuses a new place.
@@ -65,6 +67,14 @@ func (c *Copy) Schedule(j *seampb.BackupJob, now int64) {
 
 func pinName(to string) string { return fmt.Sprintf("backup-%08x", uint32(xxhash.Sum64String(to))) }
 
+// Uncopied is the time after which some backup has yet to copy what was written.
+func (c *Copy) Uncopied() int64 {
+	if i := slices.IndexFunc(c.Pins, func(p *seampb.Pin) bool { return p.By == byBackup }); i >= 0 {
+		return c.Pins[i].Timestamp
+	}
+	return math.MaxInt64
+}
+
 // pinFor returns nil if the job has no history to keep, or has kept it for long enough.
 func (c *Copy) pinFor(j *seampb.BackupJob, now int64) *seampb.Pin {
 	from, lasts := j.Since, j.Pin
@@ -74,7 +84,7 @@ func (c *Copy) pinFor(j *seampb.BackupJob, now int64) *seampb.Pin {
 	if j.Active() {
 		lasts = max(lasts, int64(leastPin))
 	}
-	p := &seampb.Pin{Name: pinName(j.To), Timestamp: from, Created: j.Progressed, Expires: min(j.Progressed+lasts, from+int64(MaxPinAge)), By: "a backup"}
+	p := &seampb.Pin{Name: pinName(j.To), Timestamp: from, Created: j.Progressed, Expires: min(j.Progressed+lasts, from+int64(MaxPinAge)), By: byBackup}
 	old := c.Pin(p.Name)
 	switch later := time.Duration(p.Expires - old.GetExpires()); {
 	case from == 0 || from < c.GCLimit() || p.Expires <= now:

@@ -166,7 +166,7 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
 	resp.Closed = s.cfg.Closed != nil && s.cfg.Closed()
 	if s.cfg.System != nil {
-		resp.System = s.cfg.System()
+		resp.System, resp.Now = s.cfg.System(), s.sureTime()
 	}
 	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
 		return nil, errNoStore // its view of the cluster has stopped too

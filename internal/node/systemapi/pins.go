@@ -85,16 +85,14 @@ func (s *Service) newPin(ctx context.Context, st Store, req *seampb.CreatePinReq
 			return nil, notEveryRange(err)
 		}
 	}
-	now, sure := st.Time()
-	for !sure && sleep.For(ctx, 50*time.Millisecond) { // the node may just have started, or woken
-		now, sure = st.Time()
+	now, err := awaitTime(ctx, st)
+	if err != nil {
+		return nil, err
 	}
 	if pin.Created, pin.Expires = now, now+req.Ttl; req.At <= 0 {
 		pin.Timestamp = seampb.Round(max(covering, now+req.At))
 	}
 	switch {
-	case !sure:
-		return nil, status.Error(codes.Unavailable, "the node is unsure of the time")
 	case req.At > now+int64(system.PinDelay):
 		return nil, status.Error(codes.InvalidArgument, "a pin cannot be in the future")
 	case pin.Expires-pin.Timestamp > int64(system.MaxPinAge):

@@ -79,7 +79,7 @@ func (s *Service) editPolicies(ctx context.Context, ch change, span keys.Span, e
 		}
 		return []*seampb.SystemUpdate_Put{put}, nil
 	}
-	return policiesIn(s.commit(ctx, ch))
+	return policiesIn(s.commitUndoable(ctx, ch))
 }
 
 // checkReplicas refuses five replicas on fewer nodes. A cluster may have fewer than three, as it does while it is set up.

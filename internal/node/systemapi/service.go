@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -186,7 +187,7 @@ func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
 			return nil, nil
 		}
 		puts, err := ch.puts(c)
-		return &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: trims}, err
+		return &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: append(slices.Clip(trims), undoTrim)}, err
 	}, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, key)
 	if err != nil {
 		return nil, err

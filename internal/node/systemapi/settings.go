@@ -25,7 +25,7 @@ func (s *Service) ChangeSettings(ctx context.Context, req *seampb.ChangeSettings
 	if len(req.Set) == 0 {
 		action = "config reset"
 	}
-	return settingsIn(s.commit(ctx, change{req.Nonce, action, strings.Join(slices.Concat(req.Set, req.Unset), " "),
+	return settingsIn(s.commitUndoable(ctx, change{req.Nonce, action, strings.Join(slices.Concat(req.Set, req.Unset), " "),
 		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 			puts, err := putSettings(c, c.Settings, req.Set, req.Unset)
 			if err == nil {

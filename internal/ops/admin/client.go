@@ -200,7 +200,7 @@ func (c *Client) Inspect(ctx context.Context, addr string, req *seampb.InspectRe
 
 // Read makes one attempt at a read on the node at addr, and nowhere else.
 func (c *Client) Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
-	responses, err := c.exchange(ctx, addr, []*seampb.Request{{Read: read}})
+	responses, err := c.exchange(ctx, addr, []*seampb.Request{{Read: read, Admin: true}})
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,9 @@ const (
 // Loaders is restore.Files on a cluster's nodes. Work that one of them fails to finish goes to another.
 type Loaders struct {
 	Manifest *backup.Manifest
+	// Reached and Inexact are as in restore.Description.
+	Reached int64
+	Inexact bool
 	// These are the new cluster's.
 	Cluster     string
 	Addresses   []string
@@ -71,6 +74,7 @@ func (c *Client) FindLoaders(ctx context.Context, from string, at int64) (*Loade
 		return nil, err
 	}
 	l.Manifest, l.at, l.backup, l.Authorities = d.Manifest, d.Manifest.Timestamp, d.Manifest.ID(), d.Authorities
+	l.Reached, l.Inexact = d.Reached, d.Inexact
 	var g errgroup.Group
 	for _, addr := range live {
 		g.Go(func() error {
@@ -90,7 +94,7 @@ func (l *Loaders) ping(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, anyWithin)
 	defer cancel()
 	_, err := call(l.client, addr, func(conn *grpc.ClientConn) (*restore.Response, error) {
-		return restore.NewRestoreClient(conn).Ping(ctx, &restore.Request{Cluster: l.Cluster})
+		return restore.NewRestoreClient(conn).Ping(ctx, &restore.Request{Cluster: l.Cluster, Run: l.run})
 	})
 	return err
 }
@@ -115,6 +119,7 @@ func (l *Loaders) Load(ctx context.Context, span keys.Span) error {
 type loaderMethod[T any] = func(restore.RestoreClient, context.Context, *restore.Request, ...grpc.CallOption) (T, error)
 
 func onSomeNode[T any](ctx context.Context, l *Loaders, method loaderMethod[T], span keys.Span) (result T, _ error) {
+	why := "no node is free"
 	err := persist(ctx, func(ctx context.Context) (err error) {
 		select {
 		case <-ctx.Done():
@@ -123,9 +128,11 @@ func onSomeNode[T any](ctx context.Context, l *Loaders, method loaderMethod[T], 
 			if _, err := l.client.Status(ctx); err != nil {
 				return fmt.Errorf("no node answers: %v", err)
 			}
-			return &Error{"the cluster", codes.Unavailable, "no node is free"}
+			return &Error{"the cluster", codes.Unavailable, why}
 		case addr := <-l.idle:
-			result, err = onNode(ctx, l, addr, method, span)
+			if result, err = onNode(ctx, l, addr, method, span); err != nil {
+				why = "no node is free, and one has failed: " + err.Error()
+			}
 			go l.release(addr, MayPass(err))
 			return err
 		}

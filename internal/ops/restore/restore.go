@@ -41,7 +41,7 @@ type Files interface {
 	Load(context.Context, keys.Span) error
 }
 
-// Config is what a restore works with. The last four are optional.
+// Config is what a restore works with. The last five are optional.
 type Config struct {
 	// Manifest is the outline of what is restored.
 	Manifest *backup.Manifest
@@ -50,6 +50,8 @@ type Config struct {
 	// Now is the caller's clock. History must begin after the writes that were lost, and only clocks
 	// can say when those were. So this is a second opinion on the cluster's.
 	Now int64
+	// Reached is the latest time in the backup's place. The old cluster got that far, whatever the clocks say.
+	Reached int64
 	// Parallel is how many parts are worked on at once.
 	Parallel int
 	// Prepare runs once the ranges are split, and before they are loaded.
@@ -178,7 +180,7 @@ func (r run) verify(ctx context.Context) (*backup.Count, error) {
 // begin clears no range until all are closed and empty. The first range decides between two backups.
 func (r run) begin(ctx context.Context, _ []*backup.Span) error {
 	for _, phase := range []seampb.Restoration_Phase{seampb.Restoration_CLOSED, seampb.Restoration_LOADING} {
-		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: max(r.Manifest.Latest(), r.Now)})
+		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: max(r.Manifest.Latest(), r.Now, r.Reached)})
 		if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
 			return r.abandon(ctx, stuck.status)
 		} else if err != nil {

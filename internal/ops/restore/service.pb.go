@@ -125,7 +125,11 @@ type Description struct {
 	// The outline, unless the request had its ID.
 	Manifest *backup.Manifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// Those that the node trusts, in the manifest's form.
-	Authorities   [][]byte `protobuf:"bytes,2,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	Authorities [][]byte `protobuf:"bytes,2,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	// These come with the outline. The first is the latest time of any manifest in the place.
+	Reached int64 `protobuf:"fixed64,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	// The outline's settings and policies may not be just those of its time.
+	Inexact       bool `protobuf:"varint,4,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +176,20 @@ func (x *Description) GetAuthorities() [][]byte {
 		return x.Authorities
 	}
 	return nil
+}
+
+func (x *Description) GetReached() int64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *Description) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 type Response struct {
@@ -222,10 +240,12 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12\x10\n" +
 	"\x03run\x18\a \x01(\x06R\x03run\x12\x14\n" +
 	"\x05start\x18\b \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"e\n" +
+	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x99\x01\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
-	"\vauthorities\x18\x02 \x03(\fR\vauthorities\"\n" +
+	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
+	"\areached\x18\x03 \x01(\x10R\areached\x12\x18\n" +
+	"\ainexact\x18\x04 \x01(\bR\ainexact\"\n" +
 	"\n" +
 	"\bResponse2\x82\x02\n" +
 	"\aRestore\x12;\n" +

@@ -34,7 +34,7 @@ const (
 //
 // Each call is safe to repeat, on any node. Trouble with the files is FAILED_PRECONDITION.
 type RestoreClient interface {
-	// Ping answers at once. The others may take minutes, if there are many changes to read.
+	// Ping answers at once, and fails while the run's folder hangs on the node. The others may take minutes, if there are many changes to read.
 	Ping(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	Describe(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Description, error)
 	// Verify checks all that a Load of some keys reads.
@@ -97,7 +97,7 @@ func (c *restoreClient) Load(ctx context.Context, in *Request, opts ...grpc.Call
 //
 // Each call is safe to repeat, on any node. Trouble with the files is FAILED_PRECONDITION.
 type RestoreServer interface {
-	// Ping answers at once. The others may take minutes, if there are many changes to read.
+	// Ping answers at once, and fails while the run's folder hangs on the node. The others may take minutes, if there are many changes to read.
 	Ping(context.Context, *Request) (*Response, error)
 	Describe(context.Context, *Request) (*Description, error)
 	// Verify checks all that a Load of some keys reads.

@@ -58,6 +58,8 @@ func (m *Description) CloneVT() *Description {
 		return (*Description)(nil)
 	}
 	r := new(Description)
+	r.Reached = m.Reached
+	r.Inexact = m.Inexact
 	if rhs := m.Manifest; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backup.Manifest }); ok {
 			r.Manifest = vtpb.CloneVT()
@@ -159,6 +161,12 @@ func (this *Description) EqualVT(that *Description) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Reached != that.Reached {
+		return false
+	}
+	if this.Inexact != that.Inexact {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -295,6 +303,22 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inexact {
+		i--
+		if m.Inexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Reached != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reached))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Authorities) > 0 {
 		for iNdEx := len(m.Authorities) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Authorities[iNdEx])
@@ -418,6 +442,12 @@ func (m *Description) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Reached != 0 {
+		n += 9
+	}
+	if m.Inexact {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -751,6 +781,36 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 			m.Authorities = append(m.Authorities, make([]byte, postIndex-iNdEx))
 			copy(m.Authorities[len(m.Authorities)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reached", wireType)
+			}
+			m.Reached = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reached = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1143,6 +1203,36 @@ func (m *Description) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Authorities = append(m.Authorities, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reached", wireType)
+			}
+			m.Reached = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reached = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

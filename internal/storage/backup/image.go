@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"slices"
 	"sort"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
 const (
@@ -17,12 +17,7 @@ const (
 	readsAtOnce = 8
 	// An outline's span is cut once so much has changed in it.
 	outlineSpanBytes = 32 << 20
-	// maxAudited bounds the entries of the audit trail that an outline has. A cluster keeps fewer.
-	maxAudited = 4096
 )
-
-// AuditPrefix begins the system records that a manifest of changes leaves out, if an earlier manifest has them.
-const AuditPrefix = "audit/"
 
 // Image is a cluster's data at one time, as a full backup and the changes after it hold it. It is safe for concurrent use.
 type Image struct {
@@ -38,24 +33,51 @@ type Image struct {
 
 // Outline returns what a restore needs to know besides the data. If the image has changes, its spans name no files.
 func (im *Image) Outline() *Manifest {
-	if len(im.changes) == 0 {
+	if im.at == 0 {
 		return im.base
+	}
+	outline := &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: im.base.Spans}
+	if outline.System, _ = im.System(); len(im.changes) == 0 {
+		return outline
 	}
 	// These two thresholds are old enough for any range, or merges would be wrong. The others are not, and may have been lowered.
 	var recall Span
-	for _, m := range append([]*Manifest{im.base}, im.changes...) {
+	for _, m := range im.chain() {
 		for _, s := range m.Spans {
-			recall.RequestThreshold, recall.CallThreshold = max(recall.RequestThreshold, s.RequestThreshold), max(recall.CallThreshold, s.CallThreshold)
+			if recall.CallThreshold = max(recall.CallThreshold, s.CallThreshold); m.Timestamp <= im.at {
+				recall.RequestThreshold = max(recall.RequestThreshold, s.RequestThreshold)
+			} else { // what expired later counts if it is there. A date shows that it may not be.
+				recall.DatedThreshold = max(recall.DatedThreshold, s.RequestThreshold)
+			}
 		}
 	}
-	last, spans := im.changes[len(im.changes)-1], im.cut()
-	for _, s := range spans {
-		s.Timestamp, s.RequestThreshold, s.CallThreshold = im.at, recall.RequestThreshold, recall.CallThreshold
-		for _, other := range last.overlapping(s.Bounds()) {
-			s.takeDoubts(other)
+	outline.Spans = im.cut()
+	for _, s := range outline.Spans {
+		s.Timestamp, s.RequestThreshold, s.CallThreshold, s.DatedThreshold = im.at, recall.RequestThreshold, recall.CallThreshold, recall.DatedThreshold
+		for _, m := range im.around() {
+			for _, other := range m.overlapping(s.Bounds()) {
+				s.takeDoubts(other)
+			}
 		}
 	}
-	return &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: spans, System: im.system()}
+	return outline
+}
+
+func (im *Image) chain() []*Manifest { return append([]*Manifest{im.base}, im.changes...) }
+
+// around returns the manifest that ends at the image's time, or else those on either side. Their doubts all count, as a later one may have been cleared.
+func (im *Image) around() []*Manifest {
+	chain := im.chain()
+	if last := len(chain) - 1; chain[last].Timestamp > im.at && last > 0 {
+		return chain[last-1:]
+	}
+	return chain[len(chain)-1:]
+}
+
+// refusedLater reports whether a record is of a write that was declined with an error after the image's time.
+// Before cluster version 3 that left no timestamp, and the record's stamp comes close. A salvage has no time.
+func (im *Image) refusedLater(r *seampb.RequestRecord) bool {
+	return r.Committed == 0 && im.at != 0 && r.Timestamp > im.at && !steps.IsUnknown(r.Data)
 }
 
 // cut returns the full backup's spans, divided where doubt now begins or ends, and where much has been written since.
@@ -69,10 +91,11 @@ func (im *Image) cut() (spans []*Span) {
 	for _, s := range im.base.Spans {
 		marks = append(marks, mark{s.Start, s.PlainBytes(), true})
 	}
-	last := im.changes[len(im.changes)-1].Spans
-	for i, s := range last[1:] {
-		if !s.doubtsAs(last[i]) {
-			marks = append(marks, mark{s.Start, 0, true})
+	for _, m := range im.around() {
+		for i, s := range m.Spans[1:] {
+			if !s.doubtsAs(m.Spans[i]) {
+				marks = append(marks, mark{s.Start, 0, true})
+			}
 		}
 	}
 	for _, p := range pieces(im.changes, keys.Span{}) {
@@ -90,20 +113,6 @@ func (im *Image) cut() (spans []*Span) {
 		}
 	}
 	return append(spans, open)
-}
-
-// system returns the last manifest's system records, with the audit trail that the earlier ones have.
-func (im *Image) system() (records []*seampb.SystemRecord) {
-	seen := map[string]bool{}
-	for i, m := range slices.Backward(append([]*Manifest{im.base}, im.changes...)) {
-		for _, r := range slices.Backward(m.System) {
-			if audited := strings.HasPrefix(r.Key, AuditPrefix); audited && len(seen) < maxAudited && !seen[r.Key] || !audited && i == len(im.changes) {
-				records, seen[r.Key] = append(records, r), true
-			}
-		}
-	}
-	slices.Reverse(records)
-	return records
 }
 
 func (m *Manifest) overlapping(span keys.Span) []*Span {

@@ -70,7 +70,7 @@ func (m *merge) gatherChanges(whole keys.Span) error {
 			}
 		}
 		for _, r := range c.GetRecords() {
-			if m.withRecords && r.Committed <= m.at && whole.Contains(r.Key) {
+			if m.withRecords && r.Committed <= m.at && !m.refusedLater(r) && whole.Contains(r.Key) {
 				m.out.putRecord(r.CloneVT()) // or it would keep all of its chunk
 			}
 		}
@@ -106,7 +106,7 @@ func (m *merge) layOverBase() error {
 			}
 		}
 		for _, r := range c.Records {
-			if m.span.Contains(r.Key) {
+			if m.span.Contains(r.Key) && !m.refusedLater(r) {
 				m.out.putRecord(r)
 			}
 		}

@@ -39,7 +39,7 @@ func (q *Queue) handleFollowerRead(c Call) {
 		return
 	}
 	need := read.Timestamp
-	if read.Mode == seampb.Read_RECENT {
+	if read.Mode == seampb.Read_RECENT || need <= q.machine.Data.Closed && q.mayMissRestore(q.gate.View(), read) {
 		if !sure {
 			q.awaitTime(c)
 			return

@@ -146,15 +146,30 @@ func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint6
 	}
 	switch read.Mode {
 	case seampb.Read_AT:
+		if r.mayMissRestore(v, read) {
+			closed, recent := r.recent(v)
+			return read.Timestamp, recent && read.Timestamp <= closed
+		}
 		return read.Timestamp, read.Timestamp <= v.Closed()
 	case seampb.Read_RECENT:
-		now, sure := r.env.Peers.RecentTime()
-		fresh := v.Fresh()
-		return v.Closed(), sure && max(now-fresh, fresh-now) <= recentAge
+		return r.recent(v)
 	}
 	applied := v.Applied() // first, so that the closed timestamp covers it
 	closed := v.Closed()
 	return closed, v.State == lifecycle.Live && v.Serving && applied >= committed && closed >= r.earliestFor(read, now)
+}
+
+// recent returns the closed timestamp, and whether it is recent.
+func (r *Reader) recent(v *lifecycle.View) (int64, bool) {
+	now, sure := r.env.Peers.RecentTime()
+	fresh := v.Fresh()
+	return v.Closed(), sure && max(now-fresh, fresh-now) <= recentAge
+}
+
+// mayMissRestore reports whether a replica must be recent to answer a read of the past. A restore
+// puts data beneath the closed timestamp, and an empty store that has missed that would deny it (R39).
+func (r *Reader) mayMissRestore(v *lifecycle.View, read *seampb.Read) bool {
+	return !r.env.Used.Load() && v.RangeState.Phase() == seampb.Restoration_NONE && read.Shape != seampb.Read_BOUNDS
 }
 
 // oldestCurrent keeps the timestamp of a current read well inside the history,

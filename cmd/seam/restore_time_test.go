@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+func TestRestoreHasTheSettingsAndPoliciesOfItsTime(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.backup(dir)
+	s.ok("config", "set", "request.keep=72h")
+	s.ok("policy", "set", "--prefix", "acct/", "--replicas", "3")
+	at := fmt.Sprint(decode[item](s, "timestamp", "put", "a", "1").Timestamp)
+	policies := s.ok("policy", "list", "--json")
+	s.ok("config", "set", "request.keep=10s", "history.keep=7m")
+	s.ok("policy", "drop", "--prefix", "acct/")
+	s.ok("policy", "set", "--prefix", "later/", "--replicas", "3")
+	s.backup(dir)
+
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	s.restore(dir, "--at", at)
+	s.prints(policies, "policy", "list", "--json")
+	if all := s.ok("config", "get") + s.ok("audit"); !strings.Contains(all, "request.keep=72h") || strings.Contains(all, "7m") || strings.Contains(all, "later/") {
+		t.Errorf("the settings and the audit trail are\n%s", all)
+	}
+	s.mentions("72h", "config", "get", "request.keep")
+
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	s.restore(dir)
+	s.mentions("7m", "config", "get", "history.keep")
+	s.mentions("later/", "policy", "list")
+}
+
+// The old cluster's clocks were ahead, and a consumer of its feed has a checkpoint after the time that is restored.
+func TestRestoreGivesOutNoTimeThatTheOldClusterReached(t *testing.T) {
+	t.Parallel()
+	dir, reached := writeBackup(t, 1, 1, "old"), time.Now().Add(time.Hour).UnixNano()
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	must(t, backup.WriteManifest(t.Context(), bucket, &backup.Manifest{Cluster: "old o", Since: 9, Timestamp: reached, Spans: []*backup.Span{{Since: 9, Timestamp: reached}}}))
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.fails(2, "not a time ago", "restore", "--from", dir, "--at", "-1s")
+	s.fails(2, "not a time ago", "restore", "--from", dir, "--at", "-1s", "--prefix", "000")
+	s.restore(dir, "--at", "9")
+	if wrote := int64(decode[item](s, "timestamp", "put", "a", "1").Timestamp); wrote <= reached {
+		t.Errorf("a write has the timestamp %d, and the old cluster reached %d", wrote, reached)
+	}
+	s.fails(1, "too old", "watch", "", "", "--from", strconv.FormatInt(reached, 10))
+
+	// A time ago is by the cluster's clock. By this machine's, it is before the backup.
+	dir, reached = t.TempDir(), reached-int64(10*time.Minute)
+	bucket, err = backup.Open(dir)
+	must(t, err)
+	must(t, backup.WriteManifest(t.Context(), bucket, &backup.Manifest{Cluster: "old o", Timestamp: reached, Spans: []*backup.Span{{Timestamp: reached}}}))
+	s.fails(1, "it ends at", "restore", "--from", dir, "--at", "-1m", "--prefix", "000")
+}
