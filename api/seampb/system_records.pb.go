@@ -850,7 +850,7 @@ func (x *BackupRound) GetAfter() int64 {
 // AuditEntry is a record under "audit/".
 type AuditEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By the cluster's clock, when the node was asked.
+	// By the cluster's clock, when the node was asked. That of a span delete is its timestamp, if it is known.
 	Time int64 `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The name in the caller's certificate, and its address.
 	By   string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
@@ -988,7 +988,7 @@ func (x *Actor) GetAddr() string {
 	return ""
 }
 
-// SpanDelete is the whole of a span delete, so that its pieces share an entry in the audit trail.
+// SpanDelete is the whole of a span delete, so that a certificate is judged on all of it, and its pieces are joined in the audit trail.
 type SpanDelete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -16,21 +16,19 @@ import (
 
 // serveSystem joins the node to the system keyspace.
 func (n *Node) serveSystem() {
-	n.system = systemapi.New(systemapi.Config{Addr: n.addr, Cluster: n.client, Store: n.systemStore, Actor: server.ActorIn, Logger: n.cfg.Logger})
+	n.system = systemapi.New(systemapi.Config{Addr: n.addr, Cluster: n.client, Store: n.systemStore, Actor: server.ActorIn, Logger: n.cfg.Logger, FS: n.cfg.FS, Dir: n.cfg.Dir})
 	n.server.RegisterSystem(n.system)
 	n.wg.Go(func() { n.system.Run(n.ctx) })
 }
 
-func (n *Node) audit(trail systemapi.Trail, id uint64, by *seampb.Actor, action, detail string) func() {
-	return n.system.Audit(trail, id, by, action, detail)
-}
+func (n *Node) audit() *systemapi.Service { return n.system }
 
 // flushAudit gives the entries that the node holds a moment to be written.
 func (n *Node) flushAudit(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
 	if err := n.system.Flush(ctx); err != nil {
-		n.cfg.Logger.Warn("some entries of the audit trail are only in this log", "err", err)
+		n.cfg.Logger.Warn("some entries of the audit trail must wait until this node is started again", "err", err)
 	}
 }
 

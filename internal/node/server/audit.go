@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,13 +50,13 @@ func (s *Server) auditAction(ctx context.Context, action string, req proto.Messa
 	case op.Kind == seampb.RangeOp_RESTORE:
 		action, detail = "restore", ""
 	default:
-		trail, action, detail = systemapi.RangeOps, "range "+op.Kind.String(), shorten(op.Key)
+		trail, action, detail = systemapi.RangeOps, "range "+op.Kind.String(), systemapi.Shorten(op.Key)
 		if op.Store != 0 {
 			detail += fmt.Sprint(", store ", op.Store)
 		}
 	}
 	if s.cfg.Audit != nil {
-		s.cfg.Audit(trail, 0, ActorIn(ctx), strings.ToLower(action), detail)()
+		s.cfg.Audit().Audit(trail, ActorIn(ctx), strings.ToLower(action), detail)
 	}
 }
 
@@ -76,7 +77,7 @@ func (st *stream) permit(req *seampb.Request) error {
 	return permit(st.grant, req)
 }
 
-// submitAudited hands requests to the store, and has the span deletes among them audited once they are answered.
+// submitAudited hands requests to the store. A span delete among them goes later, once it is noted for the audit trail.
 func (s *Server) submitAudited(st Store, reqs []room.Request, to Responder) {
 	for t, ok := to.(*ticket); ok && t.writes && s.cfg.Audit != nil; {
 		i := slices.IndexFunc(reqs, func(req room.Request) bool { return req.Actor != nil })
@@ -84,54 +85,81 @@ func (s *Server) submitAudited(st Store, reqs []room.Request, to Responder) {
 			break
 		}
 		st.Submit(reqs[:i], to)
-		st.Submit(reqs[i:i+1], &audited{t, s.auditSpan(reqs[i].Request)})
+		go s.submitSpanDelete(reqs[i], t)
 		reqs = reqs[i+1:]
 	}
 	st.Submit(reqs, to)
 }
 
-// auditSpan prepares the entry of a span delete.
-func (s *Server) auditSpan(req *seampb.Request) (record func()) {
-	w := req.Write
-	id, span := w.Nonce, keys.Span{Start: w.Key, End: w.Mutation.GetEnd()}
-	if whole := (keys.Span{Start: req.PartOf.GetStart(), End: req.PartOf.GetEnd()}); req.PartOf != nil && whole.Covers(span) {
-		id, span = req.PartOf.Id, whole
+func (s *Server) submitSpanDelete(req room.Request, t *ticket) {
+	w, one := req.Write, []room.Request{req}
+	asked := systemapi.Deletes{Call: cmp.Or(req.PartOf.GetId(), w.Nonce), Spans: []keys.Span{{Start: w.Key, End: w.Mutation.GetEnd()}}}
+	to := &audited{t, asked, s.cfg.Audit().AuditDeletes(req.Actor, asked)}
+	if !s.withStore(func(st Store) { st.Submit(one, to) }) {
+		s.refuse(one, to, seampb.Error_UNAVAILABLE, "the node's store is not running")
 	}
-	return s.cfg.Audit(systemapi.SpanDeletes, id, req.Actor, "span delete", describeSpan(span.Start, span.End))
-}
-
-// auditTxn records each span that a transaction may have deleted.
-func (s *Server) auditTxn(req *seampb.Request, resp *seampb.Response) {
-	if resp.Error != nil && resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
-		return
-	}
-	for part := range req.Txn.Txn.Parts {
-		if part.Writes && part.End != nil {
-			s.cfg.Audit(systemapi.SpanDeletes, req.Txn.Txn.Call, req.Actor, "transaction with a span delete", describeSpan(part.Key, part.End))()
-		}
-	}
-}
-
-func describeSpan(start, end []byte) string { return "[" + shorten(start) + ", " + shorten(end) + ")" }
-
-// shorten quotes a key, and leaves room in an entry for a second.
-func shorten(key []byte) string {
-	const most = 190
-	quoted := fmt.Sprintf("%q", key[:min(len(key), most)])
-	if len(quoted) > most {
-		return quoted[:most] + "..."
-	}
-	return quoted
 }
 
 type audited struct {
 	*ticket
-	record func()
+	deletes systemapi.Deletes
+	record  func(systemapi.Deletes)
 }
 
 func (a *audited) Respond(resp *seampb.Response) {
-	if resp.Error == nil || resp.Error.Code == seampb.Error_UNKNOWN_OUTCOME {
-		a.record()
+	if resp.Error == nil {
+		a.deletes.Spans[0], a.deletes.Timestamp = a.deletes.Spans[0].Intersect(keys.Span{End: resp.Resume}), resp.Timestamp
+	} else if resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
+		a.deletes.Spans = nil
 	}
+	a.record(a.deletes)
 	a.ticket.Respond(resp)
+}
+
+// RespondAll keeps the ticket's own from passing the trail by.
+func (a *audited) RespondAll(responses []*seampb.Response) {
+	for _, resp := range responses {
+		a.Respond(resp)
+	}
+}
+
+// coordinateAudited is for a transaction that may delete spans. It waits for the disk.
+func (s *Server) coordinateAudited(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
+	t := req.Txn.Txn
+	deletes := systemapi.Deletes{Call: t.Call, InTransaction: len(t.Checks) > 0 || len(t.Then) != 1 || t.Then[0].GetNested() != nil}
+	for part := range t.Parts {
+		if part.Writes && part.End != nil {
+			deletes.Spans = append(deletes.Spans, part.Span())
+		}
+	}
+	settle := s.cfg.Audit().AuditDeletes(req.Actor, deletes)
+	s.cfg.Coordinate(ctx, share, req, func(resp *seampb.Response) {
+		if result := resp.Result; result.GetDecline() != nil || resp.Error != nil && resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
+			deletes.Spans = nil
+		} else if result != nil {
+			deletes.Spans, deletes.Timestamp = spansDeleted(nil, t, result.Branch), result.Timestamp
+		}
+		settle(deletes)
+		respond(resp)
+	})
+}
+
+// spansDeleted appends those of the branches that ran.
+func spansDeleted(spans []keys.Span, t *seampb.Txn, ran *seampb.Branch) []keys.Span {
+	steps := t.Otherwise
+	if ran.Succeeded {
+		steps = t.Then
+	}
+	for i, step := range steps {
+		if step.GetKind() == seampb.Step_NESTED {
+			spans = spansDeleted(spans, step.Nested, ran.Steps[i].Nested)
+		} else if step.GetKind() == seampb.Step_DELETE && step.End != nil {
+			span := keys.Span{Start: step.Key, End: step.End}
+			if string(span.Start) == "\x00" { // which is how a transaction spells an open start
+				span.Start = nil
+			}
+			spans = append(spans, span)
+		}
+	}
+	return spans
 }

@@ -54,12 +54,9 @@ func (s *Server) Coordinate(ctx context.Context, req *seampb.Request, respond fu
 func (s *Server) coordinate(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
 	if req.Actor == nil || s.cfg.Audit == nil {
 		s.cfg.Coordinate(ctx, share, req, respond)
-		return
+	} else {
+		go s.coordinateAudited(ctx, share, req, respond)
 	}
-	s.cfg.Coordinate(ctx, share, req, func(resp *seampb.Response) {
-		s.auditTxn(req, resp)
-		respond(resp)
-	})
 }
 
 // whyNotCoordinate returns "" unless the node serves no client.

@@ -69,8 +69,8 @@ type Config struct {
 	Logger *slog.Logger
 	// History is the node's.
 	History *history.History
-	// Audit, if set, prepares an entry of the audit trail, as systemapi.Service does.
-	Audit func(trail systemapi.Trail, id uint64, by *seampb.Actor, action, detail string) (record func())
+	// Audit, if set, returns the keeper of the audit trail.
+	Audit func() *systemapi.Service
 	// System, if set, describes the node's copy of the settings and pins.
 	System func() *seampb.SystemStatus
 	// Disk returns the size and the free space of the data folder's disk.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -36,7 +36,7 @@ var trims = []*seampb.SystemUpdate_Trim{
 
 const (
 	maxDetail = 400
-	// maxUnwritten bounds the bytes of each trail's entries that a node holds.
+	// maxUnwritten is about how many bytes of each trail's entries a node holds.
 	maxUnwritten = 32 << 10
 	// Each write saves the whole keyspace. So after a burst a node writes once in flushEvery, or so that
 	// the cluster makes flushesPerSecond.
@@ -49,17 +49,26 @@ const (
 type unwritten struct {
 	mu      sync.Mutex
 	byTrail map[Trail]system.Records
-	// unlogged are span deletes that are yet to be in the node's log.
-	unlogged []*seampb.AuditEntry
-	added    chan struct{}
-	dropped  atomic.Uint64
+	// deletes are yet to be made records, and unlogged to be in the node's log.
+	deletes, unlogged deletions
+	// underWay has the span deletes that are yet to be answered.
+	underWay      map[*deletions]bool
+	added, toSave chan struct{}
+	saved         chan struct{}
+	dropped       atomic.Uint64
+}
+
+func (u *unwritten) init() {
+	u.byTrail, u.underWay = map[Trail]system.Records{}, map[*deletions]bool{}
+	u.added, u.toSave, u.saved = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
 }
 
 func (s *Service) entry(by *seampb.Actor, action, detail string) *seampb.AuditEntry {
 	if len(detail) > maxDetail {
 		detail = detail[:maxDetail] + "..."
 	}
-	e := &seampb.AuditEntry{Time: time.Now().UnixNano(), By: by.Name, From: by.Addr, Node: s.cfg.Addr, Action: action, Detail: strings.ToValidUTF8(detail, "?")}
+	e := &seampb.AuditEntry{Time: time.Now().UnixNano(), Node: s.cfg.Addr, Action: action, Detail: strings.ToValidUTF8(detail, "?")}
+	e.By, e.From = strings.Clone(by.Name), strings.Clone(by.Addr) // they may be part of a request's buffer
 	if st, err := s.cfg.Store(); err == nil {
 		if now, sure := st.Time(); sure {
 			e.Time = now
@@ -72,37 +81,50 @@ func (s *Service) log(message string, e *seampb.AuditEntry) {
 	s.cfg.Logger.Info(message, "action", e.Action, "request", e.Detail, "by", e.By, "from", e.From)
 }
 
-// Audit prepares an entry. The function that it returns has that written soon, and never waits.
-// Entries of one minute that agree in all but the port are one, on whichever nodes they are made.
-func (s *Service) Audit(trail Trail, id uint64, by *seampb.Actor, action, detail string) (record func()) {
-	e := s.entry(by, action, detail)
-	e.By, e.From = strings.Clone(e.By), strings.Clone(e.From) // they may be part of a request's buffer
-	group := string(trail)
-	if trail == SpanDeletes { // so that a caller who archives all day pushes out only its own
-		host, _, _ := net.SplitHostPort(e.From)
-		group += fmt.Sprintf("%08x/", uint32(xxhash.Sum64String(e.By+"\n"+host)))
+// Audit has an admin's action written soon, and never waits. Entries of one minute that agree in all
+// but the port are one, on whichever nodes they are made.
+func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string) {
+	u, e := &s.unwritten, s.entry(by, action, detail)
+	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, action, detail)))
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch held := u.byTrail[trail]; {
+	case held.Get(key) != nil:
+	case held.Bytes() >= maxUnwritten:
+		u.dropped.Add(1)
+	default:
+		u.byTrail[trail] = append(held, &seampb.SystemRecord{Key: key, Value: wire.Encode(e)})
+		u.saveSoon()
+		signal(u.added)
 	}
-	key := fmt.Sprintf("%s%016x", group, xxhash.Sum64(fmt.Appendln(nil, id, e.Time/int64(time.Minute), e.By, action, detail)))
-	return func() {
-		u := &s.unwritten
+}
+
+// AuditDeletes comes before a request that may delete spans, and returns once no crash can leave them out of the trail.
+// The request's answer goes to settle, which never waits.
+func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(done Deletes)) {
+	u, list := &s.unwritten, deletions(s.deletionsOf(by, asked))
+	if len(list) > mostPieces {
+		list = list.byCaller()
+	}
+	u.mu.Lock()
+	u.underWay[&list] = true
+	saved := u.saveSoon()
+	u.mu.Unlock()
+	select {
+	case <-saved:
+	case <-time.After(spoolWithin):
+	}
+	return func(done Deletes) {
+		found := s.deletionsOf(by, done)
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		held := u.byTrail[trail]
-		if held.Get(key) != nil {
-			return
+		delete(u.underWay, &list)
+		for _, d := range found {
+			if u.unlogged.add(d); !u.deletes.add(d) {
+				u.dropped.Add(1)
+			}
 		}
-		if trail == SpanDeletes && len(u.unlogged) < deletesLoggedAtOnce {
-			u.unlogged = append(u.unlogged, e)
-		}
-		if held.Bytes() < maxUnwritten {
-			u.byTrail[trail] = append(held, &seampb.SystemRecord{Key: key, Value: wire.Encode(e)})
-		} else {
-			u.dropped.Add(1)
-		}
-		select {
-		case u.added <- struct{}{}:
-		default:
-		}
+		signal(u.added)
 	}
 }
 
@@ -120,12 +142,15 @@ func (s *Service) writeTrail(ctx context.Context) {
 		for written := false; !written && sleep.For(ctx, 100*time.Millisecond); {
 			u.mu.Lock()
 			unlogged := u.unlogged
-			u.unlogged = nil
+			if u.unlogged = nil; len(unlogged) > 0 {
+				u.saveSoon() // their outcomes are now known
+			}
 			u.mu.Unlock()
-			for _, e := range unlogged {
-				if lines.Allow() {
-					s.log("span delete", e)
-				}
+			if !lines.AllowN(time.Now(), len(unlogged)) {
+				unlogged = unlogged.byCaller()
+			}
+			for _, d := range unlogged {
+				s.log("span delete", d.entry())
 			}
 			if st, err := s.cfg.Store(); err == nil {
 				flushes.SetLimit(min(rate.Every(flushEvery), flushesPerSecond/rate.Limit(st.Nodes())))
@@ -143,21 +168,40 @@ func (s *Service) Flush(ctx context.Context) error {
 	defer s.flushing.Release(1)
 	u := &s.unwritten
 	for _, t := range trims {
-		u.mu.Lock()
-		held := u.byTrail[Trail(t.Prefix)]
-		u.mu.Unlock()
-		if len(held) == 0 {
-			continue
+		if err := s.flush(ctx, Trail(t.Prefix)); err != nil {
+			return err
 		}
+	}
+	u.mu.Lock() // these become records only now, so that they go on being folded while the trail cannot be written
+	for _, d := range u.deletes {
+		u.byTrail[SpanDeletes] = append(u.byTrail[SpanDeletes], d.record())
+	}
+	u.deletes = nil
+	u.mu.Unlock()
+	if err := s.flush(ctx, SpanDeletes); err != nil {
+		return err
+	}
+	signal(u.toSave)
+	return nil
+}
+
+// flush writes a trail's records, so few at a time that the system keyspace has room for them.
+func (s *Service) flush(ctx context.Context, trail Trail) error {
+	u := &s.unwritten
+	u.mu.Lock()
+	held := u.byTrail[trail]
+	u.mu.Unlock()
+	for len(held) > 0 {
 		update := &seampb.SystemUpdate{Trims: trims}
-		for _, r := range held {
-			update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})
+		for size := 0; len(held) > 0 && size < maxUnwritten; held = held[1:] {
+			update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: held[0].Key, Value: held[0].Value, IfAbsent: true})
+			size += held[:1].Bytes()
 		}
 		if _, err := s.ask(ctx, update); err != nil {
 			return err
 		}
 		u.mu.Lock()
-		u.byTrail[Trail(t.Prefix)] = slices.Clone(u.byTrail[Trail(t.Prefix)][len(held):])
+		u.byTrail[trail] = slices.Clone(u.byTrail[trail][len(update.Puts):])
 		u.mu.Unlock()
 	}
 	return nil
@@ -172,9 +216,25 @@ func (s *Service) AuditTrail(ctx context.Context, _ *seampb.AuditTrailRequest) (
 	if err != nil {
 		return nil, err
 	}
-	entries, err := entriesIn(c.Records)
+	all, err := entriesIn(c.Records)
+	if err != nil {
+		return nil, err
+	}
+	var entries []*seampb.AuditEntry
+	calls := map[string][]*seampb.AuditEntry{}
+	for i, r := range c.Records {
+		if strings.HasPrefix(r.Key, string(SpanDeletes)) {
+			call := r.Key[:len(r.Key)-8] // the rest tells its pieces apart
+			calls[call] = append(calls[call], all[i])
+		} else {
+			entries = append(entries, all[i])
+		}
+	}
+	for _, call := range slices.Sorted(maps.Keys(calls)) {
+		entries = append(entries, joinPieces(calls[call])...)
+	}
 	slices.SortStableFunc(entries, func(a, b *seampb.AuditEntry) int { return cmp.Compare(a.Time, b.Time) })
-	return &seampb.AuditTrailResponse{Entries: entries}, err
+	return &seampb.AuditTrailResponse{Entries: entries}, nil
 }
 
 func entriesIn(records system.Records) (entries []*seampb.AuditEntry, _ error) {

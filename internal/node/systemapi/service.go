@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -58,6 +59,9 @@ type Config struct {
 	// Actor says who has made a call.
 	Actor  func(context.Context) *seampb.Actor
 	Logger *slog.Logger
+	// Dir is the node's data folder.
+	FS  vfs.FS
+	Dir string
 }
 
 // Service is safe for concurrent use.
@@ -72,7 +76,12 @@ type Service struct {
 
 // New returns a service, whose Run must be called.
 func New(cfg Config) *Service {
-	return &Service{cfg: cfg, polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1), unwritten: unwritten{byTrail: map[Trail]system.Records{}, added: make(chan struct{}, 1)}}
+	s := &Service{cfg: cfg, polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1)}
+	s.unwritten.init()
+	if err := s.loadSpool(); err != nil {
+		cfg.Logger.Warn("the audit trail may lack this node's last entries, whose file cannot be read", "err", err)
+	}
+	return s
 }
 
 // Run polls, and writes the audit trail, until ctx ends.
@@ -81,6 +90,11 @@ func (s *Service) Run(ctx context.Context) {
 	go func() {
 		defer close(done)
 		s.writeTrail(ctx)
+	}()
+	spooled := make(chan struct{})
+	go func() {
+		defer close(spooled)
+		s.keepSpool(ctx)
 	}()
 	for pause := time.Duration(0); sleep.For(ctx, sleep.OnGrid(pause)); {
 		pause = 100 * time.Millisecond
@@ -91,6 +105,10 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	<-done
+	select {
+	case <-spooled:
+	case <-time.After(spoolWithin): // the disk hangs
+	}
 }
 
 // poll renews the store's copy if it can. Backups move their pins more often than a node polls,
