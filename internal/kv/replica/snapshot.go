@@ -42,7 +42,7 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 		r.host.Fail(err)
 		return
 	}
-	c.Include(data, r.machine.Complete())
+	c.Include(data, r.machine.Complete(), r.machine.ComparableRequests())
 }
 
 // SnapshotContradicted is told that a store has refused a snapshot, as its own data differs. Call it on the worker.

@@ -1289,7 +1289,11 @@ type Values struct {
 	WrittenBy int64  `protobuf:"fixed64,5,opt,name=written_by,json=writtenBy,proto3" json:"written_by,omitempty"`
 	ReadAt    int64  `protobuf:"fixed64,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// In an answer: the hashes in the order of their keys.
-	Hashes        []uint64 `protobuf:"fixed64,7,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Hashes []uint64 `protobuf:"fixed64,7,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// In an answer: a hash of the records of request IDs after requests_after, up to written_by. Before version.Strict it may be left out.
+	Requests *uint64 `protobuf:"fixed64,9,opt,name=requests,proto3,oneof" json:"requests,omitempty"`
+	// An answer may begin later.
+	RequestsAfter int64 `protobuf:"fixed64,10,opt,name=requests_after,json=requestsAfter,proto3" json:"requests_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,10 +1377,25 @@ func (x *Values) GetHashes() []uint64 {
 	return nil
 }
 
+func (x *Values) GetRequests() uint64 {
+	if x != nil && x.Requests != nil {
+		return *x.Requests
+	}
+	return 0
+}
+
+func (x *Values) GetRequestsAfter() int64 {
+	if x != nil {
+		return x.RequestsAfter
+	}
+	return 0
+}
+
 // Digest is a hash of all of a range's replicated state, as of a check's entry in its log.
 type Digest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// An answer with none asks for a check.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// In an answer: the replica is past that entry, and has no digest of it.
 	Missed bool   `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
 	Sum    uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
@@ -2293,7 +2312,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x0fvalues_question\x18M \x01(\v2\x14.seam.wire.v1.ValuesR\x0evaluesQuestion\x129\n" +
 	"\rvalues_answer\x18N \x01(\v2\x14.seam.wire.v1.ValuesR\fvaluesAnswer\x122\n" +
 	"\tobjection\x18O \x01(\v2\x14.seam.wire.v1.ValuesR\tobjection\x12=\n" +
-	"\x0fobjection_heard\x18P \x01(\v2\x14.seam.wire.v1.ValuesR\x0eobjectionHeard\"\xbc\x01\n" +
+	"\x0fobjection_heard\x18P \x01(\v2\x14.seam.wire.v1.ValuesR\x0eobjectionHeard\"\x91\x02\n" +
 	"\x06Values\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
 	"\n" +
@@ -2304,7 +2323,11 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"written_by\x18\x05 \x01(\x10R\twrittenBy\x12\x17\n" +
 	"\aread_at\x18\x06 \x01(\x10R\x06readAt\x12\x16\n" +
-	"\x06hashes\x18\a \x03(\x06R\x06hashesJ\x04\b\b\x10\t\"h\n" +
+	"\x06hashes\x18\a \x03(\x06R\x06hashes\x12\x1f\n" +
+	"\brequests\x18\t \x01(\x06H\x00R\brequests\x88\x01\x01\x12%\n" +
+	"\x0erequests_after\x18\n" +
+	" \x01(\x10R\rrequestsAfterB\v\n" +
+	"\t_requestsJ\x04\b\b\x10\t\"h\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
@@ -2474,6 +2497,7 @@ func file_internal_kv_wire_peer_proto_init() {
 		return
 	}
 	file_internal_kv_wire_state_proto_init()
+	file_internal_kv_wire_peer_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

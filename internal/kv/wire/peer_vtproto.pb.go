@@ -282,6 +282,7 @@ func (m *Values) CloneVT() *Values {
 	r.Generation = m.Generation
 	r.WrittenBy = m.WrittenBy
 	r.ReadAt = m.ReadAt
+	r.RequestsAfter = m.RequestsAfter
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -296,6 +297,10 @@ func (m *Values) CloneVT() *Values {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Hashes = tmpContainer
+	}
+	if rhs := m.Requests; rhs != nil {
+		tmpVal := *rhs
+		r.Requests = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1060,6 +1065,12 @@ func (this *Values) EqualVT(that *Values) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.Requests, that.Requests; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RequestsAfter != that.RequestsAfter {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2545,6 +2556,18 @@ func (m *Values) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsAfter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestsAfter))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.Requests != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Requests))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.Hashes) > 0 {
 		for iNdEx := len(m.Hashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3821,6 +3844,12 @@ func (m *Values) SizeVT() (n int) {
 	}
 	if len(m.Hashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Hashes)*8)) + len(m.Hashes)*8
+	}
+	if m.Requests != nil {
+		n += 9
+	}
+	if m.RequestsAfter != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7205,6 +7234,27 @@ func (m *Values) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Requests = &v
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsAfter", wireType)
+			}
+			m.RequestsAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestsAfter = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12193,6 +12243,27 @@ func (m *Values) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Requests = &v
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsAfter", wireType)
+			}
+			m.RequestsAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestsAfter = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

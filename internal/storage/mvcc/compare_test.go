@@ -50,9 +50,9 @@ func TestComparisonObjectsOnlyToWhatLaterWritesCannotExplain(t *testing.T) {
 		"the last key lost":          {later: []comparedWrite{a}, differs: true},
 	} {
 		for _, bounds := range [][]string{{"", ""}, {"", "a", "b", "c", "d", ""}} {
-			comparison, older := NewComparison(c.tombstones, c.threshold), pinWrites(t, Tombstones{}, 0, a, b)
+			comparison, older := NewComparison(c.tombstones, c.threshold, 0), pinWrites(t, Tombstones{}, 0, a, b)
 			for i, end := range bounds[1:] {
-				comparison.Include(must(older.e.Pin(span(bounds[i], end), Tombstones{})), 20)
+				comparison.Include(must(older.e.Pin(span(bounds[i], end), Tombstones{})), 20, 0)
 			}
 			err := compare(comparison, pinWrites(t, c.tombstones, c.threshold, c.later...))
 			if errors.Is(err, ErrDiffers) != c.differs || err != nil && !c.differs {
@@ -79,9 +79,9 @@ func compare(comparison *Comparison, later *View) (err error) {
 // The views are of different times, and none is of b.
 func TestComparisonJudgesEachViewByItsOwnTime(t *testing.T) {
 	for lacked, differs := range map[string]bool{"a": false, "b": false, "c": true} {
-		comparison, older := NewComparison(Tombstones{}, 0), pinWrites(t, Tombstones{}, 0)
-		comparison.Include(must(older.e.Pin(span("a", "b"), Tombstones{})), 20)
-		comparison.Include(must(older.e.Pin(span("c", "d"), Tombstones{})), 40)
+		comparison, older := NewComparison(Tombstones{}, 0, 0), pinWrites(t, Tombstones{}, 0)
+		comparison.Include(must(older.e.Pin(span("a", "b"), Tombstones{})), 20, 0)
+		comparison.Include(must(older.e.Pin(span("c", "d"), Tombstones{})), 40, 0)
 		if err := compare(comparison, pinWrites(t, Tombstones{}, 0, comparedWrite{lacked, 30, "1"})); errors.Is(err, ErrDiffers) != differs {
 			t.Errorf("with a later %s: %v", lacked, err)
 		}
@@ -96,11 +96,50 @@ func TestComparisonDoesNotReadWhatWasDeletedLongAgo(t *testing.T) {
 	for i := range 1000 {
 		writes = append(writes, comparedWrite{fmt.Sprintf("k%03d", i), 10, "1"})
 	}
-	comparison, older := NewComparison(Tombstones{}, 40), pinWrites(t, Tombstones{}, 0, writes...)
+	comparison, older := NewComparison(Tombstones{}, 40, 0), pinWrites(t, Tombstones{}, 0, writes...)
 	defer comparison.Close()
-	comparison.Include(older, 20)
+	comparison.Include(older, 20, 0)
 	check(t, compare(comparison, pinWrites(t, Tombstones{}, 0, writes[500])))
 	if steps := older.steps(); steps > 10 {
 		t.Errorf("a snapshot of one key took %d steps through the old data", steps)
+	}
+}
+
+// The older side has every write up to 20, and the records up to 5 are forgotten.
+func TestComparisonCoversTheRecordsOfRequestIDs(t *testing.T) {
+	pin := func(records ...comparedWrite) *View {
+		e := openEngine(t, vfs.NewMem())
+		b := e.NewBatch()
+		for _, key := range []string{"a", "b", "c"} {
+			check(t, b.Put([]byte(key), Version{Timestamp: 10, Created: 10, Count: 1, Value: []byte("1")}))
+		}
+		for _, r := range records {
+			b.PutRecord([]byte(r.key), RecordID{Kind: NamedRecord}, r.at, []byte(r.value))
+		}
+		check(t, b.Commit())
+		return must(e.Pin(span("", ""), Tombstones{}))
+	}
+	expired, paid := comparedWrite{"a", 5, "paid"}, comparedWrite{"b", 10, "paid"}
+	for name, c := range map[string]struct {
+		later   []comparedWrite
+		differs bool
+	}{
+		"the same":           {[]comparedWrite{expired, paid}, false},
+		"one gone, one more": {[]comparedWrite{paid, {"c", 21, "paid"}}, false},
+		"another answer":     {[]comparedWrite{{"b", 10, "declined"}}, true},
+		"a lost record":      {[]comparedWrite{expired}, true},
+		"a stray record":     {[]comparedWrite{paid, {"c", 20, "paid"}}, true},
+	} {
+		for _, threshold := range []int64{0, 40} {
+			comparison, older, later := NewComparison(Tombstones{}, threshold, 5), pin(expired, paid), pin(c.later...)
+			if sums := []uint64{must(older.DigestRequests(span("", ""), 5, 20)), must(later.DigestRequests(span("", ""), 5, 20))}; (sums[0] != sums[1]) != c.differs {
+				t.Errorf("%s: the digests are %v", name, sums)
+			}
+			comparison.Include(older, 20, 0)
+			if err := compare(comparison, later); errors.Is(err, ErrDiffers) != c.differs {
+				t.Errorf("%s, with history from %d: %v", name, threshold, err)
+			}
+			comparison.Close()
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // Digest hashes all that the view can still be asked for: each value that a read at or after
@@ -85,4 +87,23 @@ func (o *GCOptions) thresholdOf(kind byte) int64 {
 		return o.DatedThreshold
 	}
 	return o.GCThreshold
+}
+
+// DigestRequests hashes the records of request IDs in a span that are later than after, and no later than through.
+func (v *View) DigestRequests(span keys.Span, after, through int64) (sum uint64, err error) {
+	lower, upper := storedSpan(span)
+	for ok := v.it.SeekGE(lower); ok && bytes.Compare(v.it.Key(), upper) < 0; ok = v.it.Next() {
+		e, err := parseEntry(v.it.Key())
+		if err != nil {
+			return 0, err
+		} else if e.kind != kindRequest || e.timestamp <= after || e.timestamp > through {
+			continue
+		}
+		value, err := v.it.ValueAndErr()
+		if err != nil {
+			return 0, err
+		}
+		sum += xxhash.Sum64(binary.LittleEndian.AppendUint64(bytes.Clone(v.it.Key()), xxhash.Sum64(value)))
+	}
+	return sum, v.it.Error()
 }

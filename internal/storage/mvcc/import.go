@@ -21,6 +21,10 @@ const maxSmallImport = 1 << 20
 // emptyTableBytes is the most that a table takes beside what grows with it. A page of that is its parity.
 const emptyTableBytes = 6 << 10
 
+// A table's index has a whole key for each block, if its keys are alike, and is all in memory until the table is closed.
+// So a block is at least keysInBlock times as long as a key, and an import begins another table after maxIndexBytes.
+const keysInBlock, maxIndexBytes = 32, 2 << 20
+
 var errImportClosed = errors.New("mvcc: the import takes no more chunks")
 
 type importState int
@@ -44,16 +48,19 @@ type Import struct {
 	sawLast  bool
 	previous []byte // the last stored key
 
-	// The entries are kept in small until they outgrow it and spill to a table.
-	small   []byte
-	spilled bool
-	table   *sstable.Writer
+	// The entries are kept in small until they outgrow it and spill to tables. The last of those is open.
+	small  []byte
+	tables []string
+	table  *sstable.Writer
+	// blockBytes is that table's size of a block, and indexed is at least its index's size times that.
+	blockBytes int
+	indexed    int64
 }
 
-// NewImport prepares to receive a span. The name of the one file that the
-// import may make begins with path. It must be installed or discarded.
+// NewImport prepares to receive a span. The name of each file that the
+// import makes begins with path. It must be installed or discarded.
 func (e *Engine) NewImport(span keys.Span, path string) *Import {
-	i := &Import{e: e, span: cloneSpan(span), path: strings.TrimSuffix(path, ".sst") + ".sst"}
+	i := &Import{e: e, span: cloneSpan(span), path: strings.TrimSuffix(path, ".sst"), blockBytes: e.tuning.Levels[0].BlockSize}
 	i.lower, i.upper = storedSpan(span)
 	return i
 }
@@ -84,17 +91,39 @@ func (i *Import) add(chunk []byte) error {
 	}
 	i.chunks, i.sawLast = i.chunks+1, last
 
-	if !i.spilled {
+	if !i.spilled() {
 		i.small = append(i.small, entries...)
 		if int64(len(i.small)) <= i.e.smallImportBytes() {
 			return nil
 		}
-		entries, i.small, i.spilled = i.small, nil, true
-		if i.table, err = i.e.createTable(i.path); err != nil {
+		entries, i.small = i.small, nil
+	}
+	return eachEntry(entries, i.write)
+}
+
+func (i *Import) spilled() bool { return len(i.tables) > 0 }
+
+func (i *Import) write(stored, value []byte) error {
+	if i.table == nil || len(stored)*keysInBlock > i.blockBytes || i.indexed/int64(i.blockBytes) > maxIndexBytes {
+		for len(stored)*keysInBlock > i.blockBytes {
+			i.blockBytes *= 2
+		}
+		if err := i.nextTable(); err != nil {
 			return err
 		}
 	}
-	return eachEntry(entries, i.table.Set)
+	i.indexed += int64(len(stored)) * int64(min(len(stored)+len(value), i.blockBytes))
+	return i.table.Set(stored, value)
+}
+
+func (i *Import) nextTable() (err error) {
+	if err := i.closeTable(); err != nil {
+		return err
+	}
+	path := fmt.Sprintf("%s.%d.sst", i.path, len(i.tables))
+	i.tables, i.indexed = append(i.tables, path), 0
+	i.table, err = i.e.createTableOf(path, i.blockBytes)
+	return err
 }
 
 func (i *Import) check(stored, value []byte) error {
@@ -125,7 +154,7 @@ func eachEntry(entries []byte, fn func(stored, value []byte) error) error {
 	return nil
 }
 
-// Finish checks that the export arrived whole, and syncs its file if it has one.
+// Finish checks that the export arrived whole, and syncs its files.
 func (i *Import) Finish() error {
 	if i.state != importOpen {
 		return errImportClosed
@@ -154,13 +183,13 @@ func (i *Import) closeTable() error {
 // and again.
 func (i *Import) Discard() {
 	_ = i.closeTable() // the table is not wanted
-	if i.spilled {
-		i.e.remove(i.path)
+	for _, path := range i.tables {
+		i.e.remove(path)
 	}
-	i.state, i.small, i.spilled = importEnded, nil, false
+	i.state, i.small, i.tables = importEnded, nil, nil
 }
 
-// ImportBytes is the most room that an import takes, for a payload of so many bytes. Its table has an index, a filter and a seal.
+// ImportBytes is the most room that an import takes, for a payload of so many bytes. Each table has an index, a filter and a seal.
 func (e *Engine) ImportBytes(payload int64) int64 {
 	if payload <= e.smallImportBytes() {
 		return payload
@@ -177,6 +206,10 @@ func (e *Engine) remove(path string) {
 
 // createTable starts a table to ingest, which closing it syncs.
 func (e *Engine) createTable(path string) (*sstable.Writer, error) {
+	return e.createTableOf(path, e.tuning.Levels[0].BlockSize)
+}
+
+func (e *Engine) createTableOf(path string, blockBytes int) (*sstable.Writer, error) {
 	f, err := enginefs.Sealed(e.disk, e.key, e.failure).Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -186,6 +219,7 @@ func (e *Engine) createTable(path string) (*sstable.Writer, error) {
 	// Not the options of the bottom level, which mark deletions as obsolete.
 	opts := e.tuning.MakeWriterOptions(0, e.db.TableFormat())
 	opts.DisableValueBlocks = true // as in the tables that Pebble writes
+	opts.BlockSize, opts.IndexBlockSize = blockBytes, opts.IndexBlockSize*blockBytes/opts.BlockSize
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), opts), nil
 }
 

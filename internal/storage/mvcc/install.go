@@ -31,7 +31,7 @@ func (e *Engine) Install(i *Import, clear keys.Span, meta []MetaWrite) error {
 		e.cache.Void(clear)
 		e.gaps.forget(storedSpan(clear))
 	}()
-	if i.spilled {
+	if i.spilled() {
 		return e.installTable(i, clear, meta)
 	}
 	return e.installBatch(i, clear, meta)
@@ -62,7 +62,7 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 		return err
 	}
 	b.noteRemovals()
-	return e.SyncUndeferred()
+	return e.syncPacks()
 }
 
 func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {
@@ -75,7 +75,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 	}
 	// An ingest would outlive earlier commits.
-	if err := e.SyncUndeferred(); err != nil {
+	if err := e.syncPacks(); err != nil {
 		return err
 	}
 	metaPath := e.newTablePath(0) // not beside the import, whose budget cannot know its size (R13)
@@ -89,7 +89,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 	}
 	defer e.tables.Deleting()()
-	return e.ingest([]string{i.path, metaPath}, keys.Span{Start: lower, End: upper}, e.receipts.unflushed)
+	return e.ingest(append(slices.Clone(i.tables), metaPath), keys.Span{Start: lower, End: upper}, e.receipts.unflushed)
 }
 
 // buffersTouch reports whether they change anything between two stored keys, or any of some metadata. It ends those tracks.

@@ -86,7 +86,7 @@ func testInstallCrashes(t *testing.T, old, incoming int, flushed bool) {
 	before := state(e)
 	from := sender(t, incoming)
 	i := receive(t, e, from, span("k", "l"), 4096)
-	equal(t, i.spilled, incoming == sizes["large"])
+	equal(t, i.spilled(), incoming == sizes["large"])
 	fill(t, e, "z", 1, 2) // not synced
 
 	fs.arm(true)

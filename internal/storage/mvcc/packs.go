@@ -90,6 +90,23 @@ func (e *Engine) Checkpoint(maxDeferred int64) (kept bool, err error) {
 
 // SyncUndeferred makes durable everything that was committed before the call, but for what tracks defer.
 func (e *Engine) SyncUndeferred() error {
+	e.behind.mu.Lock()
+	large := e.behind.dueBytes > e.opts.maxPacked()
+	e.behind.mu.Unlock()
+	if large {
+		if err := e.flush(); err != nil {
+			return err
+		}
+	}
+	return e.syncPacks()
+}
+
+// maxPacked is the most that is packed in one step, where a flush may take its place. Pebble keeps
+// such a step on the heap, for as long as any scan that began before its own flush.
+func (o Options) maxPacked() int { return int(max(o.MemTableBytes/2, 1<<20)) }
+
+// syncPacks is SyncUndeferred with no flush.
+func (e *Engine) syncPacks() error {
 	marks, err := e.packDue()
 	if err == nil {
 		err = e.syncSteps()
@@ -110,7 +127,7 @@ func (e *Engine) packDue() ([]trackMark, error) {
 	w.mu.Lock()
 	w.undefer(w.filling(), &w.untracked)
 	due, marks, layers := w.due, w.dueMarks, make([]bufferCursor, len(*w.list.Load()))
-	w.due, w.dueMarks = nil, nil
+	w.due, w.dueMarks, w.dueBytes = nil, nil, 0
 	w.pinEach(layers, nil)
 	w.mu.Unlock()
 	defer unpinAll(layers)

@@ -99,3 +99,25 @@ func TestFleetingMetadataIsDeletedAfterAnInstall(t *testing.T) {
 	check(t, e.flush())
 	equal(t, metadata(t, e, string(Fleeting)), "")
 }
+
+// One busy range defers nothing, and a pack of all that it wrote would be in no share of the node's memory.
+func TestLargeSyncIsAFlushAndNoPack(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	e := must(Open(fs, "db", Options{MemTableBytes: 4 << 20, Go: neverRuns}))
+	defer e.Close()
+	b, track := e.NewBatch(), NewTrack([]byte{Progress})
+	const writes = 12
+	for n := range int64(writes) {
+		check(t, b.Put(numbered("k", int(n)), Version{Timestamp: 1, Created: 1, Count: 1, Value: make([]byte, 512<<10)}))
+		b.SetProgress(track, []byte{byte(n)}, uint64(n+1))
+		check(t, b.Commit())
+	}
+	check(t, e.SyncUndeferred())
+	packed := 0
+	check(t, e.eachPacked(0, func(_ uint64, _ op, _, value []byte) { packed += len(value) }))
+	if packed > e.opts.maxPacked() || track.Kept() != writes {
+		t.Errorf("%d bytes were packed, and %d writes are kept", packed, track.Kept())
+	}
+	after := openEngine(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	equal(t, must(after.Get(numbered("k", writes-1), 1, Tombstones{})).GetVersion(), 1)
+}

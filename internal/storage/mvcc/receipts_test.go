@@ -243,7 +243,7 @@ func ingestAsOfOld(t *testing.T, e *Engine) {
 	check(t, e.db.Delete(appendVersionKey(nil, []byte("k"), 1), nil))
 	beside := must(e.createTable(i.path + ".meta.sst")) // Pebble reads the table around it
 	check(t, errors.Join(beside.Delete(appendVersionKey(nil, []byte("m"), 1)), beside.Close()))
-	must(e.db.IngestAndExcise(t.Context(), []string{i.path, i.path + ".meta.sst"}, nil, nil, pebble.KeyRange{Start: lower, End: upper}))
+	must(e.db.IngestAndExcise(t.Context(), append(i.tables, i.path+".meta.sst"), nil, nil, pebble.KeyRange{Start: lower, End: upper}))
 }
 
 // unflushedIngest returns a disk with an ingest in the log, and the table that its flush must cut.

@@ -90,6 +90,8 @@ type tracks struct {
 	// due has the last link of each series that is to be packed, and dueMarks how far that brings the tracks.
 	due      []position
 	dueMarks []trackMark
+	// dueBytes is about what those take.
+	dueBytes int
 	// unstoredBytes is the room that the filling buffer keeps for the tracks' records.
 	unstoredBytes int
 	flushes       uint64
@@ -174,7 +176,7 @@ func (ts *tracks) store(b *buffer, t *Track) {
 func (ts *tracks) undefer(b *buffer, t *Track) {
 	if ts.store(b, t); t.last != 0 {
 		ts.due, ts.dueMarks = append(ts.due, t.last), append(ts.dueMarks, trackMark{t, t.mark})
-		t.last, t.size = 0, 0
+		t.last, t.size, ts.dueBytes = 0, 0, ts.dueBytes+t.size
 	}
 }
 

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"math"
+
 	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -33,7 +35,7 @@ func DecodeAttachment(data []byte) (a Attachment, err error) {
 
 // Comparison returns one for the snapshot that has the attachment, with nothing in it yet.
 func (a Attachment) Comparison(h *wire.SnapshotHeader) *mvcc.Comparison {
-	return mvcc.NewComparison(a.tombstones, h.Progress.GcThreshold)
+	return mvcc.NewComparison(a.tombstones, h.Progress.GcThreshold, h.Progress.RequestThreshold)
 }
 
 // Complete returns the resolved timestamp, up to which the replica has every write (R28).
@@ -42,6 +44,15 @@ func (m *Machine) Complete() int64 {
 		return 0
 	}
 	return m.Data.Locks.Resolved(m.Data.Closed)
+}
+
+// ComparableRequests returns the time after which the replica's records of request IDs must be like any later replica's.
+// None of an earlier format need be, since they are yet to be converted.
+func (m *Machine) ComparableRequests() int64 {
+	if m.State.Legacy != nil || m.State.Loading() {
+		return math.MaxInt64
+	}
+	return m.Data.RequestThreshold
 }
 
 // Describe puts the state, which is as of a position, in a snapshot's header.

@@ -24,7 +24,7 @@ import (
 //   - that range has since dropped a voter unheard, or
 //   - this store is one of its voters, and no two others are known to be independent.
 //
-// Each value that was written in the replica's time, and that the voter can still read, must be here and the same.
+// Each value that was written in the replica's time, and that the voter can still read, must be here and the same. So must each record of a request ID.
 // If it is not, the replica objects until the range's log has that, and then keeps a copy of its keys in a file.
 //
 // It waits for its answers however long they take. That is no deadlock: it waits only for a replica of a higher
@@ -188,6 +188,7 @@ func (h *Handover) testify(t *testimony) {
 		t.question = &wire.Values{
 			Range: h.rangeID, Generation: h.generation(), Start: t.rest.Start, End: t.rest.End,
 			WrittenBy: h.machine.Complete(), ReadAt: max(h.machine.Complete(), h.machine.Data.GCThreshold),
+			RequestsAfter: h.machine.ComparableRequests(),
 		}
 	}
 	voters := slices.DeleteFunc(owner.Range.Voters(), func(store uint64) bool {
@@ -223,6 +224,7 @@ func (h *Handover) answerValues(store uint64, q *wire.Values) {
 		}
 		span := h.machine.Span().Intersect(keys.Span{Start: answer.Start, End: answer.End})
 		answer.End, answer.ReadAt = span.End, max(answer.ReadAt, h.machine.Data.GCThreshold)
+		answer.RequestsAfter = max(answer.RequestsAfter, h.machine.ComparableRequests())
 		var read int
 		restoredSince := answer.WrittenBy < h.machine.State.Restoration.GetCleared()
 		return h.scanValues(span, answer.ReadAt, func(item *seampb.Item) bool {
@@ -234,7 +236,10 @@ func (h *Handover) answerValues(store uint64, q *wire.Values) {
 				answer.Hashes = append(answer.Hashes, hashValue(item))
 			}
 			return true
-		}, func(whole bool) {
+		}, answer, func(whole bool, requests uint64) {
+			if !restoredSince {
+				answer.Requests = &requests
+			}
 			if delete(h.witness.answering, from); whole {
 				h.tell(store, answer.Range, &wire.Control{ValuesAnswer: answer})
 			}
@@ -271,10 +276,10 @@ func (h *Handover) takeValues(a *wire.Values) {
 				missing = true
 			}
 			return !missing
-		}, func(whole bool) {
+		}, a, func(whole bool, requests uint64) {
 			switch t.comparing = false; {
 			case t.question != q:
-			case whole && (missing || len(theirs) > 0):
+			case whole && (missing || len(theirs) > 0 || a.Requests != nil && *a.Requests != requests):
 				h.logger().Error("this replica's data contradicts that of the range which has its keys now", "from", string(a.Start), "to", string(a.End))
 				t.contradicted, t.asked = true, 0
 				h.testify(t)
@@ -310,15 +315,20 @@ func hashValue(item *seampb.Item) uint64 {
 	return xxhash.Sum64(numbers)
 }
 
-// scanValues returns a job that visits some of the replica's values. It then tells the worker whether they could be read.
-func (h *Handover) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, then func(whole bool)) storeenv.Job {
+// scanValues returns a job that visits some of the replica's values, and hashes the records of the page that this leaves.
+// It then tells the worker whether they could be read.
+func (h *Handover) scanValues(span keys.Span, at int64, visit func(*seampb.Item) bool, page *wire.Values, then func(whole bool, requests uint64)) storeenv.Job {
 	data, ok := h.owner.Pin(span)
 	if !ok {
 		return nil
 	}
 	return &scanJob{data, func() error {
 		err := data.Scan(at, visit)
-		h.host.Post(func() { then(err == nil) })
+		var requests uint64
+		if err == nil {
+			requests, err = data.DigestRequests(keys.Span{Start: page.Start, End: page.End}, page.RequestsAfter, page.WrittenBy)
+		}
+		h.host.Post(func() { then(err == nil, requests) })
 		return err
 	}}
 }
