@@ -556,7 +556,9 @@ type Reminder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// A bare part for each lock. A late copy of a step may have taken one that the coordinator knows nothing of.
-	Parts         []byte `protobuf:"bytes,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts []byte `protobuf:"bytes,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	// The locks are so old that the answer is DONE only if a transaction that is still in time has had to read its spans under them.
+	Overdue       bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *Reminder) GetParts() []byte {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Reminder) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 // Lock is one as a range lists it.
@@ -738,10 +747,11 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06called\x18\x03 \x01(\x10R\x06called\x12\x14\n" +
 	"\x05doubt\x18\x04 \x01(\x10R\x05doubt\x12\x12\n" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
-	"\x06intact\x18\x06 \x01(\x10R\x06intact\"L\n" +
+	"\x06intact\x18\x06 \x01(\x10R\x06intact\"f\n" +
 	"\bReminder\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.seam.v1.SessionR\asession\x12\x14\n" +
-	"\x05parts\x18\x02 \x01(\fR\x05parts\"\x8b\x01\n" +
+	"\x05parts\x18\x02 \x01(\fR\x05parts\x12\x18\n" +
+	"\aoverdue\x18\x03 \x01(\bR\aoverdue\"\x8b\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12*\n" +

@@ -172,6 +172,7 @@ func (m *Reminder) CloneVT() *Reminder {
 	}
 	r := new(Reminder)
 	r.Session = m.Session.CloneVT()
+	r.Overdue = m.Overdue
 	if rhs := m.Parts; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -387,6 +388,9 @@ func (this *Reminder) EqualVT(that *Reminder) bool {
 		return false
 	}
 	if string(this.Parts) != string(that.Parts) {
+		return false
+	}
+	if this.Overdue != that.Overdue {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -808,6 +812,16 @@ func (m *Reminder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overdue {
+		i--
+		if m.Overdue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Parts) > 0 {
 		i -= len(m.Parts)
 		copy(dAtA[i:], m.Parts)
@@ -1057,6 +1071,9 @@ func (m *Reminder) SizeVT() (n int) {
 	l = len(m.Parts)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Overdue {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2173,6 +2190,26 @@ func (m *Reminder) UnmarshalVT(dAtA []byte) error {
 				m.Parts = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overdue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3423,6 +3460,26 @@ func (m *Reminder) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Parts = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overdue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

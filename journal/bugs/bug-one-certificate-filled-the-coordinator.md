@@ -20,6 +20,7 @@ In the case, 163 transfers were then served beside 168 puts, and the slowest too
 
 A batch also counted only the ends of a span's pieces, and now counts their starts too.
 
-**What is left.** A leader ends a session whose lock is about six seconds old, so a transaction that must read a span for longer than that runs out of time. It changes nothing.
+**A second way.** The independent test of this fix sent 200 transactions of 100 small spans each, and stopped all others again. Every round compared each one that waited with each claim, leg by leg, so a round took seconds.
+A transaction's spans, and the claims so far, are now sorted lists that are searched (`cover.go`).
 
 **The tests.** `TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers` and `TestWhateverIsDecidedFitsInARequest` succeed the two that were deleted when transactions were batched. `TestSpanWithManyChecksIsReadInSmallPages` has the pages.

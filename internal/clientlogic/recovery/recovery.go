@@ -7,6 +7,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -60,8 +61,11 @@ func (r *Recoverer) begin(j job) (done func()) {
 	}
 }
 
-// End ends a session and finishes some locks, which are given as bare parts. Unless
-// patience is 0, it first gives the coordinator that long to answer a reminder.
+// overduePatience is how long a coordinator has to say that it still needs locks which are overdue.
+const overduePatience = time.Second
+
+// End ends a session and finishes some locks, which are given as bare parts. It first gives
+// the coordinator some time to answer a reminder. A patience of 0 means that the locks are overdue.
 func (r *Recoverer) End(s *seampb.Session, bare []byte, patience time.Duration) {
 	j := job{nonce: s.Nonce, opened: s.Opened}
 	for p := range steps.Parts(bare) {
@@ -70,10 +74,10 @@ func (r *Recoverer) End(s *seampb.Session, bare []byte, patience time.Duration) 
 	}
 	switch done := r.begin(j); {
 	case done == nil:
-	case patience == 0 || s.Coordinator == 0:
+	case s.Coordinator == 0:
 		r.end(s, bare, done)
 	default:
-		r.cluster.Remind(&seampb.Reminder{Session: s, Parts: bare}, patience, func(keep bool) {
+		r.cluster.Remind(&seampb.Reminder{Session: s, Parts: bare, Overdue: patience == 0}, cmp.Or(patience, overduePatience), func(keep bool) {
 			if keep {
 				done()
 			} else {

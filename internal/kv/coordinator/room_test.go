@@ -22,6 +22,7 @@ type answering struct {
 	// largest is the size of the largest step, and page the most keys that a read has asked for.
 	largest int
 	page    uint32
+	reads   int
 }
 
 func newAnswering(splits ...[]byte) *answering {
@@ -33,7 +34,7 @@ func newAnswering(splits ...[]byte) *answering {
 func (c *answering) Send(req *seampb.Request, _ Heard, then func(*seampb.Response)) {
 	resp := &seampb.Response{Timestamp: c.Now()}
 	if read := req.Read; read != nil {
-		if c.page = max(c.page, read.Limit); bytes.HasPrefix(read.Key, []byte("slow/")) {
+		if c.page, c.reads = max(c.page, read.Limit), c.reads+1; bytes.HasPrefix(read.Key, []byte("slow/")) {
 			resp.Resume = read.Key
 		}
 	} else {

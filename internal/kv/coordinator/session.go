@@ -44,6 +44,8 @@ type session struct {
 	byKey         index
 	pieces        pieces
 	spare         []*slot
+	// helpers counts the pieces that are being read beside others of their survey.
+	helpers int
 	// heldBytes is what the values and records of their grants take.
 	heldBytes int
 
@@ -241,25 +243,38 @@ func (c *Coordinator) Remind(r *seampb.Reminder) (keep bool) {
 	s := all[i]
 	c.now = c.cluster.Mono()
 	for p := range steps.Parts(r.Parts) {
-		if !s.seeTo(p) {
+		l := s.seeTo(p)
+		if l == nil {
 			s.lose()
+			return false
+		} else if r.Overdue && (s.now >= l.excusedUntil || s != c.session) {
 			return false
 		}
 	}
 	return true
 }
 
-// seeTo releases a lock that a late copy of a step has taken. If that is a span's, it can only end the session.
-func (s *session) seeTo(lock steps.Part) bool {
+// seeTo returns the slot that will release a lock, which a late copy of a step may have taken. It returns nil if only the session's end can.
+func (s *session) seeTo(lock steps.Part) *slot {
 	if lock.IsSpan() {
-		return slices.ContainsFunc(s.slots, func(l *slot) bool { return l.IsSpan() && l.Meets(lock.Extent) && l.inUse() && s.reaches(l) })
+		for _, l := range s.pieces[s.pieces.from(lock.Key):] {
+			if !l.Meets(lock.Extent) {
+				break
+			} else if l.inUse() && s.reaches(l) {
+				return l
+			}
+		}
+		return nil
 	}
 	l := s.slotOf(hashOf(lock.Key), bytes.Clone(lock.Key))
 	if !l.inUse() {
 		l.grant, s.news = lock.Grant, true
 		s.giveUp(l)
 	}
-	return s.reaches(l)
+	if !s.reaches(l) {
+		return nil
+	}
+	return l
 }
 
 func (s *session) reaches(l *slot) bool {

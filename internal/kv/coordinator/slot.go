@@ -34,6 +34,8 @@ type slot struct {
 	retryAt  time.Duration
 	// keptIn is the pass in which an older transaction has kept it from younger ones.
 	keptIn uint64
+	// excusedUntil is the deadline of a transaction that has kept it through a survey, however long that takes.
+	excusedUntil time.Duration
 
 	lock
 	// part is to be sent until it has applied. That of a span goes to the range of from.

@@ -40,6 +40,7 @@ type state struct {
 	fewUses [4]use
 	// pieces lock its spans, less its keys.
 	pieces   []*slot
+	spans    cover
 	hasSpans bool
 	// stores says what room it needs.
 	stores steps.Flags
@@ -82,7 +83,7 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 	for i := range p.Legs {
 		l, u := &p.Legs[i], &t.uses[i]
 		if u.by, u.wants = t, t.stores; l.IsSpan() {
-			if t.hasSpans = true; l.Writes {
+			if t.hasSpans, t.spans = true, t.spans.union(cover{extentOf(l)}); l.Writes {
 				t.stores |= steps.Clears
 			}
 			continue

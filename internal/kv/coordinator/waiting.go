@@ -32,8 +32,7 @@ type waiting struct {
 	// attempt changes whenever it lets go.
 	attempt int
 	passes  int
-	// surveyed is set once its spans have been read, and surveying meanwhile.
-	surveying, surveyed bool
+	survey
 
 	// timeouts counts the times that it has run out of patience.
 	timeouts int
@@ -88,7 +87,7 @@ func (s *session) needsSilence(t *Transaction) bool {
 
 // markWanted has each active transaction say what the next exchange is to lock.
 func (s *session) markWanted() {
-	var claims []*Transaction
+	var older claims
 	ahead := fetchAhead(s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
 	for _, t := range s.active {
 		ahead()
@@ -96,16 +95,14 @@ func (s *session) markWanted() {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
 			continue
 		}
-		if t.behind = !t.joined && t.isBehind(claims); t.behind {
+		if t.behind = !t.joined && older.holdBack(t); t.behind {
 			t.since = s.now
 			continue
 		}
 		if !t.joined && s.takeSpans(t) {
 			s.join(t)
 		}
-		if t.mayClaim(claims) {
-			claims = append(claims, t)
-		}
+		older.add(t)
 		var insists steps.Flags
 		if t.fencedFor > s.stretch(insistAfter) {
 			insists = steps.Insists
@@ -132,7 +129,7 @@ func (t *Transaction) leave() {
 		t.uses[i].slot = nil
 	}
 	t.disown()
-	t.joined, t.narrowed, t.surveying, t.surveyed, t.passes = false, false, false, false, 0
+	t.joined, t.narrowed, t.survey, t.passes = false, false, survey{}, 0
 	t.attempt++
 }
 

@@ -332,9 +332,9 @@ func (r *recoverer) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 	})
 }
 
-func (r *recoverer) Remind(_ *seampb.Reminder, _ time.Duration, then func(bool)) {
+func (r *recoverer) Remind(reminder *seampb.Reminder, _ time.Duration, then func(bool)) {
 	r.reminded++
-	then(r.keep)
+	then(r.keep && !reminder.Overdue)
 }
 
 func (c *stepped) recoverWith(keep bool) *recoverer {

@@ -103,15 +103,26 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 
 // remind answers at once, since a leader soon gives up, and the goroutine may be in the middle of a large batch.
 // If it then finds that it must give the session up, the next reminder is told so.
+// Only the goroutine itself may keep locks that are overdue.
 func (s *Service) remind(r *seampb.Reminder, respond func(*seampb.Response)) {
 	s.mu.Lock()
-	keep := slices.Contains(s.nonces, r.Session.GetNonce())
+	known := slices.Contains(s.nonces, r.Session.GetNonce())
 	s.mu.Unlock()
-	reply := new(seampb.StepReply)
-	if !keep || !s.post(nil, func() { s.logic.Remind(r) }) {
-		reply.Status = seampb.StepReply_ENDED
+	answer := func(keep bool) {
+		reply := new(seampb.StepReply)
+		if !keep {
+			reply.Status = seampb.StepReply_ENDED
+		}
+		respond(&seampb.Response{Step: reply})
 	}
-	respond(&seampb.Response{Step: reply})
+	posted := known && s.post(nil, func() {
+		if keep := s.logic.Remind(r); r.Overdue {
+			go answer(keep)
+		}
+	})
+	if !posted || !r.Overdue {
+		answer(posted)
+	}
 }
 
 // post gives the goroutine a call or an event, unless it has stopped.

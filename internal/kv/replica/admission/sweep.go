@@ -18,7 +18,7 @@ const (
 	idlePatience = 3 * time.Second
 	// askAgain is how long a recovery is given before it is asked for again.
 	askAgain = 350 * time.Millisecond
-	// After maxReminders, a coordinator that still has the lock is no longer asked.
+	// After maxReminders, a lock is overdue, and a coordinator keeps it only to read a large span.
 	maxReminders = 12
 	// While a store's recoveries take recoveryWindow, a range that has one begins no other. All at once they could be more than
 	// a node admits, and would be refused and sent again. After windowAsks one no longer counts, since its home may be away.
@@ -28,8 +28,8 @@ const (
 // Recoverer finishes sessions in place of their coordinators, as a client of the cluster.
 // Its methods are called on a worker, and must only start the work.
 type Recoverer interface {
-	// End ends a session and finishes some locks, which are given as bare parts. Unless
-	// patience is 0, it first gives the coordinator that long to answer a reminder.
+	// End ends a session and finishes some locks, which are given as bare parts. It first gives
+	// the coordinator some time to answer a reminder. A patience of 0 means that the locks are overdue.
 	End(s *seampb.Session, bare []byte, patience time.Duration)
 	// Finish unlocks all the batches of a session that has ended, and then has its home forget it.
 	Finish(s *seampb.Session, batches []*seampb.SessionStep)

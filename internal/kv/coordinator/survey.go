@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
+)
+
+// A survey reads what a transaction needs of its pieces. The locks keep the ranges as they were at their grants.
+
+const (
+	// A span is read in pages that grow, since a check may fail at its first key.
+	firstPage, pageGrowth, mostPage = 16, 8, 8 << 10
+	pageBytes                       = 256 << 10
+	// Nothing else runs while a page is looked at, so its keys times the checks of each are at most pageEffort.
+	pageEffort = 1 << 20
+	// Each survey reads one piece at a time, and together they read mostHelpers more.
+	mostHelpers = 16
+)
+
+// survey is how far one has got.
+type survey struct {
+	// surveyed is set once it has ended, and surveying meanwhile.
+	surveying, surveyed bool
+	// begun counts the pieces that have been taken up, and reading those that are under way.
+	begun, reading int
+	// page is how many keys to ask for.
+	page uint32
+}
+
+// A reading is that of one piece.
+type reading struct {
+	piece *slot
+	// legs are those that want its keys, and effort is what each key costs them.
+	legs   []int
+	effort int
+	shape  seampb.Read_Shape
+	helps  bool
+}
+
+// isSurveyed reports whether a transaction has seen what it needs of its pieces. If not, it has them read.
+func (s *session) isSurveyed(t *Transaction) bool {
+	if !t.surveyed && !t.surveying {
+		t.surveying, t.page = true, firstPage
+		if s.surveyMore(t); t.surveying {
+			t.excuse(t.Deadline)
+		}
+	}
+	return t.surveyed
+}
+
+// excuse lets a transaction's locks be old, until a time.
+func (t *Transaction) excuse(until time.Duration) {
+	for l := range t.slots {
+		l.excusedUntil = max(l.excusedUntil, until)
+	}
+}
+
+// surveyMore takes up as many more pieces as it may.
+func (s *session) surveyMore(t *Transaction) {
+	for ; t.begun < len(t.pieces); t.begun++ {
+		r := t.readingOf(t.pieces[t.begun])
+		if r.legs == nil {
+			continue
+		}
+		if r.helps = t.reading > 0; r.helps {
+			if s.helpers == mostHelpers || r.effort*mostPage*mostHelpers > pageEffort {
+				return
+			}
+			s.helpers++
+		}
+		t.reading++
+		s.readOn(t, r, r.piece.Key)
+	}
+	t.surveying, t.surveyed = t.reading > 0, t.reading == 0
+}
+
+func (t *Transaction) readingOf(piece *slot) reading {
+	r := reading{piece: piece, shape: seampb.Read_KEYS}
+	for i := range t.plan.Legs {
+		if l := &t.plan.Legs[i]; l.IsSpan() && l.Covers(piece.Key) && t.run.Wants(i) {
+			if r.legs, r.effort = append(r.legs, i), r.effort+1+l.Checks(); l.NeedsValue() {
+				r.shape = seampb.Read_SCAN
+			}
+		}
+	}
+	return r
+}
+
+// readOn reads a piece from one of its keys, for as long as any leg wants more.
+func (s *session) readOn(t *Transaction, r reading, from []byte) {
+	attempt, limit := t.attempt, min(t.page, uint32(max(pageEffort/r.effort, firstPage)))
+	read := &seampb.Read{Key: from, End: r.piece.End, Mode: seampb.Read_AT, Timestamp: r.piece.grant, Confirmed: true, Shape: r.shape, Limit: limit, MaxBytes: pageBytes}
+	s.cluster.Send(&seampb.Request{Read: read, Admin: s.admin}, nil, func(resp *seampb.Response) {
+		wanted := !s.over && !t.done && t.attempt == attempt
+		if wanted {
+			s.now = s.cluster.Mono()
+		}
+		if wanted && resp.Error == nil {
+			t.seePage(r.legs, resp.Items)
+			if next := t.readingOf(r.piece); next.legs != nil && len(resp.Resume) > 0 && keys.Before(resp.Resume, read.End) {
+				next.helps, t.page = r.helps, min(t.page*pageGrowth, mostPage)
+				s.readOn(t, next, resp.Resume)
+				return
+			}
+		}
+		if r.helps {
+			s.helpers--
+		}
+		switch {
+		case !wanted:
+		case resp.Error != nil:
+			s.pause(t)
+			s.news = true
+		default:
+			t.reading--
+			s.surveyMore(t)
+			s.news = s.news || t.surveyed
+		}
+	})
+}
+
+func (t *Transaction) seePage(legs []int, items []*seampb.Item) {
+	for _, item := range items {
+		cell := txn.CellOf(item)
+		for _, leg := range legs {
+			t.run.See(leg, item.Key, &cell)
+		}
+	}
+}
