@@ -1526,3 +1526,19 @@ Its last attempt came near the deadline, which cut short the pause that makes th
 
 One refusal in the script `five_replicas` now names the nodes that the range waits for. A second reader found it as strict on safety, but noted that a follower gives the same words.
 So the script now also shows that the node still leads, as that reader proposed.
+
+## The short `wide` is strict again
+
+It has the form of 557a10b1, which had been withdrawn after it failed: it ends with a count through each API, under the load, and both must be answered within 20 s. The two early scans, which met the demand by themselves, are gone.
+[The starvation](bugs/bug-starved-scans.md) was fixed first. No second reader has seen this yet.
+
+## Entries that are damaged on purpose
+
+A replica [no longer applies](bugs/bug-damaged-entry-was-applied.md) an entry that fails its checksum, which was how the tests of checks and disputes in `kv/store` made one wrong. They now give the changed entry a new checksum.
+Two followers with the same damage used to count as one opinion, so the four tests of disputes now give their digests a common source. No demand changed.
+`TestCopyOfADamagedEntryOutvotesNobody` allowed a dispute. Its successor `TestEntryThatIsDamagedOnItsWayIsSentAgain` requires that all three replicas serve the right value. No second reader has seen this yet.
+
+## A coordinator that only answers
+
+A reminder now says when its locks are [overdue](bugs/bug-archival-never-ended.md), and only the coordinator's own goroutine can keep those. The stand-in of `TestCoordinatorThatAnswersItsRemindersKeepsItsLocksForAWhile` answers as a stuck node does, and so keeps none.
+Its times and demands are the same. No second reader has seen this yet.

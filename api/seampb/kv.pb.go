@@ -283,6 +283,8 @@ const (
 	RangeOp_LOCKS RangeOp_Kind = 4
 	// Ends a dispute in favor of the given store's replica. Those that may differ from it are rebuilt.
 	RangeOp_KEEP RangeOp_Kind = 5
+	// Has the range compare its replicas now, unless it is doing so or has found that they differ.
+	RangeOp_CHECK RangeOp_Kind = 6
 )
 
 // Enum value maps for RangeOp_Kind.
@@ -297,6 +299,7 @@ var (
 		131: "CLEAR_DOUBT",
 		4:   "LOCKS",
 		5:   "KEEP",
+		6:   "CHECK",
 	}
 	RangeOp_Kind_value = map[string]int32{
 		"DESCRIBE":    0,
@@ -308,6 +311,7 @@ var (
 		"CLEAR_DOUBT": 131,
 		"LOCKS":       4,
 		"KEEP":        5,
+		"CHECK":       6,
 	}
 )
 
@@ -1070,7 +1074,7 @@ type Write struct {
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The cluster's clock before the first attempt. Every attempt commits later.
 	// With a request_id it is when the caller asked for the write, however many attempts were
-	// refused since. One that is never sent again may leave it 0, and may then outlast its record.
+	// refused since. It is never 0.
 	Born   int64 `protobuf:"fixed64,5,opt,name=born,proto3" json:"born,omitempty"`
 	Replay bool  `protobuf:"varint,6,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The caller's own name for the write, scoped to its key.
@@ -1516,7 +1520,7 @@ type Fix struct {
 	Hold int64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`
 	// SEAL: the timestamp that the range gave at the step before.
 	Since int64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
-	// FENCE: the cluster's clock when the scan's first attempt began, which is its age.
+	// LOOK and FENCE: the cluster's clock when the scan's first attempt began, which is its age.
 	Began int64 `protobuf:"fixed64,5,opt,name=began,proto3" json:"began,omitempty"`
 	// A node asks on behalf of a caller that may not write every key, and is to be rationed as that would be.
 	Limited       bool `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
@@ -3406,14 +3410,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +
-	"\x04SEAL\x10\x02\"\xd1\x02\n" +
+	"\x04SEAL\x10\x02\"\xdd\x02\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
 	"\x06system\x18\x8c\x01 \x01(\v2\x11.seam.v1.SystemOpR\x06system\x12\x1a\n" +
 	"\bboundary\x18\x03 \x01(\fR\bboundary\x12/\n" +
 	"\arestore\x18\x82\x01 \x01(\v2\x14.seam.v1.RestoreStepR\arestore\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x04R\x05store\"z\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\"\x85\x01\n" +
 	"\x04Kind\x12\f\n" +
 	"\bDESCRIBE\x10\x00\x12\v\n" +
 	"\x06SYSTEM\x10\x8c\x01\x12\t\n" +
@@ -3423,7 +3427,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aRESTORE\x10\x82\x01\x12\x10\n" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
-	"\x04KEEP\x10\x05\"\xca\a\n" +
+	"\x04KEEP\x10\x05\x12\t\n" +
+	"\x05CHECK\x10\x06\"\xca\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +

@@ -78,6 +78,24 @@ func (s scanner) Tail(span keys.Span, ranges int) keys.Span { return s.c.tail(s.
 func (s scanner) Now() int64     { return s.c.estimate() }
 func (s scanner) Random() uint64 { return rand.Uint64() }
 
+// longestLocking is the most time that a scan gives to a transaction, before it tries fences again.
+const longestLocking = 10 * time.Second
+
+// Transact lends no limited caller the node's right to lock.
+func (s scanner) Transact(t *seampb.Txn) (int64, error) {
+	if limited := s.c.config.Limited; limited != nil && limited(s.ctx) {
+		return 0, ErrRefused
+	}
+	limit := longestLocking
+	if deadline, ok := s.ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)*3/4)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, limit)
+	defer cancel()
+	result, err := s.c.Transact(ctx, t)
+	return result.GetTimestamp(), err
+}
+
 // Pause leaves the scan most of the time that its caller has.
 func (s scanner) Pause(d time.Duration) error {
 	if deadline, ok := s.ctx.Deadline(); ok {

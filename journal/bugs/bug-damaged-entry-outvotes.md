@@ -1,5 +1,7 @@
 # A damaged entry of the log outvoted the only right replica
 
+Such an entry is [no longer applied](bug-damaged-entry-was-applied.md), which has replaced this fix.
+
 ## How it showed
 
 One bit of a write was flipped in a follower's memory, before its log took a checksum. That follower came to lead, and caught the third replica up from its log.

@@ -11,6 +11,8 @@ import (
 
 const (
 	maxAttempts = 16
+	// No fence lasts longer on prompt disks. A scan whose attempts do turns to locks.
+	longestFence = 2 * time.Second
 	// A relay's round fails for all its callers at once. If they then sealed for themselves, they would spoil its next.
 	relayAttempts = 2
 	// A range is busy if it was written to this lately.
@@ -87,12 +89,38 @@ func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
 			}
 			mayRelay = false // the caller may reach a node that the relay cannot
 		}
+		if min(sofar.lasted[0], sofar.lasted[1]) > longestFence && want.provisionalFloor == 0 {
+			if timestamp, ok := lock(c, spans, want); ok {
+				return timestamp, nil
+			}
+		}
 		timestamp, ok, err := try(c, spans, want, &sofar)
 		if ok || err != nil {
 			return timestamp, err
 		}
 	}
 	return 0, ErrTooBusy
+}
+
+// lock takes the timestamp of a transaction that has had all the spans locked at once (R26). Unlike fences, its locks
+// last through splits, elections and slow commits, and it takes its turn among other transactions. It follows an attempt's
+// looks, and so is as fresh as they were. Only a caller that may write the spans may lock them.
+func lock(c Cluster, spans []keys.Span, want aim) (timestamp int64, ok bool) {
+	var earliest int64
+	if want.shut != nil {
+		earliest = want.shut()
+	}
+	t := new(seampb.Txn)
+	for _, span := range spans {
+		end := append([]byte{}, span.End...)
+		if last := len(t.Then) - 1; last >= 0 && len(span.Start) > 0 && bytes.Equal(t.Then[last].End, span.Start) {
+			t.Then[last].End = end
+		} else {
+			t.Then = append(t.Then, &seampb.Step{Kind: seampb.Step_READ, Key: span.Start, End: end})
+		}
+	}
+	timestamp, err := c.Transact(t)
+	return timestamp, err == nil && timestamp >= earliest
 }
 
 // relay leaves the span to the leader of its first range, which seals it once for all who are waiting.
@@ -106,7 +134,7 @@ func relay(c Cluster, span keys.Span, fresh bool) (timestamp int64, ok bool, err
 
 func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {
 	began := c.Now()
-	pieces, rest, err := look(c, spans, want.fresh, min(sofar.lasted[0], sofar.lasted[1]))
+	pieces, rest, err := look(c, spans, want.fresh, sofar.first, min(sofar.lasted[0], sofar.lasted[1]))
 	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
 		return 0, false, err
@@ -142,11 +170,11 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 
 // look finds the ranges, and waits for any that cannot serve, or cannot take a fence for as long as
 // is needed, while nothing is fenced. It also returns how long their writers should be left alone.
-func look(c Cluster, spans []keys.Span, fresh bool, needed time.Duration) (pieces []piece, rest time.Duration, err error) {
+func look(c Cluster, spans []keys.Span, fresh bool, began int64, needed time.Duration) (pieces []piece, rest time.Duration, err error) {
 	lately := c.Now() - int64(busyFor)
 	w := Walk{Width: MaxWidth}
 	w.Read = func(span keys.Span) *seampb.Read {
-		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK, Hold: int64(needed)})
+		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK, Hold: int64(needed), Began: began})
 		read.Fresh = fresh && bytes.Equal(span.Start, spans[0].Start) // the largest timestamp counts, so one is enough
 		return read
 	}

@@ -157,6 +157,18 @@ func (ctl *Controller) beginCheck() bool {
 	return ctl.proposeCheck(false, checkTimeout)
 }
 
+// CheckNow begins a check out of turn, with whichever voters are well. It reports whether one is under way, or the log has a verdict.
+func (ctl *Controller) CheckNow() bool {
+	switch s, c := ctl.state(), ctl.openCheck(); {
+	case s.UnderVerdict(), ctl.sawDifference(), c != nil && c.urgent:
+		return true
+	case !s.Checkable() || s.Range.Joint() || ctl.changing():
+		return false
+	}
+	ctl.ReconcileIn(retrySoon)
+	return ctl.proposeCheck(true, checkTimeout)
+}
+
 // proposeCheck replaces any open check, and reports whether it could.
 func (ctl *Controller) proposeCheck(urgent bool, timeout time.Duration) bool {
 	if !ctl.propose(&wire.Change{Check: true, Urgent: urgent}) {
@@ -185,6 +197,9 @@ func checkCost(rangeBytes, storeBytes int64) time.Duration {
 
 func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 	c, desc := ctl.check, ctl.desc()
+	if answer.Index == 0 { // a copy that has never been compared, of which only an earlier leader may have known
+		ctl.meter.checkAt = ctl.clock.Now()
+	}
 	if c == nil || answer.Index != c.index || !slices.Contains(ctl.unanswered(), store) || slices.Contains(c.missed, store) {
 		return
 	}

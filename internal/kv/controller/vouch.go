@@ -62,7 +62,7 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 	switch {
 	case alone, c != nil && c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited())+len(c.missed) == 0):
 	case now >= v.until:
-		ctl.logger().Warn("no other replica has been compared with this one, though it was copied")
+		ctl.logger().Warn("no other replica has yet been compared with this one, though it was copied; checks go on until one has")
 	case c == nil || !c.urgent:
 		v.retryAt = now + retrySoon
 		ctl.proposeCheck(true, checkTimeout)

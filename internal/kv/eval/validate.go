@@ -171,7 +171,7 @@ func validateRead(r *seampb.Read) *seampb.Error {
 
 func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 	switch op.Kind {
-	case seampb.RangeOp_DESCRIBE:
+	case seampb.RangeOp_DESCRIBE, seampb.RangeOp_CHECK:
 	case seampb.RangeOp_SYSTEM:
 		if len(op.Key) > 0 || op.System == nil {
 			return invalid("an operation on the system keyspace needs its SystemOp, and an empty key")

@@ -17,6 +17,11 @@ type stuckCommit struct {
 func (g *Group) admit(m *wire.Message) {
 	for i, e := range m.Entries {
 		index := m.Index + 1 + uint64(i)
+		if altered(e) { // the leader sends it again, as if it had been lost
+			g.logger().Error("an entry has arrived that is not as it was proposed; suspect this machine's memory, or the leader's", "entry", index)
+			cutShort(m, i)
+			return
+		}
 		change, err := g.changeIn(e)
 		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
 			g.Halt(index, err)

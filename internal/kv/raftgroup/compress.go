@@ -28,7 +28,7 @@ func (g *Group) compress(entry []byte) []byte {
 // writesIn returns an entry's encoded writes, or nil. Those that cannot be expanded fail to decode.
 func writesIn(entry []byte) []byte {
 	switch {
-	case len(entry) == 0 || entry[0] == changeTag:
+	case len(entry) == 0 || entry[0] == changeTag || entry[0] == checkedChangeTag:
 		return nil
 	case entry[0] != compressedTag:
 		return entry[1:]

@@ -15,6 +15,8 @@ const (
 	changeTag = 2
 	// compressedTag is for writes, from version.CompressedEntries on.
 	compressedTag = 3
+	// checkedChangeTag is for a change and its checksum, from version.Strict on.
+	checkedChangeTag = 4
 )
 
 var errUnknownFormat = errors.New("unknown format of entry")
@@ -36,7 +38,7 @@ const maxUnapplied = 16 << 20
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	return g.propose(g.compress(wire.EncodeWrites(writesTag, writes)))
+	return g.propose(g.compress(wire.EncodeChecked(writesTag, writes)))
 }
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the
@@ -49,7 +51,7 @@ func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
 	if c.Thaw != nil {
 		c.Convert = g.conversion()
 	}
-	return g.propose(wire.EncodeAfter(changeTag, c))
+	return g.propose(g.encodeChange(c))
 }
 
 // firstEntry returns the entry that begins a term.
@@ -100,11 +102,12 @@ func ChangeIn(entry []byte) (*wire.Change, error) {
 	if len(entry) == 0 || entry[0] == writesTag || entry[0] == compressedTag {
 		return nil, nil
 	}
-	if entry[0] != changeTag {
-		return nil, errUnknownFormat
+	body, err := changeBody(entry)
+	if err != nil {
+		return nil, err
 	}
 	change := &wire.Change{}
-	if err := change.UnmarshalVT(entry[1:]); err != nil {
+	if err := change.UnmarshalVT(body); err != nil {
 		return nil, err
 	}
 	if !change.WellFormed() {

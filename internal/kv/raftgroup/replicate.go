@@ -116,6 +116,10 @@ func (g *Group) sendEntries(f *follower) bool {
 	if m.Entries = g.readFor(f, m.Entries, min(end, g.log.TermEnd(f.next))); len(m.Entries) == 0 {
 		return false
 	}
+	if i := slices.IndexFunc(m.Entries, altered); i >= 0 { // no follower would take it, so another must lead
+		g.Halt(f.next+uint64(i), ErrAltered)
+		return false
+	}
 	m.EntriesTerm, _ = g.log.Term(f.next)
 	after, bytes := f.next-1, 0
 	for _, e := range m.Entries {

@@ -38,11 +38,11 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 			r.raft.Halt(e.Index, err)
 			break
 		}
-		if e.Writes != nil && r.requests.ProposedAt(e.Position) == nil && !wire.Intact(e.Writes) {
-			r.checker.NoteDamagedEntry(b, e.Index)
-		}
 		if err := r.applyEntry(b, e, writes); err != nil {
 			return err
+		}
+		if e.Change == nil && e.Writes == nil {
+			r.checker.NoteTerm()
 		}
 		if e.Change.GetCheck() {
 			r.checker.NoteCheck(e.Change)
@@ -67,7 +67,11 @@ func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
 	if writes := r.requests.ProposedAt(e.Position); writes != nil {
 		return writes, nil
 	}
-	return r.machine.Decode(r.host.Scratch(), e.Writes)
+	writes, err := r.machine.Decode(r.host.Scratch(), e.Writes)
+	if err == nil && e.Writes != nil && !wire.Intact(e.Writes) {
+		return nil, raftgroup.ErrAltered
+	}
+	return writes, err
 }
 
 // take makes an entry the applied one, and returns the proposal that this replica made of it, or nil.

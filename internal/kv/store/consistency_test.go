@@ -2,11 +2,15 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/bystep"
 )
@@ -42,7 +46,15 @@ func (c *stepped) lead(s *steppedStore) {
 	c.served(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_TRANSFER, Store: s.ID()}})
 }
 
-// flipping makes a request, and flips a bit of some bytes of its entry in one follower's memory.
+// resealed gives an entry of writes the checksum of what it has become, as if that had gone wrong only as it was applied.
+func resealed(entry []byte) []byte {
+	if len(entry) > 0 && wire.Altered(entry[1:]) {
+		binary.LittleEndian.PutUint32(entry[len(entry)-4:], crc32.Checksum(entry[1:len(entry)-5], crc32.MakeTable(crc32.Castagnoli)))
+	}
+	return entry
+}
+
+// flipping makes a request, and flips a bit of some bytes of its entry in one follower's memory, where no checksum sees it.
 func (c *stepped) flipping(request *seampb.Request, at *steppedStore, within string) {
 	flips := 0
 	c.tap = func(b *wire.Batch) {
@@ -50,6 +62,7 @@ func (c *stepped) flipping(request *seampb.Request, at *steppedStore, within str
 			for _, entry := range m.Entries {
 				if i := bytes.Index(entry, []byte(within)); i >= 0 && b.To == at.ID() {
 					entry[i] ^= 1
+					resealed(entry)
 					flips++
 				}
 			}
@@ -99,37 +112,105 @@ func TestCopyOfAWrongRecordOutvotesNobody(t *testing.T) {
 	}
 }
 
-// An entry that was damaged on its way into one log is passed on from there once that replica leads.
-// The two then agree, though neither has had a snapshot from the other.
-func TestCopyOfADamagedEntryOutvotesNobody(t *testing.T) {
+// expectOnly requires that no store reads a key as anything but a value, and returns how many read it.
+func (c *stepped) expectOnly(key, value string) (served int) {
+	c.t.Helper()
+	for i, s := range c.stores {
+		got := c.answerOf(s, &seampb.Request{Read: &seampb.Read{Key: []byte(key), Mode: seampb.Read_RECENT}})
+		if got.Error == nil && string(got.Item.GetValue()) != value {
+			c.t.Errorf("store %d reads %q as %q", i, key, got.Item.GetValue())
+		} else if got.Error == nil {
+			served++
+		}
+	}
+	return served
+}
+
+// It would be passed on from that log once its replica leads. The two would then agree, and outvote the right one.
+func TestEntryThatIsDamagedOnItsWayIsSentAgain(t *testing.T) {
 	c := newChecked(t)
-	right, wrong, late := c.stores[0], c.stores[1], c.stores[2]
-	flipped := false
+	right, unlucky, late := c.stores[0], c.stores[1], c.stores[2]
+	flips := 0
 	c.tap = func(b *wire.Batch) {
 		if b.From == right.ID() && b.To == late.ID() {
 			b.Messages = nil
 		}
 		for _, m := range b.Messages {
 			for _, entry := range m.Entries {
-				if i := bytes.Index(entry, []byte("salary")); i >= 0 && b.To == wrong.ID() {
-					entry[i], flipped = entry[i]^1, true
+				if i := bytes.Index(entry, []byte("salary")); i >= 0 && b.To == unlucky.ID() && flips < 2 {
+					entry[i], flips = entry[i]^1, flips+1
 				}
 			}
 		}
 	}
 	c.served(put("a", "salary"))
-	if c.lead(wrong); !flipped {
+	if c.lead(unlucky); flips == 0 {
 		t.Fatal("no bit was flipped")
 	}
 	c.tap = func(*wire.Batch) {}
 	c.run(20 * time.Second)
-	if right.Stats().Diverged > 0 {
-		t.Error("the only right replica was outvoted")
-	}
-	for _, s := range c.stores {
-		if got := c.answerOf(s, &seampb.Request{Read: &seampb.Read{Key: []byte("a")}}); got.Error == nil && string(got.Item.GetValue()) != "salary" {
-			t.Errorf("after the check the value reads as %q", got.Item.GetValue())
+	for i, s := range c.stores {
+		if stats := s.Stats(); stats.Diverged+stats.Disagreements > 0 || stats.Halted > 0 {
+			t.Errorf("store %d has %+v", i, stats)
 		}
+	}
+	if served := c.expectOnly("a", "salary"); served != len(c.stores) {
+		t.Errorf("only %d stores serve", served)
+	}
+}
+
+func TestChangeThatIsDamagedOnItsWayIsSentAgain(t *testing.T) {
+	c := newChecked(t)
+	for _, s := range c.stores {
+		s.env.Versions = storeenv.Versions{Newest: version.Strict, Cluster: func() version.Version { return version.Strict }}
+	}
+	unlucky, flipped := c.stores[1], false
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			for _, entry := range m.Entries {
+				if i := bytes.Index(entry, []byte("middle")); i >= 0 && b.To == unlucky.ID() && !flipped {
+					entry[i], flipped = entry[i]^1, true
+				}
+			}
+		}
+	}
+	c.served(split("middle"))
+	c.run(5 * time.Second)
+	if info := c.info(unlucky, 1); !flipped || string(info.Route.Range.End) != "middle" || info.Halted != "" || c.stores[0].Stats().Disagreements > 0 {
+		t.Errorf("flipped: %v, and the replica is %v", flipped, info)
+	}
+}
+
+// The bit flips after the entry has been logged, and before it is applied by a follower, or sent again by the leader.
+func TestReplicaHaltsAtADamagedEntryInItsOwnLog(t *testing.T) {
+	for name, victim := range map[string]int{"the leader": 0, "a follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newChecked(t)
+			s, index := c.stores[victim], c.info(c.stores[0], 1).Applied+1
+			c.tap = func(b *wire.Batch) {
+				if b.From != c.stores[0].ID() || victim == 0 {
+					b.Messages, b.Frames = nil, nil
+				}
+			}
+			c.stores[0].Submit([]*seampb.Request{put("a", "salary")}, responder(func(*seampb.Response) {}))
+			c.run(20 * time.Millisecond)
+			log, flipped := s.env.Log.Range(1), false
+			entries, err := log.Entries(nil, index, log.LastIndex()+1, 1<<20)
+			for _, entry := range entries {
+				if i := bytes.Index(entry, []byte("salary")); i >= 0 {
+					entry[i], flipped = entry[i]^1, true
+				}
+			}
+			if c.tap = func(*wire.Batch) {}; !flipped {
+				t.Fatal("no bit was flipped", err)
+			}
+			if !c.runUntil(time.Minute, func() bool { return s.Stats().Halted == 1 }) {
+				t.Fatal("it has not halted")
+			}
+			if c.served(put("b", "1")); victim != 0 && c.expectOnly("a", "salary") != 2 {
+				t.Error("the other two do not serve")
+			}
+		})
 	}
 }
 

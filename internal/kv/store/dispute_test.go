@@ -44,18 +44,33 @@ func (c *stepped) commitFor(key string) *seampb.Request {
 	return step(c.openSession("a").Commit(1, bystep.Part(key, 1, bystep.Put(2, "1"))))
 }
 
-// disputeOver makes a request of which both followers get a damaged copy, and waits for the verdict.
-func (c *stepped) disputeOver(request *seampb.Request, sound, damaged string) {
-	c.t.Helper()
+// damagingFollowers changes some bytes in the entries that the followers get until the tap is next set. No check ends meanwhile.
+func (c *stepped) damagingFollowers(sound, damaged string) {
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {
 			for i, entry := range m.Entries {
-				m.Entries[i] = bytes.ReplaceAll(entry, []byte(sound), []byte(damaged))
+				m.Entries[i] = resealed(bytes.ReplaceAll(entry, []byte(sound), []byte(damaged)))
 			}
 		}
+		b.Messages = slices.DeleteFunc(b.Messages, func(m *wire.Message) bool { return m.Control.GetDigestAnswer() != nil })
 	}
+}
+
+// asCopies is a tap by which the followers seem to be copies of one store, and so outvote nobody.
+func (c *stepped) asCopies(b *wire.Batch) {
+	for _, m := range b.Messages {
+		if answer := m.Control.GetDigestAnswer(); answer != nil && b.From != c.stores[0].ID() {
+			answer.Sources = append(answer.Sources, 0)
+		}
+	}
+}
+
+// disputeOver makes a request of which both followers get a damaged copy, and waits for the verdict.
+func (c *stepped) disputeOver(request *seampb.Request, sound, damaged string) {
+	c.t.Helper()
+	c.damagingFollowers(sound, damaged)
 	c.served(request)
-	c.tap = func(*wire.Batch) {}
+	c.tap = c.asCopies
 	if !c.runUntil(time.Minute, func() bool { return c.stores[0].Stats().Disputed > 0 }) {
 		c.t.Fatal("the range is not disputed")
 	}
@@ -120,17 +135,10 @@ func TestLeaderInDoubtAcknowledgesNoUnlockThatAReplicaSkips(t *testing.T) {
 	c := newChecked(t)
 	c.countRecoveries()
 	leader := c.stores[0]
-	c.tap = func(b *wire.Batch) {
-		for _, m := range b.Messages {
-			for i, entry := range m.Entries {
-				m.Entries[i] = bytes.ReplaceAll(entry, []byte("held"), []byte("gold"))
-			}
-		}
-		b.Messages = slices.DeleteFunc(b.Messages, func(m *wire.Message) bool { return m.Control.GetDigestAnswer() != nil })
-	}
+	c.damagingFollowers("held", "gold")
 	c.lock(theirs, "held")
 	grant := c.lock(ours, "gold")
-	c.tap = func(*wire.Batch) {}
+	c.tap = c.asCopies
 	if !c.runUntil(3*time.Minute, func() bool { return leader.Stats().Disagreements > 0 }) {
 		t.Fatal("no difference was found")
 	}

@@ -111,7 +111,7 @@ func TestEntriesThatWaitKeepLittleOfTheirFrames(t *testing.T) {
 			f := &wire.Frame{FromWorker: loop, ToWorker: loop}
 			f.Add(&wire.Message{
 				Range: 1, From: v.Latest.OnStore(leader.ID()).Replica, To: v.Latest.OnStore(s.ID()).Replica, Term: v.Term,
-				Index: last + i, LogTerm: v.Term, EntriesTerm: v.Term, Entries: [][]byte{wire.EncodeWrites(1, &wire.Writes{})},
+				Index: last + i, LogTerm: v.Term, EntriesTerm: v.Term, Entries: [][]byte{wire.EncodeChecked(1, &wire.Writes{})},
 			})
 			f.Add(&wire.Message{Range: 99, Entries: [][]byte{make([]byte, others)}})
 			sent = append(sent, weak.Make(&f.Appends[0]))

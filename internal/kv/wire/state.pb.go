@@ -1329,7 +1329,7 @@ type Writes struct {
 	Spills bool `protobuf:"varint,100,opt,name=spills,proto3" json:"spills,omitempty"`
 	// The leader knew the cluster to be at version.Strict, so the writes apply by its rules.
 	Strict bool `protobuf:"varint,101,opt,name=strict,proto3" json:"strict,omitempty"`
-	// Of all the bytes before it. It comes last, and is set only by EncodeWrites.
+	// Of all the bytes before it. It comes last, and is set only by EncodeChecked.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -11,26 +11,32 @@ import (
 	"github.com/seamkv/seam/internal/kv/room"
 )
 
-// Writes carry their proposer's checksum. Those of the network and the log are taken anew at each
+// Entries carry their proposer's checksum. Those of the network and the log are taken anew at each
 // hop, so they would vouch for an entry that was damaged in between.
 const (
-	checksumTag  = 15<<3 | byte(protowire.Fixed32Type)
-	checksumSize = 1 + 4
+	checksumTag = 15<<3 | byte(protowire.Fixed32Type)
+	// ChecksumSize is what one adds.
+	ChecksumSize = 1 + 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// EncodeWrites is EncodeAfter, and adds the checksum.
-func EncodeWrites(tag byte, writes *Writes) []byte {
-	data := encode(1, writes, checksumSize)
+// EncodeChecked is EncodeAfter, and adds the checksum. Writes have a field for it.
+func EncodeChecked(tag byte, m Encodable) []byte {
+	data := encode(1, m, ChecksumSize)
 	data[0] = tag
 	return binary.LittleEndian.AppendUint32(append(data, checksumTag), crc32.Checksum(data[1:], castagnoli))
 }
 
-// Intact reports whether encoded writes, without their tag, are still as they were proposed.
+// Intact reports whether what EncodeChecked made, without its tag, is still as it was.
 func Intact(data []byte) bool {
-	end := len(data) - checksumSize
+	end := len(data) - ChecksumSize
 	return end >= 0 && data[end] == checksumTag && crc32.Checksum(data[:end], castagnoli) == binary.LittleEndian.Uint32(data[end+1:])
+}
+
+// Altered is the opposite of Intact, for what still ends like a checksum.
+func Altered(data []byte) bool {
+	return len(data) >= ChecksumSize && data[len(data)-ChecksumSize] == checksumTag && !Intact(data)
 }
 
 // writesField is Writes.writes, and keyField is Write.key.

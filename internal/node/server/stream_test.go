@@ -287,6 +287,16 @@ func TestRequestsAreRefusedWithoutAStore(t *testing.T) {
 	f.expectNothingHeld()
 }
 
+// It could be on its way while its record expires, and then apply again.
+func TestNamedWriteWithoutABirthIsRefused(t *testing.T) {
+	f := newFixture(t, 0)
+	stream := f.open(t.Context())
+	stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{{Write: &seampb.Write{Key: []byte("k"), RequestId: []byte("rent"), Mutation: new(seampb.Mutation)}}}})
+	if got := f.collect(stream, 1); got["INVALID_ARGUMENT"] != 1 {
+		t.Errorf("got %v", got)
+	}
+}
+
 // chain encodes a batch whose one write has n mutations, without recursing.
 func chain(n int) []byte {
 	chainFields := []protowire.Number{1, 2, 2, 7} // to a request, its write, its mutation, and each alternative

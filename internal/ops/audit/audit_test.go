@@ -26,6 +26,15 @@ type model struct {
 	report  func(addr string, r *seampb.InspectResponse)
 	read    func(addr string, read *seampb.Read, r *seampb.Response) error
 	orphans func(addr string) []string
+	// checked has the keys whose ranges were told to compare their replicas.
+	checked []string
+}
+
+func (m *model) CheckRange(_ context.Context, addr string, key []byte) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.checked = append(m.checked, addr+" "+string(key))
+	return nil
 }
 
 // tile gives the model ranges that start at the given keys.
@@ -177,6 +186,18 @@ func TestPassingTroubleIsNoProblem(t *testing.T) {
 	m.orphans = func(string) []string { audits++; return []string{fmt.Sprint("file ", audits)} }
 	if r := run(t, m); !r.OK || r.Keys != 26 {
 		t.Errorf("%+v", r)
+	}
+}
+
+func TestRangeIsToldThatItsReplicasDiffer(t *testing.T) {
+	m := &model{read: func(addr string, read *seampb.Read, r *seampb.Response) error {
+		if addr == "c" && string(read.Key) == "f" {
+			r.Digest++
+		}
+		return nil
+	}}
+	if _, err := Run(t.Context(), m.tile(1, "f", "m"), Options{StallTimeout: time.Minute}); err != nil || !slices.Equal(m.checked, []string{"a f"}) {
+		t.Errorf("it told %q: %v", m.checked, err)
 	}
 }
 

@@ -148,8 +148,8 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 			return err
 		}
 		if got.Count != want.Count || got.Digest != want.Digest {
-			a.problem(fmt.Sprintf("replicas disagree on %v at %d: %s has %d keys with digest %016x, and %s has %d with %016x",
-				t.Span, now.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest))
+			a.problem(fmt.Sprintf("replicas disagree on %v at %d: %s has %d keys with digest %016x, and %s has %d with %016x; %s",
+				t.Span, now.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest, a.alert(ctx, leader, t.Start)))
 		}
 		compared++
 	}
@@ -165,6 +165,22 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 		a.opts.Progress(a.done, a.left)
 	}
 	return nil
+}
+
+// alert tells a range that its replicas differ, or the wrong one would serve until its next check. It says how that went.
+func (a *audit) alert(ctx context.Context, leader string, key []byte) string {
+	const tries = 5
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	err := a.cluster.CheckRange(ctx, leader, key)
+	for try := 1; err != nil && try < tries; try++ {
+		time.Sleep(roundPause)
+		err = a.cluster.CheckRange(ctx, leader, key)
+	}
+	if err != nil {
+		return fmt.Sprintf("the range could not be told, so the wrong replica still serves: %v", err)
+	}
+	return "the range is now comparing them itself, and will stop whichever is wrong"
 }
 
 // outwait repeats a read that failed after it was kept waiting. The holds that it met will

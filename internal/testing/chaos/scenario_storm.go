@@ -23,10 +23,6 @@ func wideScript(full bool) Script {
 	return Script{nodes: sized(full, 27, 3), settings: settings, demands: demands, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
-		for i := range sized(full, 0, 2) { // the one fault may last for all of each other caller's only scan
-			op := checker.Op{Client: 805 + i, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true}
-			r.do(r.ctx, r.anyAPI(i), 2*requestTimeout, op)
-		}
 		for i := range 4 {
 			caller := i
 			r.repeat(time.Second/2, func() {
@@ -39,7 +35,17 @@ func wideScript(full bool) Script {
 			op := checker.Op{Client: 804, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Snapshot: true}
 			r.do(r.ctx, r.goClients[0], 2*requestTimeout, op)
 		})
-		return r.dealNamed(names, duration)
+		if err := r.dealNamed(names, duration); err != nil || full {
+			return err
+		}
+		// The one fault may have lasted for all of each caller's only scan. These have none, and must be answered under the load.
+		return inParallel(2, 2, func(i int) error {
+			op := checker.Op{Client: 805 + i, Kind: checker.Scan, Key: r.laneKey(0, "", 0), End: r.laneKey(lanes, "", 0), Counted: true, Required: true}
+			began := r.now()
+			r.do(r.ctx, r.anyAPI(i), progressLimit, op)
+			r.note("a count of all the lanes took %v", rounded(r.now()-began))
+			return nil
+		})
 	}}
 }
 

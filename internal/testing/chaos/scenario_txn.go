@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,57 @@ func bankLoadScript() Script {
 		return errors.Join(expect(report.WrongAnswers == 0, "%d wrong answers: %v", report.WrongAnswers, report.Wrong),
 			expect(report.Paid >= int64(10*cfg.Rate) && report.Audits >= 20, "too little succeeded"))
 	}}
+}
+
+// spanQueuesScript has a few transactions at a time want overlapping spans, of fresh keys whose range splits just then.
+func spanQueuesScript(full bool) Script {
+	rounds := sized(full, 2000, 150)
+	return Script{nodes: 3, play: func(r *run) error {
+		w := (&workload{run: r}).transactor(0, r.goClients[0])
+		for round := range rounds {
+			if round == rounds*9/10 {
+				r.note("slow the network")
+				r.setLinks(link{delay: 3 * time.Millisecond}, everywhere)
+			}
+			w.queueForSpans(round)
+		}
+		r.network.set(nil)
+		return nil
+	}}
+}
+
+// queueForSpans takes two stretches of keys. Each transaction has a span in one, and may put a key in the other, so they wait for each other in any order.
+func (w *worker) queueForSpans(round int) {
+	const stretch = 4
+	key := func(of, i int) string { return w.laneKey(0, fmt.Sprintf("queue/%04d", round), int64(of*stretch+i)) }
+	began := w.now()
+	w.do(w.ctx, w.via, requestTimeout, checker.Op{Kind: checker.Put, Key: key(1, stretch-1), Value: w.newLabel(0)})
+	write := int64(min(w.now()-began, 20*time.Millisecond))
+	var all sync.WaitGroup
+	soon := func(fn func()) {
+		wait := time.Duration(w.Int64N(write + 1))
+		all.Go(func() {
+			time.Sleep(wait)
+			fn()
+		})
+	}
+	send := func(op checker.Op) { soon(func() { w.do(w.ctx, w.via, 5*requestTimeout, op) }) }
+	soon(func() { w.goClients[0].Split(w.ctx, []byte(key(1, stretch/2))) })
+	if w.IntN(4) == 0 {
+		send(checker.Op{Client: 1, Kind: checker.Scan, Key: key(0, 0), End: key(2, 0)})
+	}
+	for i := range 6 {
+		of := min(w.IntN(3), 1)
+		span := checker.Leg{Kind: checker.Scan, Key: key(of, w.IntN(2)*stretch/2), End: key(of, stretch)}
+		op := checker.Op{Client: 2 + i, Kind: checker.Txn, Then: []checker.Leg{span}, RequestID: w.newID()}
+		if w.IntN(2) == 0 {
+			op.Then = append(op.Then, checker.Leg{Kind: checker.DeleteSpan, Key: span.Key, End: span.End},
+				checker.Leg{Kind: checker.Put, Key: key(1-of, w.IntN(stretch-1)), Value: w.newLabel(0)})
+		}
+		op.Then = append(op.Then, w.newReceipt())
+		send(op)
+	}
+	all.Wait()
 }
 
 // deadCoordinatorsScript has a coordinator die after each step of a transfer, on a calm cluster, and

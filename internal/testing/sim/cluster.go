@@ -124,6 +124,8 @@ type Cluster struct {
 
 	// Unlimited treats the callers as those are whose certificates may write every key, so that their scans fence more freely.
 	Unlimited bool
+	// ScansLock lets those whose fences fail turn to locks, as a caller may that can write the span.
+	ScansLock bool
 
 	Pace  Pace
 	Nodes []*Node

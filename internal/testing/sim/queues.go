@@ -17,7 +17,7 @@ const queuedSpans = "transactions that queued for a span"
 // startQueues has transactions queue at one coordinator for spans that overlap, while those are filled, scanned and split.
 // Random transactions seldom meet there: each takes its span soon, and has it to itself.
 func (w *transfers) startQueues() {
-	w.mortality = 0.01
+	w.mortality, w.c.ScansLock = 0.01, true
 	w.repeat(100*time.Millisecond, w.burst)
 	w.repeat(pick[time.Duration](w.c, 10, 30)*time.Millisecond, w.fill)
 }

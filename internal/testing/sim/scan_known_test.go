@@ -11,14 +11,13 @@ import (
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
-// A fence lasts a second at most. In the scenario "wide" on starved cores, many run out before their seals come.
-func TestScanGetsThroughThoughItsSealsTakeOverASecond(t *testing.T) {
+// The fence of a caller that may not write every key lasts a second at most, and it may not lock.
+func TestLimitedScanGetsThroughThoughItsSealsTakeOverASecond(t *testing.T) {
 	if knownbug.Shows(t, "starved-wide-scans") { // every time
 		return
 	}
 	c := startStill("a", "m")
 	defer c.Close()
-	c.Unlimited = true
 	keepWriting(c, "a", "m")
 	done := false
 	c.runScanner(2*time.Minute, func(via scan.Cluster) {

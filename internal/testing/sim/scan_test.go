@@ -203,3 +203,38 @@ func TestScanCoversItsMarkThoughADeposedLeaderAnswersAFence(t *testing.T) {
 		t.Error("the old leader took no fence")
 	}
 }
+
+// Most fences last a second at most. In the scenario "wide" on starved cores, many run out before their seals come.
+func TestScanGetsThroughThoughItsSealsTakeOverASecond(t *testing.T) {
+	expectSlowScan(t, 1200*time.Millisecond, func(c *Cluster) { keepWriting(c, "a", "m") })
+}
+
+// Each has then been kept out for so long that it insists.
+func TestStarvedScanGetsThroughTransactions(t *testing.T) {
+	expectSlowScan(t, 1600*time.Millisecond, func(c *Cluster) { keepTransacting(c.NewCoordinator("X"), "a", "m") })
+}
+
+func TestScanThatNoFenceOutlastsTurnsToLocks(t *testing.T) {
+	expectSlowScan(t, 3*time.Second, func(c *Cluster) {
+		c.ScansLock = true
+		keepWriting(c, "a", "m")
+	})
+}
+
+func expectSlowScan(t *testing.T, toSeal time.Duration, load func(*Cluster)) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.Unlimited = true
+	load(c)
+	done := false
+	c.runScanner(2*time.Minute, func(via scan.Cluster) {
+		if _, err := scan.Fix(slowToSeal{via, toSeal}, false, keys.Span{Start: []byte("a")}); err != nil {
+			t.Error(err)
+		}
+		done = true
+	})
+	if !c.RunUntil(3*time.Minute, func() bool { return done }) {
+		t.Fatal("the scan did not end: ", c.Err())
+	}
+}

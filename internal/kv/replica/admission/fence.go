@@ -33,6 +33,11 @@ const (
 	// barred only once they are owed unlimitedOwed, which scans that take their rests do not come to.
 	unlimitedOwed = 3 * maxHold
 
+	// Crowded scans keep the writers owed that much, and transactions that they have kept out pass their fences, so all might fail for ever.
+	// One that is starvedAfter old therefore goes first: it has as much credit again, and rests for maxRest at most.
+	// Its fence holds for starvedHold, since it may come late in another's wait, and no Lock passes it.
+	starvedAfter, starvedHold = 3 * time.Second, 2 * maxHold
+
 	// For the same reason a bar is not served if it can be paid for with time that the range has lately had without one, up
 	// to maxSaved. So stalls that come now and then spoil no other scan, and stalls without end get no more than they did.
 	maxSaved = 30 * time.Second
@@ -101,6 +106,8 @@ type fences struct {
 	evenAt, barredUntil time.Duration
 	// briefUntil is when a wait may be long again.
 	briefUntil time.Duration
+	// favored is set if a starved scan's fence has had a part in the present wait.
+	favored bool
 	// The time since savedFrom can pay for bars. A new leader has none saved, or each would hand out more. 0 saves nothing.
 	savedFrom time.Duration
 }
@@ -112,9 +119,10 @@ type fence struct {
 	first time.Duration
 	// unlimited is set if its caller may write every key.
 	unlimited bool
+	starved   bool
 }
 
-// allowedAt is when a caller may next have a fence.
+// allowedAt is when a caller may next have a fence, unless it is starved.
 func (f *fences) allowedAt(unlimited bool) time.Duration {
 	if unlimited {
 		return f.evenAt - unlimitedOwed
@@ -147,7 +155,7 @@ func (f *fences) put(id uint64, unlimited bool, asked, hold, now time.Duration) 
 	}
 	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id || e.until <= now })
 	if len(f.list) < maxFences {
-		f.list = append(f.list, fence{id, asked + min(hold, f.longest()), first, unlimited})
+		f.list = append(f.list, fence{id, asked + min(hold, f.longest()), first, unlimited, false})
 	}
 	return first
 }
@@ -158,6 +166,18 @@ func (f *fences) lift(id uint64) {
 
 func (f *fences) any(now time.Duration) bool {
 	return slices.ContainsFunc(f.list, func(e fence) bool { return e.until > now })
+}
+
+// favor makes a fence a starved scan's.
+func (f *fences) favor(id uint64, asked time.Duration) {
+	if i := slices.IndexFunc(f.list, func(e fence) bool { return e.id == id }); i >= 0 {
+		f.list[i].starved, f.list[i].until = true, max(f.list[i].until, asked+starvedHold)
+	}
+}
+
+// anyStarved reports whether such a fence holds.
+func (f *fences) anyStarved(now time.Duration) bool {
+	return slices.ContainsFunc(f.list, func(e fence) bool { return e.starved && e.until > now })
 }
 
 func (f *fences) blocking() bool { return f.blockedAt != 0 }
@@ -178,6 +198,8 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 		longest := f.longest()
 		if brief && !e.unlimited {
 			longest = min(commits.hold(longWait), maxHold)
+		} else if e.starved {
+			longest, f.favored = max(longest, starvedHold), true
 		}
 		until = max(until, min(e.until, f.blockedAt+longest))
 	}
@@ -193,7 +215,11 @@ func (f *fences) holdUntil(now time.Duration, commits commitTime) (until time.Du
 	}
 	f.restUntil = max(f.paidUntil, now+min(rest, maxRest))
 	barredUntil, briefUntil := f.barredUntil, f.briefUntil
-	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + min(waited, f.longest()); f.evenAt-now >= maxOwed {
+	owed := min(waited, f.longest())
+	if f.favored {
+		owed, f.favored = max(owed, min(waited, starvedHold)), false
+	}
+	if f.evenAt = max(f.evenAt, f.blockedAt) + waited + owed; f.evenAt-now >= maxOwed {
 		barredUntil, f.restUntil = f.evenAt, max(f.restUntil, f.evenAt)
 	}
 	if excess := min(waited, maxHold) - commits.hold(longWait); !brief && excess > 0 {

@@ -31,6 +31,12 @@ func (q *Queue) handleRangeOp(c Call) {
 		default:
 			q.park(c, "it is in the middle of a change")
 		}
+	case seampb.RangeOp_CHECK:
+		if q.leading.CheckNow() {
+			q.describe(c)
+			return
+		}
+		q.park(c, "it is in the middle of a change")
 	case seampb.RangeOp_LOCKS:
 		q.listLocks(c, op)
 	case seampb.RangeOp_MERGE:
@@ -43,7 +49,7 @@ func (q *Queue) handleRangeOp(c Call) {
 			q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
 		case m.Replica == q.raft.ID():
 			q.describe(c)
-		case q.leading.fences.any(q.host.Now()) && !q.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
+		case q.leading.fences.anyStarved(q.host.Now()), q.leading.fences.any(q.host.Now()) && !q.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
 			q.park(c, "a scan has fenced it")
 		default:
 			q.leading.TransferTo(op.Store)

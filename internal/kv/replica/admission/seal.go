@@ -33,6 +33,21 @@ func (q *Queue) handleFix(c Call) {
 	}
 }
 
+// isStarved reports whether a step is that of a scan which has waited long, and whose caller could stop the writers anyway.
+func (q *Queue) isStarved(c Call) bool {
+	began := c.Request.Read.Fix.Began
+	return c.unlimited() && began != 0 && time.Duration(q.env.Peers.Now()-began) >= starvedAfter
+}
+
+// fenceAllowedAt is when a step's scan may next have a fence.
+func (q *Queue) fenceAllowedAt(c Call) time.Duration {
+	at := q.leading.fences.allowedAt(c.unlimited())
+	if q.isStarved(c) {
+		at -= unlimitedOwed
+	}
+	return at
+}
+
 // handleLook needs no majority to confirm it: if it is out of date, the seal fails.
 func (q *Queue) handleLook(c Call) {
 	f := &q.leading.fences
@@ -41,19 +56,23 @@ func (q *Queue) handleLook(c Call) {
 		q.park(c, "the leader is behind in applying its log")
 	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
 		q.park(c, "another scan has fenced it")
-	} else if !q.clock.Due(f.allowedAt(c.unlimited())) {
+	} else if !q.clock.Due(q.fenceAllowedAt(c)) {
 		q.park(c, "its writers have waited long for other fences")
 	} else if !c.unlimited() && time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !q.clock.Due(f.briefUntil) {
 		// Its attempt would fail here, and make the fences of its other ranges brief for the next.
 		q.park(c, "its fences are brief for now")
 	} else {
-		c.Respond(q.bounded(c, &seampb.Response{Written: q.machine.Written(c.Request.Read), Rest: int64(f.rest(q.host.Now()))}))
+		rest := f.rest(q.host.Now())
+		if q.isStarved(c) {
+			rest = min(rest, maxRest)
+		}
+		c.Respond(q.bounded(c, &seampb.Response{Written: q.machine.Written(c.Request.Read), Rest: int64(rest)}))
 	}
 }
 
 func (q *Queue) handleFence(c Call) {
 	fix := c.Request.Read.Fix
-	if q.host.Now() < q.leading.fences.allowedAt(c.unlimited()) {
+	if q.host.Now() < q.fenceAllowedAt(c) {
 		// It goes without. If it waited, so would the writers behind its scan's other fences, whose ranges would be barred in turn.
 		c.Respond(q.bounded(c, &seampb.Response{}))
 		return
@@ -65,6 +84,10 @@ func (q *Queue) handleFence(c Call) {
 	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))
 	first := f.put(fix.Fence, c.unlimited(), c.since, hold, q.host.Now())
 	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
+	if q.isStarved(c) {
+		f.favor(fix.Fence, c.since)
+		patientUntil = max(patientUntil, first+starvedHold*3/4)
+	}
 	changing := q.raft.HasLoggedChanges() || q.machine.State.Merge != nil || q.leading.Transferring()
 	writes := func(p *Proposal) bool { return slices.ContainsFunc(p.writes.Writes, disturbs) }
 	switch {

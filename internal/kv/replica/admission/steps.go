@@ -19,6 +19,9 @@ import (
 // fenceAll is the Fenced of a step that meets a scan's fence.
 var fenceAll = steps.AppendLock(nil, steps.Lock{Extent: steps.Everything})
 
+// barAll takes its place if the scan is starved. Even a Lock that insists is refused.
+var barAll = steps.AppendLock(nil, steps.Lock{Extent: steps.Everything, Flags: steps.Rival})
+
 func (q *Queue) handleStep(c Call) {
 	step := c.Request.Write.Step
 	begins := step.Kind == seampb.SessionStep_OPEN || step.Kind == seampb.SessionStep_EXCHANGE && len(step.Parts) == 0
@@ -61,6 +64,8 @@ func (q *Queue) refusals(fenced bool) refusals {
 	r := refusals{fenced: fenceAll}
 	if !fenced {
 		r.fenced, r.rivals = q.claimed(), q.rivals()
+	} else if q.leading.fences.anyStarved(q.host.Now()) {
+		r.fenced = barAll
 	}
 	if q.env.Space() != storeenv.Ample || q.raft.Full() || q.env.Engine.Overloaded() || q.locksAreFull() {
 		r.flags |= steps.Grows
@@ -110,7 +115,7 @@ func (q *Queue) proposeSteps() {
 // disturbs reports whether a write in the log is likely to spoil a scan's seal.
 func disturbs(w *seampb.Write) bool {
 	s := w.Step
-	return s == nil || s.Unlocks() || len(s.Locks) > 0 && !bytes.Equal(s.Fenced, fenceAll)
+	return s == nil || s.Unlocks() || len(s.Locks) > 0 && !bytes.Equal(s.Fenced, fenceAll) && !bytes.Equal(s.Fenced, barAll)
 }
 
 // stepApplied completes the response to a step.

@@ -11,7 +11,7 @@ import (
 // Commit ef3e152a logged it, and then crashed at each start.
 func TestEntryWithAMixedWriteOpensAndLoadsNothing(t *testing.T) {
 	load := &seampb.Load{Records: []*seampb.RequestRecord{{Key: []byte("k"), Id: []byte{1}}}}
-	entry := wire.EncodeWrites(0, &wire.Writes{Writes: []*seampb.Write{{Asks: true, Mutation: new(seampb.Mutation), Load: load}}})
+	entry := wire.EncodeChecked(0, &wire.Writes{Writes: []*seampb.Write{{Asks: true, Mutation: new(seampb.Mutation), Load: load}}})
 	m := &Machine{State: rangestate.State{RangeState: new(wire.RangeState)}}
 	writes, err := m.Decode(new(Scratch), entry[1:])
 	if err != nil {

@@ -1,7 +1,6 @@
 package consistency
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -74,6 +73,13 @@ func (c *Checker) NoCopy() bool { return c.noCopy.Load() }
 // NoteCheck is told that a check's entry was the last to be applied. No other may be before TakeDigest.
 func (c *Checker) NoteCheck(check *wire.Change) { c.due = check }
 
+// NoteTerm is told of each leader's first entry. If the data is a copy that has not been compared, that leader owes it a check.
+func (c *Checker) NoteTerm() {
+	if len(c.lineage.sources) > 0 && c.raft.HasLeader() {
+		c.tell(c.raft.LeaderStore(), c.rangeID, &wire.Control{DigestAnswer: new(wire.Digest)})
+	}
+}
+
 // Save writes the sources of the replica's data.
 func (c *Checker) Save(w apply.MetaWriter) {
 	apply.SaveSources(w, c.rangeID, c.lineage.sources)
@@ -92,16 +98,6 @@ func (c *Checker) takeAgreement(agreed *wire.Digest) {
 		c.Save(b)
 		_ = b.Commit() // an error has failed the store
 	}
-}
-
-// NoteDamagedEntry is called before such an entry is applied. A log passes it on to others, so it
-// counts as a source. A check finds whether it has made any difference.
-func (c *Checker) NoteDamagedEntry(w apply.MetaWriter, index uint64) {
-	if !slices.Contains(c.lineage.sources, damagedEntry) {
-		c.logger().Error("an entry of the log is not as it was proposed", "index", index)
-	}
-	c.lineage = descendsFrom(c.lineage.sources, []uint64{damagedEntry})
-	c.Save(w)
 }
 
 // TakeDigest pins the state at a check's entry, and hashes it in the background. It passes over

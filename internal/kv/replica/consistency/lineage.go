@@ -6,9 +6,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// damagedEntry is the source that all replicas share which have applied one. It is no store's ID.
-const damagedEntry = 0
-
 // lineage says which stores a replica's data was copied from. A snapshot passes on whatever is
 // wrong with its sender, so a copy is no second opinion until all the voters have
 // been seen to agree (R22).

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 // startWithAWrongLeader has A lead with a wrong value. No check falls due by itself.
@@ -56,6 +58,27 @@ func TestWrongLeaderIsFoundOutBeforeItsRangeGrowsToFive(t *testing.T) {
 	config.Nodes, config.Policies, config.Settings.RangeCheckEvery = 5, true, 1000*time.Hour
 	s := start(t, config)
 	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt A a", "replicas 5", "run 1m")
+	expectRightEverywhere(t, s)
+}
+
+// Only the first leader saw the snapshot go, and its checks came to nothing.
+func TestNewLeaderComparesACopyThatTheLastDidNot(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t, "crash B kill", "fill b e 10", "run 2s")
+	do(t, s, "drop digests digest_answer", "start B", "run 5s", "crash A kill", "start A", "release digests", "transfer a C", "run 30s")
+	expectUndecided(t, s)
+}
+
+func TestRangeThatIsAskedForACheckFindsItsWrongReplicaAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t)
+	check := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_CHECK}}
+	if e := s.Do(check, time.Minute, nil).Wait().Error; e != nil {
+		t.Fatal(e)
+	}
+	if got := do(t, s, "run 1s", "get a"); got != "a=1\n" {
+		t.Errorf("a read gives %s%s", got, s.Status())
+	}
 	expectRightEverywhere(t, s)
 }
 

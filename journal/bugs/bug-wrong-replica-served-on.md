@@ -1,0 +1,42 @@
+# Seam had seen that replicas differed, or had not compared a copy, and went on
+
+**Who found it.** These were admitted limits, which the list of known wrong answers named. Each takes bad memory or a bug first.
+
+## `seam check` only reported
+
+A replica that the command had found to be wrong served for another hour on average. The command now tells the range, which compares its replicas at once and stops the wrong one, or is disputed.
+That needs an admin's certificate, and the report says if the range could not be told. The tests are `TestRangeIsToldThatItsReplicasDiffer` and `TestRangeThatIsAskedForACheckFindsItsWrongReplicaAtOnce`.
+
+Until something compares them, a wrong replica still serves. Only comparing every answer with a second replica's would end that.
+
+## A copy was never compared
+
+After a snapshot the leader owes the range a check, and tries until one ends. But only that leader knew, so an election put it off for an hour. Now a copy that has not been compared tells each new leader (`TestNewLeaderComparesACopyThatTheLastDidNot`).
+That costs a message after an election.
+
+On the fleet, leaders logged nine times that no replica had been compared. That was not reproduced. By the code it means that a digest took 10 s longer than the leader's own, or that a second snapshot ended the check near that limit.
+The same leader then goes on checking, and a voter that it drops meanwhile compares before it clears its keys. The message now says so. To wait without a limit [stops repair](bug-copied-before-a-check.md#a-replica-that-was-dropped-unseen).
+
+## The comparisons left out request IDs
+
+A replica that is overwritten or dropped unheard is compared with the data that takes its place, but only its values were. A wrong leader could thus pass on the loss of a record, and a repeat then paid twice.
+Both comparisons now cover the records of request IDs that neither side has forgotten (`TestComparisonCoversTheRecordsOfRequestIDs`). A page of the second costs one more pass over its keys.
+
+If the snapshot's history does not reach back to the replica's time, only the first three keys of each run that the snapshot lacks are searched for records. To read them all [took too long](bug-slow-comparison.md) after a large delete.
+Locks and batches cannot be compared across time, since they rightly come and go. A wrong one shows as the values and records that it leaves.
+
+## Still open
+
+**`wrong-replica-refills-others`.** The [argument that no rule covers it](bug-copied-before-a-check.md#no-rule-covers-every-case) was read again, and holds. If the only replica that has a write computes it wrongly, its store is in the very state that another write
+would have left. A checksum is taken after that, and the other copies never had the write. So whatever refuses this snapshot refuses a right one too, and no range with one current replica could be repaired. `TestWrongLeaderThatRefillsBothFollowersIsFoundOut` is expected to fail.
+
+**`entry-before-verdict-uneven`.** An entry takes no more writes once it has examined 4 MiB, so a leader that wrongly lacks a large value acknowledges writes that its followers put off. They are lost when it is rebuilt.
+A wrong follower loses nothing. `TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff` is expected to fail. These were weighed, and none was built:
+
+| option | why not |
+| --- | --- |
+| Never put a write off. | A few kilobytes of log could ask every replica for gigabytes, at each start. |
+| Charge each write for the largest value. | An entry would have three adds or conditional writes at most. |
+| The leader cuts entries by what it expects them to examine. | It is possible. The leader must read each key and record before it proposes, and allow for the entries under way. An estimate that is too low is the first row again. |
+
+None of them would make such a leader's answers right: a condition that holds only on its data is acknowledged, and lost, in the same way.
