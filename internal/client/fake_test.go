@@ -296,6 +296,9 @@ func (r *fakeRange) clip(start, end []byte) (span keys.Span, resume []byte) {
 
 // write knows only puts and span deletes.
 func (f *fake) write(r *fakeRange, w *seampb.Write) *seampb.Response {
+	if w.Asks {
+		return &seampb.Response{Request: new(seampb.RequestStatus)}
+	}
 	if w.Mutation.Kind != seampb.Mutation_DELETE_SPAN {
 		return &seampb.Response{Timestamp: f.put(string(w.Key), append([]byte{}, w.Mutation.Value...))}
 	}

@@ -282,7 +282,7 @@ func TestDeleteSpanTilesWhileRangesChange(t *testing.T) {
 				}
 			})
 			for _, s := range f.sightings() {
-				if w := s.req.Write; id != "" && w != nil && (slices.Equal(w.Key, span.Start) != (string(w.RequestId) == id) || len(w.RequestId) == 0 || !slices.Equal(w.Mutation.End, span.End)) {
+				if w := s.req.Write; id != "" && w != nil && !w.Asks && (slices.Equal(w.Key, span.Start) != (string(w.RequestId) == id) || len(w.RequestId) == 0 || !slices.Equal(w.Mutation.End, span.End)) {
 					t.Fatalf("seed %d: a named delete of %v depends on the cached routes: %v", seed, span, w)
 				}
 			}

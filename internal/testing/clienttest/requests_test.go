@@ -84,6 +84,10 @@ func TestBusyKeyForgetsNoRequestID(t *testing.T) {
 	add := func(delta int64) *seampb.Mutation {
 		return &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: delta, Floor: new(int64(0))}
 	}
+	must(c.Delete(ctx, house, client.RequestID("job")))
+	if _, err := c.DeleteSpan(ctx, house, append(house, 0), client.RequestID("job")); !errors.Is(err, client.ErrRequestIDReused) {
+		t.Errorf("a span delete under the ID of a write that has spilled got %v", err)
+	}
 	longest := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte("7")}
 	for range seampb.MaxChain - 1 {
 		longest = &seampb.Mutation{Conditions: never, Otherwise: longest}
