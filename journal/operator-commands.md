@@ -70,6 +70,6 @@ Another removes a leaving node at the first moment allowed. The storms on real p
 
 ## What is left
 
-- A store answers `--force` from what it has applied. One that has just restarted may be a change of members behind its own log.
+- A store answered `--force` from what it had applied, which may be a change of members behind its own log. [It now shows both](bugs/bug-forced-removal-on-stale-members.md).
 - A leaving node that does not answer cannot say that it takes no learner. If it is up all the same, and a leader that has not heard of the removal
   promotes it, retiring it costs that range one voter, which is then replaced.

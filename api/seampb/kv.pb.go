@@ -2491,6 +2491,8 @@ type ReplicaInfo struct {
 	LastIndex uint64 `protobuf:"varint,62,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The changes of members that are in the replica's log, and that route does not show yet.
 	LoggedMemberChanges uint32 `protobuf:"varint,63,opt,name=logged_member_changes,json=loggedMemberChanges,proto3" json:"logged_member_changes,omitempty"`
+	// The descriptor that those would leave, if there are any.
+	LoggedRange *Descriptor `protobuf:"bytes,65,opt,name=logged_range,json=loggedRange,proto3" json:"logged_range,omitempty"`
 	// The resolved timestamp: the replica has every write up to this. It is before closed while a key is locked.
 	Complete int64 `protobuf:"fixed64,64,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How often, as leader, it has kept reads or writes waiting until it had to send them away.
@@ -2685,6 +2687,13 @@ func (x *ReplicaInfo) GetLoggedMemberChanges() uint32 {
 		return x.LoggedMemberChanges
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetLoggedRange() *Descriptor {
+	if x != nil {
+		return x.LoggedRange
+	}
+	return nil
 }
 
 func (x *ReplicaInfo) GetComplete() int64 {
@@ -3527,7 +3536,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x8e\x06\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc6\x06\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -3556,7 +3565,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\tlast_term\x18= \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18> \x01(\x04R\tlastIndex\x122\n" +
-	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x12\x1a\n" +
+	"\x15logged_member_changes\x18? \x01(\rR\x13loggedMemberChanges\x126\n" +
+	"\flogged_range\x18A \x01(\v2\x13.seam.v1.DescriptorR\vloggedRange\x12\x1a\n" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
 	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
 	"\ano_copy\x18Q \x01(\bR\x06noCopy\x12\x19\n" +
@@ -3729,24 +3739,25 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	23, // 43: seam.v1.Descriptor.members:type_name -> seam.v1.Member
 	22, // 44: seam.v1.Route.range:type_name -> seam.v1.Descriptor
 	24, // 45: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	27, // 46: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	51, // 47: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
-	24, // 48: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 49: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 50: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 51: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 52: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 53: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 54: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 55: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 56: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 57: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 58: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	57, // [57:59] is the sub-list for method output_type
-	55, // [55:57] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	22, // 46: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
+	27, // 47: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	51, // 48: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
+	24, // 49: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	32, // 50: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	29, // 51: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	27, // 52: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	30, // 53: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	27, // 54: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	31, // 55: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 56: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	26, // 57: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 58: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	28, // 59: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	58, // [58:60] is the sub-list for method output_type
+	56, // [56:58] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }

@@ -603,6 +603,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.LoggedMemberChanges = m.LoggedMemberChanges
+	r.LoggedRange = m.LoggedRange.CloneVT()
 	r.Complete = m.Complete
 	r.Timeouts = m.Timeouts
 	r.NoCopy = m.NoCopy
@@ -1775,6 +1776,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.Complete != that.Complete {
+		return false
+	}
+	if !this.LoggedRange.EqualVT(that.LoggedRange) {
 		return false
 	}
 	if this.Timeouts != that.Timeouts {
@@ -4045,6 +4049,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LoggedRange != nil {
+		size, err := m.LoggedRange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.Complete != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Complete))
@@ -5587,6 +5603,10 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.Complete != 0 {
 		n += 10
+	}
+	if m.LoggedRange != nil {
+		l = m.LoggedRange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Timeouts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timeouts))
@@ -10937,6 +10957,42 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LoggedRange == nil {
+				m.LoggedRange = &Descriptor{}
+			}
+			if err := m.LoggedRange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeouts", wireType)
@@ -17617,6 +17673,42 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Complete = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LoggedRange == nil {
+				m.LoggedRange = &Descriptor{}
+			}
+			if err := m.LoggedRange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeouts", wireType)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -134,6 +135,16 @@ func (g *Group) LoggedMemberChanges() (n uint32) {
 		}
 	}
 	return n
+}
+
+// LoggedRange returns the descriptor that the changes in the log would leave.
+func (g *Group) LoggedRange() *seampb.Descriptor {
+	state, changes := g.followed()
+	for _, c := range changes {
+		term, _ := g.log.Term(c.index)
+		state = state.Apply(c.Change, rangestate.Position{Index: c.index, Term: term})
+	}
+	return state.GetRange()
 }
 
 // noteAppended keeps g.changes in step with the log, whose tail entries replace. It

@@ -65,3 +65,12 @@ func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaTellsTheMembersThatItHasLogged(t *testing.T) {
+	g, _ := ofThree(t)
+	change := &wire.Change{Generation: g.desc().Generation, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}}
+	hear(g, &wire.Message{From: 2, Term: 5, Index: g.applied.Index, LogTerm: g.applied.Term, EntriesTerm: 5, Entries: [][]byte{wire.EncodeAfter(changeTag, change)}})
+	if g.desc().OnStore(9) != nil || g.LoggedRange().OnStore(9) == nil {
+		t.Errorf("it has applied %v, and logged %v", g.desc(), g.LoggedRange())
+	}
+}

@@ -84,7 +84,9 @@ func (r *Replica) newView() *lifecycle.View {
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
 	v.PassedOver, v.SplitOff = r.raft.Followed()
 	v.Unrecorded = r.raft.Unrecorded()
-	v.LoggedMemberChanges = r.raft.LoggedMemberChanges()
+	if v.LoggedMemberChanges = r.raft.LoggedMemberChanges(); v.LoggedMemberChanges > 0 {
+		v.LoggedRange = r.raft.LoggedRange()
+	}
 	if r.raft.Running() {
 		v.Leader = r.raft.LeaderStore()
 		v.Trusted = r.raft.Recorded() && !r.diverged()

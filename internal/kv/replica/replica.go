@@ -169,6 +169,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info.OldDisks, info.Unrecorded, info.NoCopy = r.raft.OldDisks(), v.Unrecorded, r.checker.NoCopy()
 	info.LastTerm, info.LastIndex = r.raft.LogEnd()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
+	info.LoggedRange = v.LoggedRange
 	info.InDoubt = v.Recall.InDoubt()
 	info.Complete = v.Locks.Resolved(v.Closed())
 	if v.Leader == r.env.Store {

@@ -192,11 +192,14 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 		return fmt.Errorf("no node that answers knows where %v is kept, so it may be on %s", gaps[0], c.name(store))
 	}
 	off[store] = true
-	bearsOut, unrecorded := c.corroborators(), c.unrecorded()
+	bearsOut, unrecorded, logged := c.corroborators(), c.unrecorded(), c.logged()
 	for _, route := range newest.Span(keys.Span{}, 0) {
 		d := route.Range
 		remains := func(m *seampb.Member) bool { return bearsOut(d, m) && !off[m.Store] }
 		recorded := func(m *seampb.Member) bool { return unrecorded[m.Store] == nil || !unrecorded[m.Store].At(d.Start) }
+		needs := func(next *seampb.Descriptor) bool {
+			return next.Generation > d.Generation && slices.Contains(next.Voters(), store) && !next.HasMajority(remains)
+		}
 		switch {
 		case !d.HasMajority(remains) && d.HasMajority(func(m *seampb.Member) bool { return bearsOut(d, m) && m.Store != store }):
 			return fmt.Errorf("range %d would have no majority without %s%s", d.Id, c.name(store), c.blame(d, store, remains,
@@ -209,7 +212,7 @@ func MayDeclareGone(store uint64, c *Canvass) error {
 			return fmt.Errorf("range %d would have no safe quorum without %s%s: bring %[2]s back with its disk, "+
 				`or if that is lost, move the data to a new cluster with "seam salvage"`, d.Id, c.name(store),
 				c.blame(d, store, recorded, ", as %s has restarted, and nothing shows that its disk is not an old copy"))
-		case d.OnStore(store) != nil && (promotionCouldCost(d, off) || c.dropCouldCost(d, off)):
+		case d.OnStore(store) != nil && (promotionCouldCost(d, off) || c.dropCouldCost(d, off)), slices.ContainsFunc(logged[d.Id], needs):
 			return fmt.Errorf("range %d is changing its members, and could be left with no majority without %s", d.Id, c.name(store))
 		}
 	}
@@ -233,6 +236,19 @@ func MayCallOff(store uint64, c *Canvass) (forced bool, _ error) {
 		}
 	}
 	return forced, nil
+}
+
+// logged returns, by range, the descriptors that are in some replica's log, and may be committed.
+func (c *Canvass) logged() map[uint64][]*seampb.Descriptor {
+	byRange := map[uint64][]*seampb.Descriptor{}
+	for _, answer := range c.Answers {
+		for _, info := range answer.Replicas {
+			if d := info.LoggedRange; d != nil {
+				byRange[d.Id] = append(byRange[d.Id], d)
+			}
+		}
+	}
+	return byRange
 }
 
 // unrecorded returns, by store, the keys whose replicas have yet to record its restart.

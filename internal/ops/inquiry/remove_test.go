@@ -103,6 +103,12 @@ func logs(changes uint32) func(*seampb.InspectResponse) {
 	return func(r *seampb.InspectResponse) { r.Replicas[0].LoggedMemberChanges = changes }
 }
 
+func logsMove(to string) func(*seampb.InspectResponse) {
+	return func(r *seampb.InspectResponse) {
+		r.Replicas[0].LoggedMemberChanges, r.Replicas[0].LoggedRange = 1, route(to).Range
+	}
+}
+
 func knowsGone(r *seampb.InspectResponse) { r.Gone = []uint64{'A'} }
 
 func callOff(c *Canvass) error { _, err := MayCallOff('A', c); return err }
@@ -165,6 +171,10 @@ func TestDecisions(t *testing.T) {
 		"force amid a change":         {MayDeclareGone('A', canvass("BC", "- 1 ABC").but('B', logs(1))), ""},
 		"force during a replay":       {MayDeclareGone('D', canvass("AB", "- 1 ABC").but('B', logs(2))), "may have moved to D"},
 		"force a second voter":        {MayDeclareGone('B', canvass("A", "- 2 Ab").but('A', logs(1))), "no majority without B"},
+
+		"force amid a safe move":                {MayDeclareGone('A', canvass("BCD", "- 2 ABCd").but('B', logsMove("- 3 ABD"))), ""},
+		"force amid a move to one that is down": {MayDeclareGone('A', canvass("BC", "- 2 ABCd").but('B', logsMove("- 3 ABD"))), "changing its members"},
+		"force a learner that may vote":         {MayDeclareGone('D', canvass("AB", "- 2 ABCd").but('B', logsMove("- 3 ACD"))), "changing its members"},
 
 		"call off beside a silent node": {callOff(canvass("AB", "- 1 ABC").but('B', writesOff('A'))), ""},
 		"call off one that is recorded": {callOff(canvass("ABCD", "- 1 ABC").but('D', knowsGone)), "D has recorded that A is gone"},

@@ -45,6 +45,8 @@ type View struct {
 	Unrecorded bool
 	// LoggedMemberChanges counts the changes of members that are logged and not yet applied.
 	LoggedMemberChanges uint32
+	// LoggedRange is the descriptor that those would leave, if there are any.
+	LoggedRange *seampb.Descriptor
 	// RangeState is zero until the replica is initialized.
 	RangeState rangestate.State
 	// Leader is a store, or 0.
