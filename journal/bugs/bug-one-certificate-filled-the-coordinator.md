@@ -14,7 +14,7 @@ The queue's turns by certificate apply only while there is room.
 | room in a round | whoever came first | A certificate may always have a sixteenth. One that waits behind a claim counts as lingering. |
 | claims of spans | 32 in all | 32 for each certificate |
 | values that are held | past 32 MiB, only the oldest transaction's | Those of up to 256 bytes are always read. |
-| time for one page of a span | up to 8,192 keys times 1,024 conditions | about a million of those |
+| time for the pages of spans | up to 8,192 keys times 1,024 conditions, for each | about a million of those, for all that are under way |
 
 In the case, 163 transfers were then served beside 168 puts, and the slowest took 20 ms. Pages of 65,536 were tried first. They made the heavy transactions so slow that three of four ran out of time.
 

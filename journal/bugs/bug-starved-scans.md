@@ -24,12 +24,13 @@ These are the times of the storm's two last counts. Each run has two, of which t
 | locks after one or two failures | 8 | 9.9, 2.6 |
 | more credit, a short rest, and no Lock passes | 12 | 3.1, 2.3, 13, 17, 4.1, 7.2 |
 | that, and a fence of 2 s | 12 | 1.8, over 20, 18, 2.8, 2.1, 4.9 |
-| **all, with the longer wait for locks and transfers** | 12 | TWELVE |
+| **all, with the longer wait for locks and transfers** | 12 | 14, 2.7, 9.9, 9.9, 2.8, 18 |
+| the same | 10 | 2.3, 3.1, 5.6, 2.3, 6.0, 4.7, 3.1, 4.7 |
 
 Locks had been thought the likelier cure. They took 6 to 8 s where one more attempt took 1.5, since a transaction lets go of its whole span whenever a dead coordinator has one key of it. So they are only the last resort.
 
 **The cost.** Behind such a scan a write can wait for 2 s, where it was one.
 
-**What is left.** A caller that only reads, or has a prefix, gets none of this, since it must not hold up writers. Hundreds of scans and transactions a second on a few ranges were not played again.
+**What is left.** With a thirteenth of a core, a count can still come near its limit. A caller that only reads, or has a prefix, gets none of this, since it must not hold up writers. Hundreds of scans and transactions a second on a few ranges were not played again.
 
 **The tests.** `TestScanGetsThroughThoughItsSealsTakeOverASecond` was expected to fail, and passes. The others are `TestStarvedScanGetsThroughTransactions` and `TestScanThatNoFenceOutlastsTurnsToLocks`.

@@ -36,4 +36,5 @@ These were set aside:
 
 The simulator missed it because its transactions seldom queued for spans, and those spans were mostly empty. Its seeds from 58,000,000,000 now do that, beside splits and scans and over slow links.
 With the old coordinator one of the first 40 is not linearizable. A first try, in which all spans ended at one key and no transaction had a second leg, found nothing in 40: an older transaction must wait for something that a younger one does not need.
+The scenario `span-queues` does the same on real processes. At full size it failed ef3e152a in its one run, by the checks that every storm has. Its small size passed that build twice.
 Every seed now also fails if a session uses a lock twice, or a range reports a lost part.

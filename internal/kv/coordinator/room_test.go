@@ -107,8 +107,10 @@ func TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 func TestSpanWithManyChecksIsReadInSmallPages(t *testing.T) {
 	const checks = 1000
 	c := newAnswering()
-	c.submitAs(t, 0, surveying("slow/a", checks, 1))
-	if c.runFor(leastPatience); c.page == 0 || c.page*checks > pageEffort {
+	for i := range mostClaims {
+		c.submitAs(t, 0, surveying(fmt.Sprintf("slow/%03d", i), checks, 1))
+	}
+	if c.runFor(leastPatience); c.page == 0 || c.page*checks*mostClaims > pageEffort {
 		t.Errorf("it asked for %d keys at once", c.page)
 	}
 }

@@ -44,8 +44,8 @@ type session struct {
 	byKey         index
 	pieces        pieces
 	spare         []*slot
-	// helpers counts the pieces that are being read beside others of their survey.
-	helpers int
+	// readings counts the pieces that are being read, and helpers those beside others of their survey.
+	readings, helpers int
 	// heldBytes is what the values and records of their grants take.
 	heldBytes int
 

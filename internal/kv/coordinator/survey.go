@@ -14,7 +14,7 @@ const (
 	// A span is read in pages that grow, since a check may fail at its first key.
 	firstPage, pageGrowth, mostPage = 16, 8, 8 << 10
 	pageBytes                       = 256 << 10
-	// Nothing else runs while a page is looked at, so its keys times the checks of each are at most pageEffort.
+	// Nothing else runs while a page is looked at, so those under way have together about pageEffort of keys times checks.
 	pageEffort = 1 << 20
 	// Each survey reads one piece at a time, and together they read mostHelpers more.
 	mostHelpers = 16
@@ -71,7 +71,7 @@ func (s *session) surveyMore(t *Transaction) {
 			}
 			s.helpers++
 		}
-		t.reading++
+		t.reading, s.readings = t.reading+1, s.readings+1
 		s.readOn(t, r, r.piece.Key)
 	}
 	t.surveying, t.surveyed = t.reading > 0, t.reading == 0
@@ -91,7 +91,7 @@ func (t *Transaction) readingOf(piece *slot) reading {
 
 // readOn reads a piece from one of its keys, for as long as any leg wants more.
 func (s *session) readOn(t *Transaction, r reading, from []byte) {
-	attempt, limit := t.attempt, min(t.page, uint32(max(pageEffort/r.effort, firstPage)))
+	attempt, limit := t.attempt, min(t.page, uint32(max(pageEffort/(r.effort*s.readings), firstPage)))
 	read := &seampb.Read{Key: from, End: r.piece.End, Mode: seampb.Read_AT, Timestamp: r.piece.grant, Confirmed: true, Shape: r.shape, Limit: limit, MaxBytes: pageBytes}
 	s.cluster.Send(&seampb.Request{Read: read, Admin: s.admin}, nil, func(resp *seampb.Response) {
 		wanted := !s.over && !t.done && t.attempt == attempt
@@ -106,7 +106,7 @@ func (s *session) readOn(t *Transaction, r reading, from []byte) {
 				return
 			}
 		}
-		if r.helps {
+		if s.readings--; r.helps {
 			s.helpers--
 		}
 		switch {
