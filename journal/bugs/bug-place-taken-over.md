@@ -6,8 +6,8 @@
 
 **The cause.** The claim was only an attempt to create that file. Nothing compared the clusters of the manifests.
 
-**The fix.** A claim reads the file and the oldest sound manifest, before and after it writes. Every write to S3 looks first. In a place that has two clusters already, `prune` and `verify` fail, and a restore needs `--at`.
+**The fix.** A claim reads the file and the oldest sound manifest, before and after it writes. Every write to S3 looks first. In a place that has two clusters already, `prune` and `verify` fail, and a restore needs `--at`. `verify` reads the file `cluster` too.
 
 **What it costs.** One more request for each file on S3.
 
-**The tests.** `TestAPlaceIsKnownByItsManifests` and `TestAServerThatIgnoresConditionsLosesNoFileAndNoPlace`.
+**The tests.** `TestAPlaceIsKnownByItsManifests`, `TestVerifyingReadsTheClaimToo` and `TestAServerThatIgnoresConditionsLosesNoFileAndNoPlace`.

@@ -216,6 +216,18 @@ func TestVerifyingOutlastsAPrune(t *testing.T) {
 	must(t, err)
 }
 
+func TestVerifyingReadsTheClaimToo(t *testing.T) {
+	dir := t.TempDir()
+	b := makeUpCluster(1, 200).place(t, folder{vfs.Default, dir}, Name{0, 20})
+	must(t, harms["overwritten"](filepath.Join(dir, OwnerFile)))
+	if _, err := VerifyPlace(t.Context(), b, func(int, int) {}); !errors.Is(err, ErrDamaged) {
+		t.Error(err)
+	}
+	must(t, b.Delete(t.Context(), OwnerFile))
+	_, err := VerifyPlace(t.Context(), b, func(int, int) {})
+	must(t, err)
+}
+
 func TestPruningWaitsWhileTheNewestBackupIsCutOff(t *testing.T) {
 	b := makeUpCluster(1, 200).place(t, InMemory(), Name{0, 20}, Name{0, 50}, Name{60, 80})
 	if deleted, err := Prune(t.Context(), b, 80); deleted > 0 || !errors.As(err, new(*Break)) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -46,6 +47,11 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	}
 	if first == nil {
 		return nil, errors.New("its backups were deleted while they were checked")
+	}
+	if owner, err := readAll(ctx, b, OwnerFile); err == nil && string(bytes.TrimSpace(owner)) != first.Cluster {
+		return nil, damaged(OwnerFile, "it names %.64q, and the backups are of cluster %s; delete it, and the next backup writes it again", bytes.TrimSpace(owner), first.Cluster)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	// A listing is of no one moment, so a break must show in two.
 	if err = firstBreak(ctx, b); Lost(err) {

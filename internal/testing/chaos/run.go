@@ -71,6 +71,8 @@ type Script struct {
 	build func(ctx context.Context, dir string) (binary string, err error)
 	// env, if set, returns one more NAME=VALUE for the nodes' environment, given the same folder.
 	env func(dir string) string
+	// prepare, if set, changes a node's command before each of its starts.
+	prepare func(*local.Node, *exec.Cmd)
 
 	demands checker.Demands
 	play    func(r *run) error
@@ -265,6 +267,9 @@ func (r *run) launch(script Script) (err error) {
 			cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1", skewVariable+"="+skewFile(n))
 			if script.env != nil {
 				cmd.Env = append(cmd.Env, script.env(r.cfg.Dir))
+			}
+			if script.prepare != nil {
+				script.prepare(n, cmd)
 			}
 			if script.cramped {
 				cramp(cmd)

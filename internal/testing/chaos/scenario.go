@@ -95,6 +95,7 @@ var Scenarios = []Scenario{
 
 	// Backups.
 	{"backup", Quick, backupScript, "a backup follows payments and archival while its owners fail; a restore equals a scan, and no repeat pays twice"},
+	{"backup-places", Quick, placesScript, "a folder and S3 lose files, fail and are pruned; each backup that is confirmed is restored, and equals a scan"},
 
 	// Threads that are held between two statements.
 	{"threads-gate", Manual, oneSize(threadsScript(gateAim)), "a storm that delays reads between their check and their data"},

@@ -69,6 +69,21 @@ func (s *Server) Fail(fault func(*http.Request) Fault) {
 	s.fault = fault
 }
 
+// Files returns the bucket's keys.
+func (s *Server) Files() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.files))
+}
+
+// Lose removes a file, as a rule of the bucket might.
+func (s *Server) Lose(key string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.files, key)
+	return nil
+}
+
 // Stats returns the size of the largest request, and how many uploads in parts are unfinished.
 func (s *Server) Stats() (largest, unfinished int) {
 	s.mu.Lock()
