@@ -193,7 +193,7 @@ func TestForcedRemovalThatWasCalledOffStaysOffWhenItsRecorderReturns(t *testing.
 	first.kill()
 	recorder.awaitNode("the first to be missed", func(n *seampb.NodeStatus) bool { return n.Store == stores[0] && n.State != seampb.NodeStatus_LIVE })
 	stop := sync.OnceFunc(func() { s.kill(witness, second) })
-	eventually(t, "the recorder to have the mark", func() bool {
+	eventually(t, "the removal to come to its mark", func() bool {
 		_ = s.operator(recorder).DeclareGone(suspendedAtMark{t.Context(), func() {
 			if isPastWriteOff() {
 				stop()
@@ -201,6 +201,7 @@ func TestForcedRemovalThatWasCalledOffStaysOffWhenItsRecorderReturns(t *testing.
 		}}, &seampb.NodeStatus{Store: stores[0]})
 		return witness.node == nil
 	})
+	recorder.markGone(stores[0]) // it may have refused the command, if only the two that have stopped had missed the first
 	isGone := func(m *machine) bool {
 		status := m.status()
 		return slices.ContainsFunc(slices.Concat(status.GetNodes(), status.GetDeparted()), func(n *seampb.NodeStatus) bool {

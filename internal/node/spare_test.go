@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -99,12 +98,7 @@ func (s *site) goneWithTheLastWrite() []*machine {
 	s.isolate(c)
 	s.put("new", a, b)
 	s.kill(a, b)
-	eventually(s.t, "the mark", func() bool {
-		conn, err := s.operator(c).Conn(c.addr)
-		must(s.t, err)
-		_, err = seampb.NewAdminClient(conn).Remove(s.t.Context(), &seampb.RemoveRequest{Store: store, Force: true})
-		return err == nil
-	})
+	c.markGone(store)
 	s.isolate()
 	s.start(a)
 	a.awaitHeld()
@@ -140,7 +134,7 @@ func TestStoreThatABadPageStopsIsOpenedAgainWhileItIsNeeded(t *testing.T) {
 	all := s.found(3)
 	damaged, away := all[0], all[1]
 	var armed atomic.Bool
-	damaged.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	damaged.fs = errorfs.Wrap(halfEmptyDisk(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if isSync && strings.Contains(op.Path, "/store/log/") && armed.Swap(false) {
 			return pebble.ErrCorruption
@@ -173,6 +167,7 @@ func TestSalvageNamesAStoreThatWasSetAside(t *testing.T) {
 	all := s.found(3)
 	all[0].kill()
 	scribble(t, filepath.Join(all[0].dir, "store"))
+	all[0].fs = halfEmptyDisk() // or the folder would soon be deleted for its room
 	s.start(all[0])
 	s.awaitWhole(all...)
 	run, err := s.operator(all...).FindSurvivors(t.Context(), t.TempDir())
