@@ -241,6 +241,7 @@ func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
 	}
 	if l.waiting[0] != d || len(l.admitted) == atOnce || used+need > most {
 		l.still += lookEvery
+		p.short.Store(true)
 		return false, l.still > giveUpAfter
 	}
 	d.account.add(need)

@@ -24,6 +24,7 @@ const (
 //
 //   - Above its limit the pool is tight. Connections that hold much are refused more, and
 //     those that make no progress are dropped.
+//   - Above half of it there is none to spare. If someone goes short, those that hold much and have long made no progress are dropped.
 //   - Above Overdraft times the limit, the largest connection of the largest client is dropped at once.
 //
 // So a client that holds little is served, whatever the others do.
@@ -34,7 +35,9 @@ type Pool struct {
 	reserved    atomic.Int64
 	dropped     atomic.Uint64
 	refused     atomic.Bool
-	line        line
+	// short is set if someone has been refused, or has waited, since the last Review.
+	short atomic.Bool
+	line  line
 
 	mu      sync.Mutex
 	clients map[string]map[*Account]bool
@@ -210,13 +213,16 @@ func (p *Pool) remove(a *Account) {
 	p.open--
 }
 
-// Review notes which connections have made progress, and drops the stuck ones while the pool is tight.
+// Review notes which connections have made progress, and drops the stuck ones while the pool is tight, or others go short.
 func (p *Pool) Review(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	short := p.short.Swap(false) && p.Used() > p.limit/2
 	for _, accounts := range p.clients {
 		for a := range accounts {
-			if a.stuck(now) && p.Used() > p.limit && a.Held()-a.unusedBytes.Load() > p.limit/int64(p.open) {
+			switch stuck := a.stuck(now); {
+			case stuck && p.Used() > p.limit && a.Held()-a.unusedBytes.Load() > p.limit/int64(p.open),
+				stuck && short && now.Sub(a.stuckAt) >= 2*patience && p.Used() > p.limit/4 && a.unreserved() > allowance/2:
 				p.shed(a)
 			}
 		}
@@ -294,7 +300,10 @@ func (a *Account) TakeBeside(held, bytes int64) bool {
 }
 
 // NoteRefusal is for a caller that turns a request away for want of memory, and has not asked to Take it.
-func (a *Account) NoteRefusal() { a.pool.refused.Store(true) }
+func (a *Account) NoteRefusal() {
+	a.pool.refused.Store(true)
+	a.pool.short.Store(true)
+}
 
 // TakeSpare is Take for work that can be done without. It never makes the pool tight,
 // unless the connection holds little.
@@ -303,6 +312,7 @@ func (a *Account) TakeSpare(bytes int64) bool { return a.TakeSpareBeside(0, byte
 // TakeSpareBeside is TakeSpare for a call whose request takes own of the account.
 func (a *Account) TakeSpareBeside(own, bytes int64) bool {
 	if p := a.pool; !p.spares(own, bytes) && (p.Used()+bytes > Overdraft*p.limit || a.Held()+bytes > allowance) {
+		p.short.Store(true)
 		return false
 	}
 	a.add(bytes)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 )
 
@@ -14,6 +15,8 @@ const (
 	watchBytes = 512 << 10
 	// A feed that has stood still this long ends, since this node may be the one that is cut off.
 	watchPatience = 15 * time.Second
+	// A response waits for memory for up to roomWithin.
+	roomWithin, roomEvery = 8 * time.Second, 50 * time.Millisecond
 )
 
 func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) error {
@@ -47,12 +50,14 @@ func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) er
 	return nil
 }
 
-// sendCounted counts the encoded response, which waits while the reader is slow.
+// sendCounted counts the encoded response, which waits while the reader is slow. A full pool drops those who do not read, and that is waited for.
 func sendCounted(stream apipb.Seam_WatchServer, resp *apipb.WatchResponse) error {
 	held := claimFor(stream.Context())
 	defer held.release()
-	if err := held.take(2 * int64(resp.SizeVT())); err != nil {
-		return err
+	for began, bytes := time.Now(), 2*int64(resp.SizeVT()); held.take(bytes) != nil; {
+		if held.account.NoteProgress(); time.Since(began) > roomWithin || !sleep.For(stream.Context(), roomEvery) {
+			return errNoMemory
+		}
 	}
 	return stream.Send(resp)
 }
