@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,9 @@ ranges that could not serve, and who changed what. A node forgets when it restar
 		history, err := s.admin.History(ctx)
 		if err != nil {
 			return err
+		}
+		if len(history.Silent) > 0 {
+			fmt.Fprintf(s.err, "seam: these nodes did not answer, so their events are left out: %s\n", strings.Join(history.Silent, ", "))
 		}
 		events := []eventJSON{}
 		for _, e := range history.Events {

@@ -83,6 +83,7 @@ func (c *Client) Conn(addr string) (*grpc.ClientConn, error) {
 	}
 	conn, err := grpc.NewClient(scheme+addr,
 		grpc.WithTransportCredentials(c.creds),
+		grpc.WithContextDialer(c.dial),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(idleAfter),
 		grpc.WithConnectParams(grpc.ConnectParams{

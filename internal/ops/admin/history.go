@@ -27,6 +27,8 @@ type History struct {
 	Samples []*seampb.Sample
 	Period  time.Duration
 	Events  []*Event
+	// Silent has the addresses of the live nodes that did not answer.
+	Silent []string
 }
 
 // An Event is a line of some nodes' logs.
@@ -56,12 +58,16 @@ func (c *Client) History(ctx context.Context) (*History, error) {
 	}
 	wg.Wait()
 	var events []*Event
+	var silent []string
 	for i, answer := range answers {
+		if n := status.Nodes[i]; answer == nil && n.State == seampb.NodeStatus_LIVE {
+			silent = append(silent, n.Addr)
+		}
 		for _, e := range answer.GetEvents() {
 			events = append(events, &Event{e, []string{status.Nodes[i].Addr}})
 		}
 	}
-	return &History{Samples: sumSamples(answers), Period: period, Events: foldEvents(events)}, nil
+	return &History{Samples: sumSamples(answers), Period: period, Events: foldEvents(events), Silent: silent}, nil
 }
 
 // sumSamples gives each period the one sample of each node that was the next to be taken.

@@ -178,7 +178,8 @@ func (s *Salvage) findHeld(ctx context.Context, asked []string) error {
 func (s *Salvage) Missing() []string {
 	reasons := []string{}
 	for _, addr := range slices.Sorted(maps.Keys(s.silent)) {
-		if slices.Contains(s.client.endpoints, addr) || slices.Contains(s.addresses(), addr) { // or its store has moved since
+		forwarded := slices.ContainsFunc(s.Survivors, func(v *salvage.Survivor) bool { return s.Addrs[v.Store] == addr })
+		if slices.Contains(s.client.endpoints, addr) || slices.Contains(s.addresses(), addr) && !forwarded { // or its store has moved since
 			reasons = append(reasons, s.silent[addr].Error())
 		}
 	}

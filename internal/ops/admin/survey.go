@@ -170,7 +170,7 @@ func (c *Client) MergeStatus(ctx context.Context, s *Survey, ranges []*Range) []
 	defer cancel()
 	answers, byLeader := make([]string, len(ranges)), map[uint64][]int{}
 	for i, r := range ranges {
-		if answers[i] = "has no leader"; r.Leader != 0 {
+		if answers[i] = s.whyNoLeader(r); r.Leader != 0 {
 			answers[i], byLeader[r.Leader] = "unknown: its leader did not say", append(byLeader[r.Leader], i)
 		}
 	}
@@ -204,6 +204,16 @@ func (c *Client) MergeStatus(ctx context.Context, s *Survey, ranges []*Range) []
 	}
 	wg.Wait()
 	return answers
+}
+
+// whyNoLeader tells a range that has none from one whose leader may be a live node that did not answer.
+func (s *Survey) whyNoLeader(r *Range) string {
+	for _, m := range r.Members {
+		if n := s.Node(m.Store); n != nil && n.Err != nil && n.State == seampb.NodeStatus_LIVE {
+			return "unknown: " + n.Addr + " did not answer"
+		}
+	}
+	return "has no leader"
 }
 
 // Node returns the node that has a store, or nil.
