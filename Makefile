@@ -82,7 +82,7 @@ test-system:
 	$(GOTEST) -tags system -run $(SHORT_STORM) ./internal/testing/chaos
 	$(SYSTEMTEST) -skip $(SHORT_STORM) $(filter-out ./internal/testing/clienttest/,$(call tagged_packages,system))
 
-# The tests that show the known issues of docs/limits.md. They are expected to fail, and only say whether they did.
+# The tests that show the known issues of README.md. They are expected to fail, and only say whether they did.
 #
 # Their tag, "knownbugs", is off by default, as they cannot fail a run. Turn it on to see whether a bug still
 # shows. No gain was measured, and no journal entry discusses it.

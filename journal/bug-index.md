@@ -1,6 +1,6 @@
 # The bugs, and what became of each
 
-Each file tells how a bug showed, what caused it, how it was fixed and which test shows it. A bug is fixed unless the last column names a part that is left, as [the README's known issues](../docs/limits.md#known-issues) do.
+Each file tells how a bug showed, what caused it, how it was fixed and which test shows it. A bug is fixed unless the last column names a part that is left, as [the README's known issues](../README.md#known-issues) do.
 P numbers are those of [the list of promises](promise-list.md), and X numbers those of [the first list](first-promise-list.md). [bugs.md](bugs.md) has the earlier ones.
 
 ## Known at 59bf68e

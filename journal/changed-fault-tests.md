@@ -1466,7 +1466,7 @@ A second reader found it **stricter**, by reading: the refusal is new, and the r
 | All of `internal/client` that use the fake cluster | They run on the clock of `synctest`, over a network in memory. No limit changed. Three allowances for a busy machine went: 1,000 tries for a witness, a repeat for a late voucher, and an excuse for too many hedges. | **Stricter** in their demands. They no longer meet real sockets, which the tests of `clienttest` and `node` still do. |
 | `TestEveryListOfACrowdIsAnswered` of `memory` | It hands the room over as a call now does, and pauses there so that the line always looks just then. | **Stricter.** The product was wrong, and was fixed. |
 | `TestPinOutlastsCollectionAndFaults` | One transaction makes the pinned writes, and the pin is at its timestamp. The other pin must now cover that write. | **As strict.** The test was wrong to demand that collection stop exactly at any pin. Reads at a pin of the present are left to `replay-pin`. |
-| `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | Its nodes are on three machines. | **Weaker.** The test was right, and the product errs on the safe side. Nothing now tests nodes that share a machine, so [the limits](../docs/limits.md#known-issues) list that. |
+| `TestRecoveryOlderThanRequestKeepLeavesNoDoubt` | Its nodes are on three machines. | **Weaker.** The test was right, and the product errs on the safe side. Nothing now tests nodes that share a machine, so [the limits](../README.md#known-issues) list that. |
 | `TestRangesOnACluster`, `TestSerializableNeedsOnlyTheContactedNode` | They first wait until the follower has reached the timestamp. Any other error fails at once. | **As strict.** A follower may refuse a time that it has not reached (P4), and only that refusal, or a lock, is waited out. |
 | The fake store of `transport` | It asks for 20 s of slack. No test that uses it is about silence. | **As strict**, since silence can no longer stand in for a refusal. |
 | The tests of garbage in `server` and `store` | They make 10,000 and 1,000 runs, not 100 and 50. One more object in each run still fails them. | **As strict.** The limit is still the mean for a run, rounded down. |

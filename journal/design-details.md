@@ -155,7 +155,7 @@ Checksums find a bad block, but not a lost one, nor a value that was wrong when 
   to its engine, its file and its offset, so that stale or misplaced sectors do not pass for sound: a table ends in a **seal**, with a salted sum of each page,
   and the logs and manifests are stored under a mask. The Raft log's frames name their file and place. A store that fails this, or has a
   block that is damaged or stays unreadable, is set aside and refilled ([damaged-disks.md](damaged-disks.md)).
-  What a store needs in order to open has a reserve, but for [its logs](../docs/limits.md#known-issues). Each manifest has a copy, which is written after it and read only if it has more (`enginefs/manifest.go`). Each table has a page of parity,
+  What a store needs in order to open has a reserve, but for [its logs](../README.md#known-issues). Each manifest has a copy, which is written after it and read only if it has more (`enginefs/manifest.go`). Each table has a page of parity,
   from which one bad page is rebuilt if opening needs it, as for the store's own records (`enginefs/parity.go`). A store that has needed either is damaged all the same.
   One that can open in spite of a bad or unreadable page of a table first drains, and waits until each of its ranges has a majority without it (`store/contain.go`).
   A replica whose next entry needs that page is **paused** meanwhile: it logs and votes, applies nothing, and hands on any leadership that it wins (`raftgroup/pause.go`).
@@ -457,9 +457,9 @@ It cannot see requests that queue in a client.
 
 A disk is known to be an old copy if another node heard its store get further, or if its machine has not rebooted since it did. The other two voters make up for one such disk.
 They cannot if one of them is old too, or is gone. The range then waits, and the log and `seam status` name the old disks. Start each of those nodes on its newest disk if you can.
-Do not reboot its machine first, since that erases the proof against every other old copy. A copy's syncs [can make the newest disk seem old](../docs/limits.md#known-issues), and so can an earlier restore on that machine since its last reboot. A range that has already logged a copy's restart counts every other disk of that store as old, since the copy may have acknowledged writes.
+Do not reboot its machine first, since that erases the proof against every other old copy. A copy's syncs [can make the newest disk seem old](../README.md#known-issues), and so can an earlier restore on that machine since its last reboot. A range that has already logged a copy's restart counts every other disk of that store as old, since the copy may have acknowledged writes.
 
-If the third node's machine has rebooted too, two nodes that are back on their newest disks [can keep it out](../docs/limits.md#known-issues). Each logs "keeping out a node", because "it has given up" the other's store, and `seam status` on them calls it silent.
+If the third node's machine has rebooted too, two nodes that are back on their newest disks [can keep it out](../README.md#known-issues). Each logs "keeping out a node", because "it has given up" the other's store, and `seam status` on them calls it silent.
 Remove no node and empty no folder, whatever those messages suggest. Make sure that the copies are stopped and never served, and that all three nodes are on their newest disks.
 Then stop one of the two, wait until `seam status` on the other no longer calls the third silent, and start it again.
 

@@ -118,7 +118,7 @@ A *storm* is `seam-chaos run`, and *replay* is [`seam-chaos replay`](../docs/pro
 ## Exceptions to be removed
 
 At 59bf68e the documents made these exceptions to the main promises. Each is a thing to fix, and not to reword. The gravest come first. This table is
-kept as it was then, so it says nothing of the present: the README's [limits](../docs/limits.md) and [known issues](../docs/limits.md#known-issues) say what is left.
+kept as it was then, so it says nothing of the present: the README's [limits](../docs/limits.md) and [known issues](../README.md#known-issues) say what is left.
 
 | | the exception | where | against |
 | --- | --- | --- | --- |

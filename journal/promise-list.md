@@ -3,7 +3,7 @@
 This is everything that Seam's requirements and guides promise, but for targets of speed. Every release is checked against it
 from outside, by someone who did not write the code. `scripts/promises.sh` makes the runs, and [the journal](promise-checks.md) has their verdicts.
 
-A broken promise is a bug. The manual has those that are [still open](../docs/limits.md#known-issues), and the [limits](../docs/limits.md) that cannot be helped.
+A broken promise is a bug. The manual has those that are [still open](../README.md#known-issues), and the [limits](../docs/limits.md) that cannot be helped.
 A promise keeps its number. Those that gave up availability for right answers are [in the journal](lost-majority.md#promises-that-changed), as is [the first list](first-promise-list.md).
 
 Under "checked by", a name in code type is [a check, a fault or a scenario](../docs/promises.md) of `seam-chaos`, which judges real processes from outside.

@@ -25,17 +25,18 @@ func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 		}
 		return err
 	})
-	guide, readErr := fs.ReadFile(tree, "docs/limits.md")
+	guide, readErr := fs.ReadFile(tree, "README.md")
 	if err != nil || readErr != nil {
 		t.Fatal(err, readErr)
 	}
 	_, issues, _ := strings.Cut(string(guide), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
 	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\|").FindAllStringSubmatch(issues, -1) {
 		for bug := range strings.SplitSeq(row[1], "`, `") {
 			listed[bug] = true
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests show %v, and docs/limits.md lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests show %v, and README.md lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }
