@@ -306,3 +306,110 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A burst of Locks, or of large writes, shut other callers out](bugs/bug-costly-shut-others-out.md) | |
 | [Two slow voters split their votes again and again](bugs/bug-slow-voters-split-their-votes.md) | |
 | [A relayed scan of a span that had become one range could be stale](crowded-ranges.md#recovery-counts-turns) | |
+
+## Found since ef3e152a
+
+Some of these were limits that the manual or the journal had admitted.
+
+| | left |
+| --- | --- |
+| [The Go client dropped options in silence](bugs/bug-options-dropped-in-silence.md) | |
+| [RequestStatus called a write that paid declined, and gave a decline no time](bugs/bug-status-of-a-branch.md) | |
+| [RequestStatus called half a span delete applied](bugs/bug-status-of-half-a-span-delete.md) | |
+| [A transfer's status was absent under one of its accounts](bugs/bug-status-under-the-wrong-key.md) | |
+| [A single write and a transaction were refused differently](bugs/bug-two-evaluators.md) | |
+| [Following backups kept pins from expiring, and history from being collected](bugs/bug-following-backups-stopped-upkeep.md) | |
+| [A backup to a seventeenth place dropped another place's pin](bugs/bug-new-place-dropped-a-pin.md) | |
+| [A backup with `--pin 0` was not always full](bugs/bug-nightly-backup-not-full.md) | |
+| [One more backup shortened a following backup's pin](bugs/bug-one-backup-shortened-a-pin.md) | |
+| [A restore dropped all the backup's policies if the new cluster had one](bugs/bug-one-policy-dropped-the-others.md) | |
+| [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | |
+| [The command dropped arguments in silence](bugs/bug-arguments-dropped-in-silence.md) | |
+| [The feed spelled text unlike an export](bugs/bug-feed-spelled-unlike-export.md) | |
+| [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | |
+| [One write of two kinds crashed every replica, at each start](bugs/bug-mixed-write.md) | |
+| [Three calls of one certificate stopped all other transactions](bugs/bug-one-certificate-filled-the-coordinator.md) | |
+| [The answer of a branch that was not taken filled a node's memory](bugs/bug-untaken-branch-memory.md) | |
+| [An ended node sent clients to the old cluster, which took their writes](bugs/bug-ended-node-leads-clients-to-old-cluster.md) | |
+| [A salvage said that no write was missing up to a time that came after every lost one](bugs/bug-report-until-is-after-lost-writes.md) | |
+| [A salvage called a span sound although a survivor had heard its disks get further](bugs/bug-salvage-calls-old-disks-sound.md) | |
+| [The salvage of a stray copy ended the real cluster](bugs/bug-salvage-of-copy-ends-originals.md) | |
+| [A second salvage's report called a span sound that the first had doubted](bugs/bug-second-report-drops-the-doubt.md) | |
+| [A list of revoked certificates, saved in an ordinary way, let their holders back in](bugs/bug-revoked-list-misread.md) | |
+| [After a slip, `seam certs` reported success, and let the wrong people in or shut everyone out](bugs/bug-slips-of-seam-certs.md) | |
+| [A fast machine that served a range alone expired its request IDs early](bugs/bug-fast-machine-expired-request-ids.md) | |
+| [A replica that had missed a write called its timestamp the future](bugs/bug-replica-called-a-committed-time-the-future.md) | |
+| [Beside a single peer, a slow clock made old data seem recent](bugs/bug-slow-clock-aged-recent-reads.md) | |
+| [A node that had just woken said that an unused request ID might have been forgotten](bugs/bug-status-unknown-after-a-pause.md) | |
+| [A node that woke from a suspend was sure of the time at which it had slept](bugs/bug-suspended-node-was-sure-of-the-time.md) | |
+| [An upgrade left ranges in doubt if their first leader did not know the time](bugs/bug-upgrade-doubt-before-the-time-was-known.md) | |
+| [A backup counted in a folder that was not synced](bugs/bug-backup-folder-not-synced.md) | |
+| [A backup of request IDs never ended](bugs/bug-backup-of-request-ids-never-ends.md) | |
+| [A backup succeeded on top of a lost data file](bugs/bug-backup-on-a-lost-data-file.md) | |
+| [A node without the mount backed up to its own disk](bugs/bug-backup-to-one-nodes-own-disk.md) | |
+| [The backup of a busy key to S3 exhausted the memory of three nodes](bugs/bug-busy-key-exhausts-memory.md) | |
+| [Credentials for S3 that could not be used were called absent](bugs/bug-credentials-said-to-be-absent.md) | |
+| [A damaged full backup hid an older chain that was whole](bugs/bug-damaged-full-hides-a-chain.md) | |
+| [A following backup never caught up](bugs/bug-follow-never-catches-up.md) | |
+| [An interrupted prune made verify fail](bugs/bug-interrupted-prune-fails-verify.md) | |
+| [A restore refused the times that backup list printed](bugs/bug-listed-times-refused.md) | |
+| [A node that could not write to the place kept the job](bugs/bug-owner-without-the-place-keeps-the-job.md) | |
+| [A new cluster took over a lost cluster's place](bugs/bug-place-taken-over.md) | |
+| [A prune deleted the base of a backup that had just been confirmed](bugs/bug-prune-cuts-another-spellings-chain.md) | |
+| [A restore passed over a lost manifest](bugs/bug-restore-passes-over-a-lost-manifest.md) | |
+| [Eight seconds of trouble with S3 ended a backup](bugs/bug-s3-slowdown-ends-a-backup.md) | |
+| [A small node could never serve some legal requests](bugs/bug-legal-request-never-served.md) | |
+| [The examples denied a payment that was made](bugs/bug-example-denied-a-payment.md) | |
+| [A flag was taken for a request ID](bugs/bug-flag-taken-for-request-id.md) | |
+| [A key could pass for a line of seam events](bugs/bug-key-passed-for-an-event.md) | |
+| [A feed whose certificate was revoked went silent](bugs/bug-revoked-feed-was-silent.md) | |
+| [A split that was "unavailable" could still happen](bugs/bug-unavailable-split-happened.md) | |
+| [A burst of new watches was half canceled](bugs/bug-burst-of-watches.md) | |
+| [A request for progress was answered ahead of an acknowledged write](bugs/bug-progress-ahead-of-a-write.md) | |
+| [A watch of a range with no majority held up a client's other watches](bugs/bug-watch-behind-a-lost-range.md) | |
+| [A watch was confirmed at a revision long before its start](bugs/bug-watch-confirmed-too-early.md) | |
+| [Watches of one large revision kept knocking each other out](bugs/bug-watches-of-a-large-revision.md) | |
+| [A drained node stopped repair](bugs/bug-drain-stopped-repair.md) | |
+| [A missing `--log-dir` was made on the wrong disk](bugs/bug-missing-log-disk-was-made.md) | |
+| [A forced removal that was called off came back](bugs/bug-called-off-removal-came-back.md) | |
+| [An old copy that never served ousted the newest disk](bugs/bug-copy-ousted-the-newest-disk.md) | |
+| [An older copy passed the sync counter](bugs/bug-copy-passed-the-sync-counter.md) | |
+| [A command that only looks had a needed store set aside](bugs/bug-look-stopped-a-needed-store.md) | |
+| [Nodes that came back at new addresses were kept out](bugs/bug-moved-nodes-were-kept-out.md) | |
+| [An empty node at a founder's address freed a promise](bugs/bug-promise-freed-by-address.md) | |
+| [A node was ready before it was refilled](bugs/bug-ready-before-the-refill.md) | |
+| [Images of a cluster's first two nodes served old data](bugs/bug-two-node-images-served.md) | |
+| [A forced removal took the new store](bugs/bug-forced-removal-took-the-new-store.md) | |
+| [An upgrade began with a node down](bugs/bug-upgrade-began-with-a-node-down.md) | |
+| [A salvage without the first range dropped the settings and policies in silence](bugs/bug-lost-first-range-drops-settings.md) | |
+| [One bad page cost a salvage a whole range](bugs/bug-one-bad-page-empties-a-salvaged-range.md) | |
+| [Backups kept a wrong value after its replica was mended](bugs/bug-backups-keep-a-mended-wrong-value.md) | |
+| [Copies of a cluster added their old state to its backups](bugs/bug-copies-back-up-to-the-real-place.md) | |
+| [One wrong clock pruned all backups but the last](bugs/bug-prune-by-a-wrong-clock.md) | |
+| [A new mount never cured the backups](bugs/bug-remount-never-cures-backups.md) | |
+| [Revisions did not survive a double](bugs/bug-revision-in-a-double.md) | |
+| [etcd's count stopped 1,000 keys past the limit](bugs/bug-etcd-count-stops-early.md) | |
+| [A Txn's events come in the order of their keys](bugs/bug-etcd-event-order.md) | |
+| [etcd's health check failed with a prefix](bugs/bug-etcd-health-with-prefix.md) | |
+| [A Txn on one key could not nest nine deletes](bugs/bug-etcd-nine-nested.md) | |
+| [An import took a scan's escapes for text](bugs/bug-import-garbles-a-scan.md) | |
+| [A span delete that was refused deleted a part of its span](bugs/bug-refused-span-delete-deleted.md) | |
+| [`seam check` reported a problem in a salvaged cluster that was not yet open](bugs/bug-check-failed-before-open.md) | |
+| [A node that had missed a restore said that its keys had not existed](bugs/bug-empty-node-denied-a-restore.md) | |
+| [A restored cluster gave out timestamps that the old one had used](bugs/bug-feed-resumed-across-a-restore.md) | |
+| [A restored cluster repeated a refusal from after its time](bugs/bug-refusal-from-the-lost-future.md) | |
+| [A restore counted a time ago by the operator's clock](bugs/bug-restore-ago-by-the-wrong-clock.md) | |
+| [A restore to an earlier time had later settings and policies](bugs/bug-restore-took-later-settings.md) | |
+| [One node's hung mount held up a restore for good](bugs/bug-restore-waited-for-a-hung-mount.md) | |
+| [The audit trail could miss or misstate a span delete](bugs/bug-audit-missed-span-deletes.md) | |
+| [The packs of a busy range were in no share of a node's memory](bugs/bug-large-packs.md) | |
+| [A snapshot of a long key took more memory than the node had](bugs/bug-long-key-snapshot-memory.md) | |
+| [An archival never ended if its span took over six seconds to read](bugs/bug-archival-never-ended.md) | |
+| [A write that gave no birth could apply again, however late it came](bugs/bug-birthless-write.md) | |
+| [A replica applied an entry that it knew to be damaged](bugs/bug-damaged-entry-was-applied.md) | |
+| [A current scan could starve for good on three nodes](bugs/bug-starved-scans.md) | |
+| [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `entry-before-verdict-uneven`, `wrong-replica-refills-others` |
+| [A span delete took the ID of a write that had spilled](bugs/bug-span-delete-took-a-spilled-id.md) | |
+| [A forced removal went by members that the log had changed](bugs/bug-forced-removal-on-stale-members.md) | |
+| [A table from a copy of the same store can pass for its own](bugs/bug-table-of-a-copy.md) | `table-of-a-copy` |
+| [A range needs one zone while it changes between three and five replicas](bugs/bug-zone-lost-while-replicas-change.md) | `zone-lost-while-replicas-change` |
