@@ -7,10 +7,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Damage costs only the keys that no survivor can read. A replica with a hole is passed over if others do as well,
-// and otherwise only the hole is taken from them. One whose tail cannot be applied counts as a replica that lacks it.
+// and otherwise only the hole is taken from them. One whose tail cannot be applied lends it to the others,
+// and itself counts as a replica that lacks it.
 
 type replicaID struct{ store, rangeID uint64 }
 
@@ -19,9 +22,11 @@ func (s *Source) replica() replicaID { return replicaID{s.Store, s.Range} }
 // Plan returns sources that tile the keys, in order. It uses nothing that an unreadable source names.
 // The plan is exact if all the survivors have ended, and otherwise only a forecast.
 func Plan(survivors []*Survivor, unreadable []*Source) []*Source {
-	d := damage{survivors: survivors, holes: map[replicaID][]keys.Span{}}
+	d := damage{survivors: slices.Clone(survivors), holes: map[replicaID][]keys.Span{}}
 	for _, u := range unreadable {
-		if !u.Tail || !d.cutTail(u.replica()) {
+		if u.Tail && len(u.Borrowed) > 0 { // its own log may still do
+			continue
+		} else if d.lend(u, unreadable); !u.Tail || !d.cutTail(u.replica()) {
 			d.holes[u.replica()] = append(d.holes[u.replica()], u.Span())
 		}
 	}
@@ -44,19 +49,61 @@ type damage struct {
 	holes     map[replicaID][]keys.Span
 }
 
-// cutTail leaves a replica with only what it has applied, and reports whether it had more.
-func (d *damage) cutTail(id replicaID) bool {
-	for i, s := range d.survivors {
-		j := slices.IndexFunc(s.Replicas, func(r *Replica) bool { return r.final().Range.Id == id.rangeID && r.Usable > r.Stages[0].Index })
-		if s.Store == id.store && j >= 0 {
-			d.survivors = slices.Clone(d.survivors)
-			d.survivors[i] = proto.CloneOf(s)
-			r := d.survivors[i].Replicas[j]
-			r.Stages, r.Usable, r.Committed = r.Stages[:1], r.Stages[0].Index, r.Stages[0].Index
-			return true
+// find returns a replica, or nil.
+func (d *damage) find(id replicaID) *Replica {
+	for _, s := range d.survivors {
+		if i := slices.IndexFunc(s.Replicas, func(r *Replica) bool { return s.Store == id.store && r.final().Range.Id == id.rangeID }); i >= 0 {
+			return s.Replicas[i]
 		}
 	}
-	return false
+	return nil
+}
+
+// edit returns a copy of a replica, which takes its place.
+func (d *damage) edit(id replicaID) *Replica {
+	i := slices.IndexFunc(d.survivors, func(s *Survivor) bool { return s.Store == id.store })
+	d.survivors[i] = proto.CloneOf(d.survivors[i])
+	return d.find(id)
+}
+
+// cutTail leaves a replica with only what it has applied, and reports whether it had more.
+func (d *damage) cutTail(id replicaID) bool {
+	if r := d.find(id); r == nil || r.Usable == r.Stages[0].Index {
+		return false
+	}
+	r := d.edit(id)
+	r.Stages, r.Usable, r.Committed = r.Stages[:1], r.Stages[0].Index, r.Stages[0].Index
+	return true
+}
+
+// lend has each replica that is behind a log go on with it from the last entry that they share, as a leader would.
+// Their votes stay as they were. One that has failed to apply a log gets none.
+func (d *damage) lend(from *Source, unreadable []*Source) {
+	lender, log := d.find(from.replica()), from.Lends
+	if len(log) == 0 || lender == nil {
+		return
+	}
+	end := &wire.Position{Index: log[len(log)-1].Index, Term: log[len(log)-1].Term}
+	for _, s := range d.survivors {
+		id := replicaID{s.Store, from.Range}
+		r := d.find(id)
+		if r == nil || len(r.Borrowed) > 0 || compareLogs(r.position(r.Usable), end) >= 0 ||
+			slices.ContainsFunc(unreadable, func(u *Source) bool { return u.Tail && u.replica() == id }) {
+			continue
+		}
+		shared := len(log) - 1
+		for shared >= 0 && !r.holds(&wire.Position{Index: log[shared].Index, Term: log[shared].Term}) {
+			shared--
+		}
+		if shared < 0 || log[shared].Index < r.Committed {
+			continue
+		}
+		at, rest := rangestate.Position{Index: log[shared].Index, Term: log[shared].Term}, &Replica{Committed: lender.Committed}
+		rest.Follow(rangestate.State{RangeState: r.at(at.Index).State}, at, logged(log[shared+1:]))
+		r = d.edit(id)
+		r.Stages = append(slices.DeleteFunc(r.Stages, func(s *Stage) bool { return s.Index > at.Index }), rest.Stages[1:]...)
+		r.Borrowed, r.Usable, r.Committed = log[shared+1:], rest.Usable, max(r.Committed, min(lender.Committed, rest.Usable))
+	}
 }
 
 // doAsWell reports whether other sources have a majority as good as that of all which a replica gave.

@@ -1,10 +1,13 @@
 package salvage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 )
 
 // badPages is stores whose ranges, one on each, cannot be exported.
@@ -44,20 +47,33 @@ func TestDamageCostsOnlyWhatNoSurvivorCanRead(t *testing.T) {
 	hole := func(store uint64, start, end string) *Source {
 		return &Source{Store: store, Range: 1, Start: []byte(start), End: []byte(end)}
 	}
-	tail := &Source{Store: 1, Range: 1, Tail: true}
+	tail := &Source{Store: 1, Range: 1, Tail: true, Lends: []*Entry{{Index: 9, Term: 2}, {Index: 10, Term: 2}, {Index: 11, Term: 2}}}
+	endingAt := func(index uint64) *Survivor {
+		s := short(2)
+		r := s.Replicas[0]
+		r.Stages[0].Index, r.Committed, r.Usable, r.Last.Index = index, index, index, index
+		return s
+	}
 	for name, c := range map[string]struct {
 		survivors  []*Survivor
 		unreadable []*Source
 		want       string
 	}{
-		"holes apart":           {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "c"), hole(2, "m", "n")}, "-m SOUND s2 r1 @11; m-n SOUND s1 r1 @11; n- SOUND s2 r1 @11"},
-		"holes that overlap":    {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "d"), hole(2, "c", "e")}, "-c SOUND s2 r1 @11; c-d NONE s0 r0 @0; d-e SOUND s1 r1 @11; e- SOUND s2 r1 @11"},
-		"one survivor":          {[]*Survivor{long(1)}, []*Source{hole(1, "b", "c")}, "-b MINORITY s1 r1 @11; b-c NONE s0 r0 @0; c- MINORITY s1 r1 @11"},
-		"the other is behind":   {[]*Survivor{long(1), short(2)}, []*Source{hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s2 r1 @10; c- SOUND s1 r1 @11"},
-		"two others will do":    {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(1, "b", "c")}, "- SOUND s2 r1 @10"},
-		"the logs differ":       {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(2, "", ""), hole(3, "m", "n"), hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s3 r1 @10; c- SOUND s1 r1 @11"},
-		"a tail needs the page": {[]*Survivor{long(1)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
-		"nothing replays":       {[]*Survivor{long(1)}, []*Source{tail, tail}, "- NONE s0 r0 @0"},
+		"holes apart":                {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "c"), hole(2, "m", "n")}, "-m SOUND s2 r1 @11; m-n SOUND s1 r1 @11; n- SOUND s2 r1 @11"},
+		"holes that overlap":         {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "d"), hole(2, "c", "e")}, "-c SOUND s2 r1 @11; c-d NONE s0 r0 @0; d-e SOUND s1 r1 @11; e- SOUND s2 r1 @11"},
+		"one survivor":               {[]*Survivor{long(1)}, []*Source{hole(1, "b", "c")}, "-b MINORITY s1 r1 @11; b-c NONE s0 r0 @0; c- MINORITY s1 r1 @11"},
+		"the other is behind":        {[]*Survivor{long(1), short(2)}, []*Source{hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s2 r1 @10; c- SOUND s1 r1 @11"},
+		"two others will do":         {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(1, "b", "c")}, "- SOUND s2 r1 @10"},
+		"the logs differ":            {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(2, "", ""), hole(3, "m", "n"), hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s3 r1 @10; c- SOUND s1 r1 @11"},
+		"a tail needs the page":      {[]*Survivor{long(1)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
+		"another applies it":         {[]*Survivor{long(1), short(2)}, []*Source{tail}, "- SOUND s2 r1 @11"},
+		"one that is further behind": {[]*Survivor{long(1), endingAt(9)}, []*Source{tail}, "- SOUND s2 r1 @11"},
+		"one that a deposed leader misled": {[]*Survivor{store(1, copyOf(all, 4, nil)), store(2, copyOf(all, 3, nil, nil))},
+			[]*Source{{Store: 1, Range: 1, Tail: true, Lends: []*Entry{{Index: 10, Term: 2}, {Index: 11, Term: 4}}}}, "- SOUND s2 r1 @11"},
+		"and fails to":                {[]*Survivor{long(1), short(2)}, []*Source{tail, {Store: 2, Range: 1, Tail: true, Borrowed: tail.Lends}}, "- MINORITY s1 r1 @10"},
+		"the other is too far behind": {[]*Survivor{long(1), endingAt(8)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
+		"the other has a later term":  {[]*Survivor{long(1), store(2, copyOf(all, 3, nil, nil))}, []*Source{tail}, "- SOUND s2 r1 @12"},
+		"nothing replays":             {[]*Survivor{long(1)}, []*Source{tail, tail}, "- NONE s0 r0 @0"},
 	} {
 		if got := summarize(Plan(c.survivors, c.unreadable)); got != c.want {
 			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
@@ -72,5 +88,20 @@ func TestSettingsOutliveTheFirstRange(t *testing.T) {
 	result := Forecast([]*Survivor{having(1, "stale"), having(2, "new"), having(3, "new"), store(4)}, nil)
 	if kept := result.Finishing("", nil).Manifest.System; result.First != nil || len(kept) != 1 || string(kept[0].Value) != "new" {
 		t.Errorf("the files have %v", kept)
+	}
+}
+
+func TestBorrowedEntriesTakeThePlaceOfAReplicasOwn(t *testing.T) {
+	var own []raftgroup.Entry
+	for index := range uint64(4) {
+		own = append(own, raftgroup.Entry{Position: rangestate.Position{Index: 11 + index, Term: 2}})
+	}
+	source := &Source{Through: 14, Borrowed: []*Entry{{Index: 13, Term: 3}, {Index: 14, Term: 3}, {Index: 15, Term: 3}}}
+	got := ""
+	for _, e := range source.Log(own) {
+		got += fmt.Sprintf("%d/%d ", e.Index, e.Term)
+	}
+	if got != "11/2 12/2 13/3 14/3 " {
+		t.Errorf("the log is %s", got)
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -25,6 +27,8 @@ type Disk struct {
 	Engine *mvcc.Engine
 	// Replay applies a source's tail to a copy of its replica, and returns the copy's data.
 	Replay func(*mvcc.Batch, *Source, Visitor) (*eval.State, error)
+	// Log returns what it can of the entries of a source's replica: see raftgroup's Retained and Unapplied.
+	Log func(_ *Source, mostApplied int) (applied, tail []raftgroup.Entry)
 	// IsDamage reports whether an error is the fault of what the store holds.
 	IsDamage func(error) bool
 }
@@ -50,7 +54,7 @@ func (d Disk) failed(s *Source, failure error) (*Response, error) {
 	whole := s.over(s.Span())
 	whole.Reason = failure.Error()
 	if _, err := d.Replay(d.Engine.NewBatch(), s, func(uint64, *wire.Writes, *eval.State) {}); err != nil {
-		whole.Tail = true
+		whole.Tail, whole.Lends = true, d.lend(s)
 		return &Response{Unreadable: []*Source{whole}}, nil
 	}
 	holes, err := d.Engine.Holes(s.Span(), d.IsDamage)
@@ -62,6 +66,25 @@ func (d Disk) failed(s *Source, failure error) (*Response, error) {
 		response.Unreadable = append(response.Unreadable, whole.over(hole))
 	}
 	return response, err
+}
+
+// mostLent bounds both the applied and the unapplied part of a log that is lent, since requests and plans hold it in memory.
+const mostLent = 32 << 20
+
+// lend returns as much of a source's own log as can be read and sent.
+func (d Disk) lend(s *Source) (log []*Entry) {
+	if len(s.Borrowed) > 0 {
+		return nil
+	}
+	applied, tail := d.Log(s, mostLent)
+	size := 0
+	if last := slices.IndexFunc(tail, func(e raftgroup.Entry) bool { size += len(e.Writes); return size > mostLent }); last >= 0 {
+		tail = tail[:last]
+	}
+	for _, e := range append(applied, tail...) {
+		log = append(log, &Entry{Index: e.Index, Term: e.Term, Change: e.Change, Writes: e.Writes})
+	}
+	return log
 }
 
 // Export writes the parts to a file. The request fixes its name and all that it holds, so one that is there already is kept.

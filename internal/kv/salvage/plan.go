@@ -134,7 +134,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 		offers = append(offers, offer{
 			&Source{
 				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
-				Through: through, Committed: c.known, Complete: p.complete(c), LiveBytes: c.LiveBytes, InDoubt: c.InDoubt, Intact: c.Intact,
+				Through: through, Committed: c.known, Complete: p.complete(c), LiveBytes: c.LiveBytes, InDoubt: c.InDoubt, Intact: c.Intact, Borrowed: c.Borrowed,
 			},
 			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})

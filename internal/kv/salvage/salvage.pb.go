@@ -254,8 +254,10 @@ type Replica struct {
 	Complete  int64 `protobuf:"fixed64,6,opt,name=complete,proto3" json:"complete,omitempty"`
 	LiveBytes int64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	// It is still in doubt from an earlier salvage or an upgrade. A salvage lost no write up to intact, which is 0 for an upgrade.
-	InDoubt       bool  `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	Intact        int64 `protobuf:"fixed64,9,opt,name=intact,proto3" json:"intact,omitempty"`
+	InDoubt bool  `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Intact  int64 `protobuf:"fixed64,9,opt,name=intact,proto3" json:"intact,omitempty"`
+	// The end of another replica's log, which the plan has lent it.
+	Borrowed      []*Entry `protobuf:"bytes,10,rep,name=borrowed,proto3" json:"borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,82 @@ func (x *Replica) GetIntact() int64 {
 	return 0
 }
 
+func (x *Replica) GetBorrowed() []*Entry {
+	if x != nil {
+		return x.Borrowed
+	}
+	return nil
+}
+
+// Entry is one of a range's log.
+type Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Change        *wire.Change           `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	Writes        []byte                 `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Entry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Entry) GetChange() *wire.Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Entry) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 // Stage is a range's state as of an entry.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +443,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +455,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +468,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stage) GetIndex() uint64 {
@@ -434,15 +512,19 @@ type Source struct {
 	LiveBytes int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	InDoubt   bool  `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	Intact    int64 `protobuf:"fixed64,12,opt,name=intact,proto3" json:"intact,omitempty"`
-	// Of an unreadable one: the fault is in applying its log.
-	Tail          bool `protobuf:"varint,13,opt,name=tail,proto3" json:"tail,omitempty"`
+	// Of an unreadable one: the fault is in applying its log. Another replica may be able to apply what it lends,
+	// of which the first is only a position.
+	Tail  bool     `protobuf:"varint,13,opt,name=tail,proto3" json:"tail,omitempty"`
+	Lends []*Entry `protobuf:"bytes,14,rep,name=lends,proto3" json:"lends,omitempty"`
+	// As in the Replica.
+	Borrowed      []*Entry `protobuf:"bytes,15,rep,name=borrowed,proto3" json:"borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +536,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +549,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Source) GetStart() []byte {
@@ -561,6 +643,20 @@ func (x *Source) GetTail() bool {
 	return false
 }
 
+func (x *Source) GetLends() []*Entry {
+	if x != nil {
+		return x.Lends
+	}
+	return nil
+}
+
+func (x *Source) GetBorrowed() []*Entry {
+	if x != nil {
+		return x.Borrowed
+	}
+	return nil
+}
+
 // Sessions is what a source shows, at the end of its tail, of those that were under way.
 type Sessions struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +671,7 @@ type Sessions struct {
 
 func (x *Sessions) Reset() {
 	*x = Sessions{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +683,7 @@ func (x *Sessions) String() string {
 func (*Sessions) ProtoMessage() {}
 
 func (x *Sessions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +696,7 @@ func (x *Sessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sessions.ProtoReflect.Descriptor instead.
 func (*Sessions) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sessions) GetHeld() []*Held {
@@ -643,7 +739,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +751,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +764,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Held) GetSession() *seampb.Session {
@@ -704,7 +800,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +812,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +825,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetStep() *seampb.SessionStep {
@@ -770,7 +866,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x06system\x18\x0e \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x1a:\n" +
 	"\fRemovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x06stages\x18\x02 \x03(\v2\x16.seam.salvage.v1.StageR\x06stages\x12\x1c\n" +
@@ -781,11 +877,18 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12\x19\n" +
 	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x16\n" +
-	"\x06intact\x18\t \x01(\x10R\x06intact\"a\n" +
+	"\x06intact\x18\t \x01(\x10R\x06intact\x122\n" +
+	"\bborrowed\x18\n" +
+	" \x03(\v2\x16.seam.salvage.v1.EntryR\bborrowed\"w\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
+	"\x06change\x18\x03 \x01(\v2\x14.seam.wire.v1.ChangeR\x06change\x12\x16\n" +
+	"\x06writes\x18\x04 \x01(\fR\x06writes\"a\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xe2\x02\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xc4\x03\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -801,7 +904,9 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	" \x01(\x03R\tliveBytes\x12\x19\n" +
 	"\bin_doubt\x18\v \x01(\bR\ainDoubt\x12\x16\n" +
 	"\x06intact\x18\f \x01(\x10R\x06intact\x12\x12\n" +
-	"\x04tail\x18\r \x01(\bR\x04tail\"\xad\x01\n" +
+	"\x04tail\x18\r \x01(\bR\x04tail\x12,\n" +
+	"\x05lends\x18\x0e \x03(\v2\x16.seam.salvage.v1.EntryR\x05lends\x122\n" +
+	"\bborrowed\x18\x0f \x03(\v2\x16.seam.salvage.v1.EntryR\bborrowed\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
@@ -834,48 +939,54 @@ func file_internal_kv_salvage_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_kv_salvage_salvage_proto_goTypes = []any{
 	(Support)(0),                // 0: seam.salvage.v1.Support
 	(*Survivor)(nil),            // 1: seam.salvage.v1.Survivor
 	(*Replica)(nil),             // 2: seam.salvage.v1.Replica
-	(*Stage)(nil),               // 3: seam.salvage.v1.Stage
-	(*Source)(nil),              // 4: seam.salvage.v1.Source
-	(*Sessions)(nil),            // 5: seam.salvage.v1.Sessions
-	(*Held)(nil),                // 6: seam.salvage.v1.Held
-	(*Batch)(nil),               // 7: seam.salvage.v1.Batch
-	nil,                         // 8: seam.salvage.v1.Survivor.RemovedEntry
-	(*seampb.Descriptor)(nil),   // 9: seam.v1.Descriptor
-	(*wire.Reach)(nil),          // 10: seam.wire.v1.Reach
-	(*seampb.SystemRecord)(nil), // 11: seam.v1.SystemRecord
-	(*wire.Position)(nil),       // 12: seam.wire.v1.Position
-	(*wire.RangeState)(nil),     // 13: seam.wire.v1.RangeState
-	(*seampb.SessionStep)(nil),  // 14: seam.v1.SessionStep
-	(*seampb.Session)(nil),      // 15: seam.v1.Session
+	(*Entry)(nil),               // 3: seam.salvage.v1.Entry
+	(*Stage)(nil),               // 4: seam.salvage.v1.Stage
+	(*Source)(nil),              // 5: seam.salvage.v1.Source
+	(*Sessions)(nil),            // 6: seam.salvage.v1.Sessions
+	(*Held)(nil),                // 7: seam.salvage.v1.Held
+	(*Batch)(nil),               // 8: seam.salvage.v1.Batch
+	nil,                         // 9: seam.salvage.v1.Survivor.RemovedEntry
+	(*seampb.Descriptor)(nil),   // 10: seam.v1.Descriptor
+	(*wire.Reach)(nil),          // 11: seam.wire.v1.Reach
+	(*seampb.SystemRecord)(nil), // 12: seam.v1.SystemRecord
+	(*wire.Position)(nil),       // 13: seam.wire.v1.Position
+	(*wire.Change)(nil),         // 14: seam.wire.v1.Change
+	(*wire.RangeState)(nil),     // 15: seam.wire.v1.RangeState
+	(*seampb.SessionStep)(nil),  // 16: seam.v1.SessionStep
+	(*seampb.Session)(nil),      // 17: seam.v1.Session
 }
 var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	2,  // 0: seam.salvage.v1.Survivor.replicas:type_name -> seam.salvage.v1.Replica
-	8,  // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
-	9,  // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
-	10, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
-	10, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
-	10, // 5: seam.salvage.v1.Survivor.trusted:type_name -> seam.wire.v1.Reach
-	10, // 6: seam.salvage.v1.Survivor.trusted_alone:type_name -> seam.wire.v1.Reach
-	11, // 7: seam.salvage.v1.Survivor.system:type_name -> seam.v1.SystemRecord
-	3,  // 8: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
-	12, // 9: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
-	13, // 10: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
-	0,  // 11: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
-	6,  // 12: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
-	7,  // 13: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
-	14, // 14: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
-	15, // 15: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
-	14, // 16: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
+	10, // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
+	11, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
+	11, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
+	11, // 5: seam.salvage.v1.Survivor.trusted:type_name -> seam.wire.v1.Reach
+	11, // 6: seam.salvage.v1.Survivor.trusted_alone:type_name -> seam.wire.v1.Reach
+	12, // 7: seam.salvage.v1.Survivor.system:type_name -> seam.v1.SystemRecord
+	4,  // 8: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
+	13, // 9: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
+	3,  // 10: seam.salvage.v1.Replica.borrowed:type_name -> seam.salvage.v1.Entry
+	14, // 11: seam.salvage.v1.Entry.change:type_name -> seam.wire.v1.Change
+	15, // 12: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
+	0,  // 13: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
+	3,  // 14: seam.salvage.v1.Source.lends:type_name -> seam.salvage.v1.Entry
+	3,  // 15: seam.salvage.v1.Source.borrowed:type_name -> seam.salvage.v1.Entry
+	7,  // 16: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	8,  // 17: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	16, // 18: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	17, // 19: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	16, // 20: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }
@@ -889,7 +1000,7 @@ func file_internal_kv_salvage_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_salvage_proto_rawDesc), len(file_internal_kv_salvage_salvage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

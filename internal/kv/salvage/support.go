@@ -73,7 +73,7 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 	case p.superseded(state.Range):
 		return verdict{Support_MINORITY, "its best replica has missed a split, a merge or a move"}
 	case !c.hasMajority(agrees):
-		return verdict{Support_MINORITY, "most of its voters are missing, or are on old copies of their disks"}
+		return verdict{Support_MINORITY, "most of its voters are missing, damaged, or on old copies of their disks"}
 	case p.outdated:
 		return verdict{Support_UNRECORDED, "old copies of disks were taken for sound"}
 	case state.Disputed || len(state.Differing) > 0:

@@ -10,7 +10,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -28,7 +27,7 @@ type oneEntryEach struct {
 
 func (o *oneEntryEach) replay(b *mvcc.Batch, s *Source, visit Visitor) (*eval.State, error) {
 	data := new(eval.State)
-	if visit(10, nil, data); s.Omits(raftgroup.Entry{Position: rangestate.Position{Index: 11}}) {
+	if visit(10, nil, data); s.Through < 11 {
 		return data, nil
 	}
 	for _, w := range o.entries[s.Range] {

@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/salvage"
@@ -151,7 +152,7 @@ func (s *Store) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage.
 		return nil, errors.New("the node does not run the ended store that the plan was made from")
 	}
 	err = s.whileOpen(func() (err error) {
-		resp, err = read(salvage.Disk{Engine: s.env.Engine, Replay: s.replay, IsDamage: isDamage})
+		resp, err = read(salvage.Disk{Engine: s.env.Engine, Replay: s.replay, Log: s.logOf, IsDamage: isDamage})
 		return err
 	})
 	return resp, err
@@ -168,7 +169,16 @@ func (s *Store) replay(b *mvcc.Batch, source *salvage.Source, visit salvage.Visi
 	if err != nil {
 		return nil, err
 	}
-	return r.Replay(b, slices.DeleteFunc(tail, source.Omits), visit)
+	return r.Replay(b, source.Log(tail), visit)
+}
+
+// logOf follows a replay, which has found the replica.
+func (s *Store) logOf(source *salvage.Source, mostApplied int) (applied, tail []raftgroup.Entry) {
+	s.world.Lock()
+	defer s.world.Unlock()
+	raft := s.index.get(source.Range).Raft()
+	tail, _ = raft.Unapplied() // as much as can be read
+	return raft.Retained(mostApplied), tail
 }
 
 func isDamage(err error) bool {
