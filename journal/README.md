@@ -157,6 +157,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [review-of-salvage-tails](review-of-salvage-tails.md) | Does a salvage hold when splits, merges and moves are half done? |
 | [review-of-request-ids](review-of-request-ids.md) | Does a request ID apply once through every interface, also when its key spills? |
 | [review-of-the-clients](review-of-the-clients.md) | What did a second reading of the etcd API, the client's errors and reads of the past find? |
+| [upgrade-from-ef3e152a](upgrade-from-ef3e152a.md) | Does ef3e152a upgrade node by node, and does all that it stored open? |
 | [review-upgrades-and-pins](review-upgrades-and-pins.md) | Do upgrades, settings and pins hold up on real processes? |
 | [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
 | [steady-tests](steady-tests.md) | Why did CI fail on tests that had always passed, and what did the long runs find? |
