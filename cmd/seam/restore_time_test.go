@@ -62,3 +62,19 @@ func TestRestoreGivesOutNoTimeThatTheOldClusterReached(t *testing.T) {
 	must(t, backup.WriteManifest(t.Context(), bucket, &backup.Manifest{Cluster: "old o", Timestamp: reached, Spans: []*backup.Span{{Timestamp: reached}}}))
 	s.fails(1, "it ends at", "restore", "--from", dir, "--at", "-1m", "--prefix", "000")
 }
+
+func TestRestoreUndoesAJumpOfTheClocks(t *testing.T) {
+	t.Parallel()
+	dir, jumped := writeBackup(t, 1, 1, "old"), time.Now().AddDate(1, 0, 0).UnixNano()
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	must(t, backup.WriteManifest(t.Context(), bucket, &backup.Manifest{Cluster: "old o", Timestamp: jumped, Spans: []*backup.Span{{Timestamp: jumped}}}))
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	if _, stderr, code := s.run("restore", "--from", dir, "--at", "9"); code != 0 || !strings.Contains(stderr, "had jumped") {
+		t.Fatalf("exit %d: %s", code, stderr)
+	}
+	if wrote := time.Unix(0, int64(decode[item](s, "timestamp", "put", "a", "1").Timestamp)); time.Until(wrote) > time.Hour {
+		t.Errorf("a write has the time %v", wrote)
+	}
+	s.fails(1, "future", "watch", "", "", "--from", strconv.FormatInt(jumped, 10))
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/storage/place"
 )
@@ -122,6 +123,9 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 	j, err := w.until(ctx, func(j *seampb.BackupJob) bool {
 		return j.Latest >= asked.GetWanted() && (!req.Full || j.LatestFull >= asked.GetWantedFull())
 	})
+	if err == nil && req.Pin > 0 && j.Pin == 0 {
+		fmt.Fprintf(s.err, "warning: this backup leaves no pin, as %d other places have one, so the next may be full\n", system.MaxBackups)
+	}
 	for err == nil {
 		if err = s.printBackup(j); err != nil || !req.Follow || detach {
 			return err

@@ -201,10 +201,11 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, wh
 		return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
 	}
 	m, steps := loaders.Manifest, s.steps()
-	count, err := restore.Run(ctx, restore.Config{
+	cfg := restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
 		Now: time.Now().UnixNano(), Reached: loaders.Reached,
-	})
+	}
+	count, err := restore.Run(ctx, cfg)
 	steps.bar.clear()
 	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
 		if m.Salvage == nil {
@@ -213,6 +214,9 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, wh
 		return fmt.Errorf("%w; run the command again to go on", err)
 	} else if err != nil {
 		return err
+	}
+	if cfg.LeavesBehind() {
+		fmt.Fprintf(s.err, "warning: the old cluster's time had jumped to %s, and this one's has not: discard every checkpoint and revision of the old one\n", clockTime(cfg.Reached))
 	}
 	if loaders.Inexact {
 		fmt.Fprintln(s.err, `warning: the settings or policies were changed about that time, and the backup does not say how: check "seam config list" and "seam policy list"`)

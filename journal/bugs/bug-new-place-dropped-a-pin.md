@@ -6,8 +6,9 @@
 
 **The cause.** The cluster remembers 16 jobs, and a new one pushed out the one that had been idle for longest, together with its pin.
 
-**The fix.** Only a job that is idle and has no pin is pushed out. If there is none, the new backup is refused.
+**The fix.** Only a job that is idle and has no pin is pushed out. Beside 16 places with a pin, a new backup leaves none, and says so.
+The first fix refused it, and a second reader showed that this broke scripts which give each backup a new place.
 
-**The cost.** A script that backs up to more than 16 new places within `--pin` must give `--pin 0`.
+**The cost.** The record of jobs may be twice as long.
 
 **The test.** `TestANewPlaceTakesNoPinFromAnother`.

@@ -18,7 +18,7 @@ import (
 const (
 	// BackupsKey is polled for too.
 	BackupsKey = "backups"
-	// MaxBackups keeps that record small.
+	// MaxBackups bounds the jobs under way, and the idle ones that have a pin. That keeps the record small.
 	MaxBackups = 16
 
 	// FollowEvery is how old a following job's latest backup is when it begins the next.
@@ -34,7 +34,7 @@ const (
 )
 
 // ErrTooManyBackups refuses a new place.
-var ErrTooManyBackups = fmt.Errorf(`%d places have a backup under way or a pin, which is the most: end one with "seam backup stop"`, MaxBackups)
+var ErrTooManyBackups = fmt.Errorf(`%d backups are under way already, which is the most: end one with "seam backup stop"`, MaxBackups)
 
 // Backup returns a copy of a place's job, or nil.
 func (c *Copy) Backup(to string) *seampb.BackupJob {
@@ -96,15 +96,32 @@ func (c *Copy) pinFor(j *seampb.BackupJob, now int64) *seampb.Pin {
 }
 
 // PutBackup returns the puts that save a job and move its pin. A new one may push out the job that has been idle
-// for longest, of those that have no pin: a pin is a promise that the next backup leaves no gap.
+// for longest, of those that have no pin: a pin is a promise that the next backup leaves no gap. If
+// MaxBackups other places have that promise, a job that does not follow is given none, and its Pin is set to 0.
 func (c *Copy) PutBackup(j *seampb.BackupJob, now int64) ([]*seampb.SystemUpdate_Put, error) {
-	replaced := j.To
-	if c.Backup(j.To) == nil && len(c.Backups) >= MaxBackups {
-		idle := slices.DeleteFunc(slices.Clone(c.Backups), func(j *seampb.BackupJob) bool { return j.Active() || c.Pin(pinName(j.To)) != nil })
-		if len(idle) == 0 {
-			return nil, ErrTooManyBackups
+	var active, promised int
+	var spare []*seampb.BackupJob
+	for _, other := range c.Backups {
+		pinned := c.Pin(pinName(other.To)) != nil
+		if pinned && other.Pin > 0 {
+			promised++
 		}
-		replaced = slices.MinFunc(idle, func(a, b *seampb.BackupJob) int { return cmp.Compare(a.Progressed, b.Progressed) }).To
+		if other.Active() {
+			active++
+		} else if !pinned {
+			spare = append(spare, other)
+		}
+	}
+	replaced := j.To
+	switch {
+	case c.Backup(j.To) != nil, len(c.Backups) < MaxBackups:
+	case active >= MaxBackups, len(spare) == 0 && len(c.Backups) >= 2*MaxBackups:
+		return nil, ErrTooManyBackups
+	case len(spare) > 0:
+		replaced = slices.MinFunc(spare, func(a, b *seampb.BackupJob) int { return cmp.Compare(a.Progressed, b.Progressed) }).To
+	}
+	if promised >= MaxBackups && !j.Follow && c.Pin(pinName(j.To)) == nil {
+		j.Pin = 0
 	}
 	jobs, pins := c.withoutBackup(replaced)
 	if p := c.pinFor(j, now); p != nil {

@@ -87,10 +87,10 @@ func TestANewPlaceTakesNoPinFromAnother(t *testing.T) {
 	if c.Backup("/0") == nil || len(c.Pins) != 1 {
 		t.Errorf("the oldest job alone had a pin, and now the jobs are %v", c.Backups)
 	}
-	for i := range MaxBackups - 1 {
+	for i := range 4 * MaxBackups {
 		done(50+i, time.Hour)
 	}
-	if _, err := c.PutBackup(&seampb.BackupJob{To: "/more"}, 200*second); !errors.Is(err, ErrTooManyBackups) {
-		t.Errorf("with %d pins, one more place gives %v", len(c.Pins), err)
+	if last := c.Backup(fmt.Sprint("/", 50+4*MaxBackups-1)); len(c.Pins) != MaxBackups || c.Pin(pinName("/0")) == nil || len(c.Backups) > MaxBackups+1 || last.Pin != 0 {
+		t.Errorf("there are %d pins, and the jobs are %v", len(c.Pins), c.Backups)
 	}
 }

@@ -60,6 +60,22 @@ type Config struct {
 	Progress func(step string, done, total int)
 }
 
+// longestCarry bounds how far the old cluster's later times move the new one's. Any further, and they are of a jump
+// of the clocks that the restore is to undo. The new cluster refuses them as the future for as long.
+const longestCarry = 2 * time.Hour
+
+// historyAfter returns the time after which the new cluster's history begins.
+func (cfg Config) historyAfter() int64 {
+	latest := max(cfg.Manifest.Latest(), cfg.Now)
+	if cfg.Reached-latest > int64(longestCarry) {
+		return latest
+	}
+	return max(latest, cfg.Reached)
+}
+
+// LeavesBehind reports whether the old cluster gave out timestamps that the new one will give out again one day.
+func (cfg Config) LeavesBehind() bool { return cfg.Reached > cfg.historyAfter() }
+
 type run struct {
 	Config
 	id uint64
@@ -180,7 +196,7 @@ func (r run) verify(ctx context.Context) (*backup.Count, error) {
 // begin clears no range until all are closed and empty. The first range decides between two backups.
 func (r run) begin(ctx context.Context, _ []*backup.Span) error {
 	for _, phase := range []seampb.Restoration_Phase{seampb.Restoration_CLOSED, seampb.Restoration_LOADING} {
-		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: max(r.Manifest.Latest(), r.Now, r.Reached)})
+		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.historyAfter()})
 		if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
 			return r.abandon(ctx, stuck.status)
 		} else if err != nil {
