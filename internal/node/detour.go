@@ -8,10 +8,26 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // tunnelCheck is how often a tunnel is checked against the way that the store's batches go.
 const tunnelCheck = time.Second
+
+// operator returns an operator's client for the node's own questions. It reaches the node itself at its listener, since only others
+// need be able to dial what it advertises, and a node whose link is cut through a third.
+func (n *Node) operator(endpoints ...string) *admin.Client {
+	return admin.New(endpoints, n.clientTLS()).Through(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == n.addr {
+			addr = n.ListenAddr()
+		} else if detour := n.detour(addr); detour != nil {
+			if conn, err := detour(ctx); err == nil {
+				return conn, nil
+			}
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+}
 
 // detour lets the node's own client reach a node the way that the store does, if that
 // is through a third. It returns nil if not.

@@ -9,7 +9,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -68,7 +67,7 @@ func (in *instance) disown() {
 // sparedBy is replacedBy for an unused store. Ranges that wait for it can confirm nothing, so their only voter is asked.
 func (in *instance) sparedBy(store uint64) []uint64 {
 	if voters := in.n.directory.Lookup(nil).GetRange().Voters(); len(voters) == 1 {
-		nodes := admin.New([]string{in.n.addr}, in.n.clientTLS())
+		nodes := in.n.operator(in.n.addr)
 		defer nodes.Close()
 		ctx, cancel := context.WithTimeout(in.ctx, soleVoterWithin)
 		defer cancel()

@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/console"
 	"github.com/seamkv/seam/internal/node/publicapi"
-	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // serveHTTP opens --http. With certificates, probes need none, profiles need an
@@ -23,7 +22,7 @@ func (n *Node) serveHTTP() error {
 	if n.web == nil {
 		return nil
 	}
-	n.surveyor = admin.New([]string{n.addr}, n.clientTLS())
+	n.surveyor = n.operator(n.addr)
 	anyRole := func(g *certs.Grant) bool { return g.Role != "" }
 	adminRole := func(g *certs.Grant) bool { return g.Role == certs.Admin }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -75,7 +74,7 @@ var errRecovered = errors.New("it may hold writes that a recovery gave up, so on
 
 // confirmRanges leaves gaps where it gets no answer.
 func (in *instance) confirmRanges() *inquiry.Tiling {
-	ranges := admin.New([]string{in.n.addr}, in.n.clientTLS())
+	ranges := in.n.operator(in.n.addr)
 	defer ranges.Close()
 	if tiling, err := ranges.Confirm(in.ctx, keys.Span{}); err == nil {
 		return tiling

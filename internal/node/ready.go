@@ -44,7 +44,7 @@ func (n *Node) behind() error {
 
 // watchCatchUp keeps in.lag up to date, until every range has confirmed.
 func (in *instance) watchCatchUp() {
-	ranges := admin.New([]string{in.n.addr}, in.n.clientTLS())
+	ranges := in.n.operator(in.n.addr)
 	defer ranges.Close()
 	pending := []keys.Span{{}}
 	for pause := firstCatchUpPause; len(pending) > 0 && sleep.For(in.ctx, pause); pause = min(2*pause, maxCatchUpPause) {

@@ -94,3 +94,17 @@ func TestNodesStayReadyWhenAnotherDies(t *testing.T) {
 	all[1].awaitReady()
 	all[2].awaitReady()
 }
+
+// As behind a NAT, nothing that the node sends to its advertised address comes back to it.
+func TestNodeThatCannotDialItsOwnAddressGetsReady(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	m := s.add(1)[0]
+	s.start(m)
+	_, err := s.operator(m).Init(t.Context(), false)
+	must(t, err)
+	m.kill()
+	m.addr, m.join = s.address(), nil
+	s.start(m)
+	m.awaitReady()
+}

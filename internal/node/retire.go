@@ -6,7 +6,6 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -22,7 +21,7 @@ func (in *instance) retire() {
 	if !leaving() || in.store.Stats().Replicas > 0 {
 		return
 	}
-	ranges := admin.New([]string{in.n.addr}, in.n.clientTLS())
+	ranges := in.n.operator(in.n.addr)
 	defer ranges.Close()
 	tiling, err := ranges.Confirm(in.ctx, keys.Span{})
 	if err != nil || inquiry.MayRetire(in.id, tiling) != nil || !leaving() || in.store.Stats().Replicas > 0 {

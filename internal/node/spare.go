@@ -37,7 +37,10 @@ func (in *instance) needed(ctx context.Context, store uint64, spans []keys.Span)
 	if err != nil {
 		return err
 	}
-	return inquiry.MayGiveUp(store, spans, tiling)
+	// Of two damaged stores, which say that they drain, the lower goes first. A barred one hears no news, and gives its ranges nothing anyway.
+	stores, votes := in.cluster(), !in.members().Barred()
+	goesFirst := func(id uint64) bool { s, _ := stores.Store(id); return votes && s.Draining && id < in.id }
+	return inquiry.MayGiveUp(store, spans, tiling, goesFirst)
 }
 
 // peersClient returns an operator's client that asks the other nodes of this cluster, since this one may be unable to say.
@@ -52,7 +55,7 @@ func (in *instance) peersClient() *admin.Client {
 			rest = append(rest, addr)
 		}
 	}
-	return admin.New(slices.Concat(live, in.n.company(), rest), in.n.clientTLS()).Within(in.members().ClusterID())
+	return in.n.operator(slices.Concat(live, in.n.company(), rest)...).Within(in.members().ClusterID())
 }
 
 // spansOf returns the keys of the store's replicas that have data, and match.

@@ -10,4 +10,4 @@
 
 **The test.** `TestAddressOfTwoStoresThatAreDownNamesNeither`.
 
-**The cost.** Such a store must be named by its ID.
+**The cost.** Such a store must be named by its ID. That includes a node that dies long after it got a new disk, if its old store was never removed: to the cluster that looks the same as the case above.

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
+	"net"
 	"strings"
 	"sync"
 	"time"
@@ -38,6 +39,7 @@ const (
 type Client struct {
 	endpoints []string
 	creds     credentials.TransportCredentials
+	dialer    func(ctx context.Context, addr string) (net.Conn, error)
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
@@ -58,6 +60,12 @@ func New(endpoints []string, config *tls.Config) *Client {
 // Within has a new client hear only one cluster, and returns it.
 func (c *Client) Within(cluster string) *Client {
 	c.cluster = cluster
+	return c
+}
+
+// Through has a new client make its connections with a function, and returns it.
+func (c *Client) Through(dial func(ctx context.Context, addr string) (net.Conn, error)) *Client {
+	c.dialer = dial
 	return c
 }
 

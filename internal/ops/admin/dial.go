@@ -21,6 +21,9 @@ var errNotForwarded = errors.New("no endpoint leads to the node")
 
 // dial connects to a node. If the address that it advertises does not answer, an endpoint may lead to it, as a forwarded port does.
 func (c *Client) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if c.dialer != nil {
+		return c.dialer(ctx, addr)
+	}
 	var d net.Dialer
 	if len(c.endpoints) == 0 || slices.Contains(c.endpoints, addr) {
 		return d.DialContext(ctx, "tcp", addr)

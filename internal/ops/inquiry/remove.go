@@ -45,14 +45,16 @@ func MayStop(store uint64, t *Tiling, c *Canvass) (drained error) {
 
 // MayGiveUp returns nil if each range that holds some spans has a majority of voters that are up to date, not counting
 // a store. That is 0 for a folder whose store goes on from another, which counts as far as it has caught up.
-func MayGiveUp(store uint64, spans []keys.Span, t *Tiling) error {
+// Nor do the stores count that may be given up first.
+func MayGiveUp(store uint64, spans []keys.Span, t *Tiling, goesFirst func(store uint64) bool) error {
 	for _, span := range spans {
 		ranges, err := t.Ranges(span)
 		if err != nil {
 			return err
 		}
 		for _, r := range ranges {
-			if !r.Route.Range.HasMajority(worksWithout(store, r)) {
+			works := worksWithout(store, r)
+			if !r.Route.Range.HasMajority(func(m *seampb.Member) bool { return works(m) && !goesFirst(m.Store) }) {
 				return fmt.Errorf("most of the other voters of range %d are down or behind", r.Route.Range.Id)
 			}
 		}

@@ -109,6 +109,8 @@ func logsMove(to string) func(*seampb.InspectResponse) {
 	}
 }
 
+func is(store uint64) func(uint64) bool { return func(other uint64) bool { return other == store } }
+
 func knowsGone(r *seampb.InspectResponse) { r.Gone = []uint64{'A'} }
 
 func callOff(c *Canvass) error { _, err := MayCallOff('A', c); return err }
@@ -180,11 +182,12 @@ func TestDecisions(t *testing.T) {
 		"call off one that is recorded": {callOff(canvass("ABCD", "- 1 ABC").but('D', knowsGone)), "D has recorded that A is gone"},
 		"call off in a minority":        {callOff(canvass("AD", "- 1 ABC")), "do not answer"},
 
-		"give up one of three":      {MayGiveUp('A', []keys.Span{{}}, whole), ""},
-		"give up beside a late one": {MayGiveUp('A', []keys.Span{{}}, confirmed('C', "- 1 ABC")), "down or behind"},
-		"give up to a successor":    {MayGiveUp(0, []keys.Span{{}}, confirmed('C', "- 1 ABC")), ""},
-		"give up across a gap":      {MayGiveUp('A', []keys.Span{{}}, confirmed(0, "m- 2 BCD")), "no range has confirmed"},
-		"give up beside a gap":      {MayGiveUp('A', []keys.Span{{Start: []byte("m")}}, confirmed(0, "m- 2 ABC")), ""},
+		"give up one of three":      {MayGiveUp('A', []keys.Span{{}}, whole, is(0)), ""},
+		"give up beside a late one": {MayGiveUp('A', []keys.Span{{}}, confirmed('C', "- 1 ABC"), is(0)), "down or behind"},
+		"give up after another":     {MayGiveUp('B', []keys.Span{{}}, confirmed(0, "- 1 ABC"), is('A')), "down or behind"},
+		"give up to a successor":    {MayGiveUp(0, []keys.Span{{}}, confirmed('C', "- 1 ABC"), is(0)), ""},
+		"give up across a gap":      {MayGiveUp('A', []keys.Span{{}}, confirmed(0, "m- 2 BCD"), is(0)), "no range has confirmed"},
+		"give up beside a gap":      {MayGiveUp('A', []keys.Span{{Start: []byte("m")}}, confirmed(0, "m- 2 ABC"), is(0)), ""},
 
 		"caught up":                {HasCaughtUp('A', keys.Span{}, confirmed('C', "- 1 ABC")), ""},
 		"not caught up":            {HasCaughtUp('C', keys.Span{}, confirmed('C', "- 1 ABC")), "yet to catch up"},
