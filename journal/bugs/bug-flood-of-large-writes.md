@@ -103,3 +103,18 @@ A long rest can also make its Go client give a connection up and dial again, as 
 
 **What is left.** The others still lose over half their rate. The HTTP port is not paced, and nor are small requests that cost much.
 The worst of those is "questions", which kept the others' round for 18 and 19 s in the two whole runs. The known issue and its test stay.
+
+## Pacing sooner, and pacing scans
+
+These are runs of the expected failure, which passes only if status names no unavailable range in 20 s. The machine was busier for the last row.
+
+| | runs that passed |
+| --- | --- |
+| as it is | 0 of 3 |
+| rests from 5 ms on, four times as steep, up to a second a MiB | 1 of 3 |
+| each scan counts as a request of 32 KiB | 0 of 3 |
+| that, with rests from 5 ms on and four times as steep | 3 of 3 |
+| the same from 10 ms on | 0 of 4 |
+
+None was kept. The one that passed would hold an honest limited caller to about 3 MiB a second whenever the node's work waits for 10 ms, and three runs do not show it to be a cure.
+The pace goes by the node's pressure, whoever causes that. The next thing to try is to pace by the caller's own share of it.
