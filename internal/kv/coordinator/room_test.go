@@ -93,7 +93,7 @@ func TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 		for i := range flood.calls {
 			c.submitAs(t, flood.share, flood.txn(i))
 		}
-		c.runFor(3 * leastPatience)
+		c.runFor(longestQueue * 3 / 4)
 		others := []*Transaction{c.submitAs(t, 1, transfer(1, 1, 2)), c.submitAs(t, 1, surveying("other", 1, 1))}
 		c.runFor(leastPatience / 2)
 		for _, other := range others {

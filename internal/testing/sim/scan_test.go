@@ -60,6 +60,29 @@ func stall(c *Cluster, key string) {
 	c.Do(&seampb.Request{Read: &seampb.Read{Key: []byte(key), End: []byte(key + "0"), Shape: seampb.Read_BOUNDS, Fix: fix}}, time.Minute, nil)
 }
 
+// notesNeed keeps how long a scan's last look said that its fences must be.
+type notesNeed struct {
+	scan.Cluster
+	needed *time.Duration
+}
+
+func (s notesNeed) Walk(w scan.Walk) error {
+	*s.needed = time.Duration(w.Read(w.Span).Fix.GetHold())
+	return s.Cluster.Walk(w)
+}
+
+// ageless is a caller whose scans never count as starved.
+type ageless struct{ scan.Cluster }
+
+func (s ageless) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
+	for _, read := range reads {
+		if read.Fix != nil {
+			read.Fix.Began = 0
+		}
+	}
+	return s.Cluster.Ask(reads...)
+}
+
 // After a long wait a range's fences are brief for a while. An attempt that one range cuts short is a long wait in the other.
 func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
 	t.Parallel()
@@ -69,10 +92,12 @@ func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
 	stall(c, "a")
 	c.RunFor(1100 * time.Millisecond)
 
-	done, began := false, c.Now()
+	done, began, needed := false, c.Now(), time.Duration(0)
 	c.runScanner(5*time.Minute, func(via scan.Cluster) {
-		if _, err := scan.Fix(slowToSeal{via, 800 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
+		if _, err := scan.Fix(slowToSeal{notesNeed{via, &needed}, 800 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Errorf("after %v: %v", c.Now()-began, err)
+		} else if needed < 800*time.Millisecond {
+			t.Errorf("it told the ranges that it needs fences of %v", needed)
 		}
 		done = true
 	})
@@ -91,7 +116,7 @@ func TestSlowScanGetsThroughTransactions(t *testing.T) {
 	c.RunFor(100 * time.Millisecond)
 	done, halfTime := false, c.Now()+10*time.Second
 	c.runScanner(20*time.Second, func(via scan.Cluster) {
-		if _, err := scan.Fix(slowToSeal{via, 600 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
+		if _, err := scan.Fix(slowToSeal{ageless{via}, 600 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Error(err)
 		} else if c.Now() >= halfTime {
 			t.Error("the scan got through only near its deadline, which cuts the pause short")
