@@ -108,6 +108,7 @@ func TestFollowingWaitsForAMissingMountAndLeavesNoGap(t *testing.T) {
 	repoint(t, mounts[0], t.TempDir())
 	s.ok("put", "a", "paid")
 	eventually(t, "status said so", func() bool { return strings.Contains(s.backupJobs()[0].Error, "a mount is missing") })
+	s.fails(1, "a mount is missing", "backup", "--to", mountedPlace)
 	repoint(t, mounts[0], filepath.Dir(place))
 	s.backup(mountedPlace)
 	s.restores(place, "a", "paid")
@@ -122,11 +123,16 @@ func TestAPlaceHasOneJobUnderAllItsNames(t *testing.T) {
 	dir, link, copied := t.TempDir(), filepath.Join(t.TempDir(), "link"), t.TempDir()
 	must(t, os.Symlink(dir, link))
 	s.backup(dir)
-	if next, jobs := s.backup(link), s.backupJobs(); next.Full || len(jobs) != 1 || jobs[0].To != dir {
+	if next, jobs := s.backup(link), s.backupJobs(); next.Full || len(jobs) != 1 || jobs[0].To != link {
 		t.Errorf("the backup was %+v, and the jobs are %v", next, jobs)
 	}
 	must(t, os.CopyFS(copied, os.DirFS(dir)))
 	s.backup(copied)
+	s.backup(dir, "--follow", "--detach")
+	s.backup(link)
+	if jobs := s.backupJobs(); len(jobs) != 2 || !slices.ContainsFunc(jobs, func(j backupJob) bool { return j.To == dir }) {
+		t.Errorf("the jobs are %v", jobs)
+	}
 	s.ok("backup", "stop", link)
 	if jobs := s.backupJobs(); len(jobs) != 1 || jobs[0].To != copied {
 		t.Errorf("the jobs are %v", jobs)
@@ -134,22 +140,50 @@ func TestAPlaceHasOneJobUnderAllItsNames(t *testing.T) {
 }
 
 // Two jobs come to share a place, as two that an older version has made may.
-func TestOnlyTheLaterOfTwoJobsInAPlaceGoesOn(t *testing.T) {
+func TestTwoJobsOfAPlaceAreJoined(t *testing.T) {
 	t.Parallel()
 	_, s := startCluster(t, local.Config{Nodes: 1})
 	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	must(t, os.Symlink(t.TempDir(), link))
-	s.backup(dir)
-	s.backup(link)
+	s.backup(dir, "--follow", "--detach")
+	s.backup(link, "--follow", "--detach")
 	repoint(t, link, dir)
-	s.backup(link)
-	if _, stderr, code := s.run("backup", "--to", dir); code != 1 || !strings.Contains(stderr, "another job") {
-		t.Errorf("exit %d: %s", code, stderr)
+	eventually(t, "both jobs had gone on there", func() bool {
+		full, _ := filepath.Glob(filepath.Join(dir, "manifest-*-full"))
+		all, _ := filepath.Glob(filepath.Join(dir, "manifest-*"))
+		return len(full) > 1 && len(all) > slices.Index(all, full[1])+3
+	})
+	if status := s.ok("status"); strings.Count(status, "follows the cluster") != 2 {
+		t.Error(status)
 	}
-	s.ok("backup", "stop", dir)
-	if next := s.backup(dir); next.Full {
-		t.Errorf("the backup was %+v", next)
+	s.ok("put", "a", "paid")
+	if next, jobs := s.backup(link, "--full"), s.backupJobs(); !next.Following || len(jobs) != 1 {
+		t.Errorf("the backup was %+v, and the jobs are %v", next, jobs)
 	}
+	s.restores(dir, "a", "paid")
+}
+
+func TestFirstBackupNeedsNoMountOnTheNodeThatIsAsked(t *testing.T) {
+	t.Parallel()
+	for _, instead := range []string{t.TempDir(), os.DevNull} {
+		c, s, place, mounts := startMounted(t, 3)
+		s.fails(1, "not a directory", "backup", "--to", os.DevNull+"/place")
+		repoint(t, mounts[0], instead)
+		s.ok("put", "a", "paid")
+		s.backup(mountedPlace, "--endpoints", c.Endpoints()[0])
+		s.restores(place, "a", "paid")
+	}
+}
+
+func TestACommandBeginsAnewWhereAFollowersPlaceWasMovedAside(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 3})
+	dir := filepath.Join(t.TempDir(), "place")
+	s.ok("put", "a", "paid")
+	s.backup(dir, "--follow", "--detach")
+	must(t, os.Rename(dir, dir+".old"))
+	s.backup(dir, "--follow", "--detach")
+	s.restores(dir, "a", "paid")
 }
 
 // To a copy of a cluster's folders, the place has gone on as it does here.

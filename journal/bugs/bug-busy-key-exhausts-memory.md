@@ -6,7 +6,7 @@
 
 **The cause.** A file ends only between keys, and was held whole for S3. A node that had no file after some seconds was taken for stuck, so two more did the same work.
 
-**The fix.** A file of over 28 MiB goes in parts, and a process holds at most three large uploads. The owner asks how a copy is getting on, and turns to another node only if it stands still.
+**The fix.** A file of over 28 MiB goes in parts, and a process holds at most three large uploads for each place. The owner asks how a copy is getting on, and turns to another node only if it stands still.
 
 **What it costs.** A killed node may leave an unfinished upload in the bucket.
 

@@ -6,8 +6,8 @@
 
 **The cause.** The copies have the ID of the cluster, and a job looked only for its own parents.
 
-**The fix.** A job notes the latest time of any round that it has begun. A round that finds a later manifest than that, other than its own, writes nothing and reports it. So of two writers, the one that is behind stops.
+**The fix.** A job notes the latest time of any round that it has begun. A round that finds a later manifest than that, other than its own, writes nothing and reports it. So of two writers, the one that is behind ends its job.
 
-**What it costs.** A cluster whose folders were put back needs a new place, or `seam backup stop`. So does the earlier of two jobs that ef3e152a has left in one place. If the copy writes first, it is the real cluster that stops and reports. A copy that has no job for the place cannot tell, if someone tells it to back up there; the real job then reports that.
+**What it costs.** A cluster whose folders were put back needs a new place, or `seam backup stop`. If the copy writes first, it is the real cluster that stops and reports, which [is still open](bug-copy-writes-first.md). A copy that has no job for the place cannot tell, if someone tells it to back up there; the real job then reports that.
 
-**The tests.** `TestAnOldCopyOfAClusterAddsNothingToItsBackups`, `TestOnlyTheLaterOfTwoJobsInAPlaceGoesOn` and `TestAJobThatHasMetAnotherWriterKeepsMeetingIt`.
+**The tests.** `TestAnOldCopyOfAClusterAddsNothingToItsBackups` and `TestAJobThatHasMetAnotherWriterKeepsMeetingIt`.

@@ -8,6 +8,6 @@
 
 **The fix.** A command with a new spelling writes a probe, and joins the job through whose spelling that is seen. A prune lists again after its check. A command is answered only by a backup that rests on the newest full one in the place, as listed after its manifest is written. So either the prune sees the backup, or the backup sees the prune's base, even with two jobs.
 
-**What it costs.** Of two jobs that share a place already, [only the later goes on](bug-copies-back-up-to-the-real-place.md). A command of ef3e152a that gives a second spelling reports that its backup was ended, though it goes on.
+**What it costs.** A command of ef3e152a that gives a second spelling of a job under way reports that its backup was ended, though it goes on.
 
 **The tests.** `TestAPlaceHasOneJobUnderAllItsNames`, `TestACommandIsNotAnsweredBeneathANewerFullBackup` and `TestPruningSparesABackupThatEndsWhileItChecks`.

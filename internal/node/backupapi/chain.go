@@ -3,15 +3,17 @@ package backupapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -49,13 +51,29 @@ func (r *round) requireAlone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, n := range later {
+	for _, n := range slices.Backward(later) {
 		if n != r.name {
-			return status.Errorf(codes.AlreadyExists, `a copy of this cluster, or another job, has written %s there; end that or this one, run "seam backup stop", and back up to a new place`, n.File())
+			return r.explain(ctx, n)
 		}
 	}
 	r.chain.nextLook.Store(new(time.Now().Add(min(patrolRest*time.Since(began), longestRest))))
 	return nil
+}
+
+// explain accepts a manifest if the cluster has another job in the place that may have written it, until a command joins the two.
+func (r *round) explain(ctx context.Context, n backup.Name) error {
+	jobs, err := r.ListBackups(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if j := jobs.To(r.to); j != nil && slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return own.After >= n.Timestamp }) {
+		return nil // they have just been joined
+	}
+	names, err := r.aliases(ctx, r.bucket, r.to, jobs)
+	if err != nil || slices.ContainsFunc(names, func(name string) bool { return system.BackupReach(jobs.To(name)) >= n.Timestamp }) {
+		return err
+	}
+	return status.Errorf(codes.AlreadyExists, `a copy of this cluster has written %s there, or this is the copy; back the real one up to a new place`, n.File())
 }
 
 func (r *round) requireFiles(ctx context.Context) error {
@@ -81,8 +99,9 @@ func (r *round) requirePlace(ctx context.Context) error {
 	switch ours, err := backup.Inspect(ctx, r.bucket, r.cfg.ClusterID()); {
 	case err != nil:
 		return err
+	case r.unproven && len(r.others()) > 0: // the node that was asked may have lacked the mount
 	case !ours:
-		return fmt.Errorf(`%s finds the place empty, so a mount is missing, or the nodes do not share the place; if it was emptied on purpose, run "seam backup stop" and back up again`, r.cfg.Addr)
+		return r.vacant()
 	}
 	if err := r.requireShared(ctx); err != nil {
 		return err

@@ -281,10 +281,12 @@ func (x *ProgressResponse) GetIdle() int64 {
 }
 
 type SeeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	File          string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	To      string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	File    string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	// First make the place the cluster's, if it is nobody's.
+	Claim         bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *SeeRequest) GetFile() string {
 		return x.File
 	}
 	return ""
+}
+
+func (x *SeeRequest) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
 }
 
 type SeeResponse struct {
@@ -398,12 +407,13 @@ const file_internal_node_backupapi_copier_proto_rawDesc = "" +
 	"\x0fProgressRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"&\n" +
 	"\x10ProgressResponse\x12\x12\n" +
-	"\x04idle\x18\x01 \x01(\x03R\x04idle\"J\n" +
+	"\x04idle\x18\x01 \x01(\x03R\x04idle\"`\n" +
 	"\n" +
 	"SeeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file\"\r\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\r\n" +
 	"\vSeeResponse2\xda\x01\n" +
 	"\x06Copier\x12A\n" +
 	"\x04Copy\x12\x1b.seam.copier.v1.CopyRequest\x1a\x1c.seam.copier.v1.CopyResponse\x12M\n" +

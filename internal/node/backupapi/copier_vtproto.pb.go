@@ -125,6 +125,7 @@ func (m *SeeRequest) CloneVT() *SeeRequest {
 	r.Cluster = m.Cluster
 	r.To = m.To
 	r.File = m.File
+	r.Claim = m.Claim
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -286,6 +287,9 @@ func (this *SeeRequest) EqualVT(that *SeeRequest) bool {
 		return false
 	}
 	if this.File != that.File {
+		return false
+	}
+	if this.Claim != that.Claim {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -583,6 +587,16 @@ func (m *SeeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Claim {
+		i--
+		if m.Claim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.File) > 0 {
 		i -= len(m.File)
 		copy(dAtA[i:], m.File)
@@ -749,6 +763,9 @@ func (m *SeeRequest) SizeVT() (n int) {
 	l = len(m.File)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Claim {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1376,6 +1393,26 @@ func (m *SeeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.File = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Claim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2075,6 +2112,26 @@ func (m *SeeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.File = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Claim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

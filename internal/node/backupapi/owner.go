@@ -162,7 +162,7 @@ func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{
 		Service: o.Service, to: o.to, name: name, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, after: after,
-		awaited: j.Latest < j.Wanted, following: j.Follow, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
+		awaited: j.Latest < j.Wanted, following: j.Follow, unproven: !j.Follow || j.LatestFull == 0, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
 	}
 	if name.Full() {
 		r.from = name.Timestamp
@@ -225,8 +225,8 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 	case code == codes.DataLoss:
 		j.BreakChain()
 		j.Latest, j.Full = 0, nil
-	case code == codes.AlreadyExists: // the round is forgotten, so that the next finds the same strangers
-		j.Begun, j.Failed = r.After, !j.Follow
+	case code == codes.AlreadyExists: // no wait would help; the round is forgotten, so that the next finds the same strangers
+		j.Begun, j.Failed, j.Follow = r.After, true, false
 		if j.Changes = nil; r == j.Full {
 			j.Full = nil
 		}

@@ -45,10 +45,12 @@ type round struct {
 	from, after int64
 	// awaited is set if a command waits for the round, and following if its job follows.
 	awaited, following bool
-	chain              *chainWatch
-	audit              *auditTrail
-	cancel             func()
-	bucket             backup.Bucket
+	// unproven is set unless the job follows and has written a full backup. It may then claim an empty place that other nodes see too.
+	unproven bool
+	chain    *chainWatch
+	audit    *auditTrail
+	cancel   func()
+	bucket   backup.Bucket
 
 	mu    sync.Mutex
 	state report

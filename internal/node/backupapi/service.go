@@ -6,6 +6,7 @@
 package backupapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -122,9 +123,7 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 	}
 	to := req.To
 	if before.To(to) == nil {
-		if known, err := bounded(ctx, aliasWithin*2, func(ctx context.Context) (string, error) { return s.knownAs(ctx, req.To, before) }); err == nil {
-			to = known
-		}
+		to = cmp.Or(append(s.knownAs(ctx, to, before), to)...)
 	}
 	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup stop", to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		if c.Backup(to) == nil {
@@ -148,7 +147,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil {
 		return nil, err
 	}
-	to, err := s.claim(ctx, req.To, before)
+	aliases, err := s.claim(ctx, req.To, before)
 	if err != nil {
 		code := codes.FailedPrecondition
 		if errors.Is(err, backup.ErrAway) {
@@ -161,11 +160,8 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil || !sure || seampb.Provisional(covering) {
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
-	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-		j := c.Backup(to)
-		if j == nil {
-			j = &seampb.BackupJob{To: to}
-		}
+	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		c, j := c.JoinBackups(req.To, aliases, req.Follow)
 		if !j.Active() {
 			j.Owner, j.Epoch, j.Failed, j.Error = "", 0, false, ""
 		}
@@ -179,8 +175,10 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 		puts, err := c.PutBackup(j, now)
 		return puts, classify(err)
 	}))
-	if err == nil {
-		jobs.Started = to
+	for _, name := range aliases {
+		if jobs.To(name) != nil {
+			jobs.Started = name
+		}
 	}
 	return jobs, err
 }

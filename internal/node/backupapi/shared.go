@@ -1,7 +1,6 @@
 package backupapi
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -33,6 +33,9 @@ func (s *Service) See(ctx context.Context, req *SeeRequest) (*SeeResponse, error
 		return nil, notRunningIn(req.Cluster)
 	}
 	bucket, err := s.open(req.To)
+	if err == nil && req.Claim {
+		err = backup.Claim(ctx, bucket, req.Cluster)
+	}
 	if err == nil {
 		_, err = bucket.Size(ctx, req.File)
 	}
@@ -64,10 +67,7 @@ func (s *Service) witness(ctx context.Context, to, file string) error {
 	answers := make(chan error, len(others))
 	for _, addr := range others {
 		go func() {
-			conn, err := s.cfg.Connect(addr)
-			if err == nil {
-				_, err = NewCopierClient(conn).See(ctx, &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: file})
-			}
+			err := s.askToSee(ctx, addr, &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: file})
 			if status.Code(err) == codes.NotFound {
 				err = status.Errorf(codes.FailedPrecondition, "it does not see the file that %s has written, so they do not share the place", s.cfg.Addr)
 			}
@@ -105,64 +105,107 @@ func withProbe(ctx context.Context, b backup.Bucket, fn func(file string) error)
 	return fn(file)
 }
 
-// claim returns the name under which a place has its job, or will. A job that follows has made its place already,
-// and does not get another where that one was: its mount may be missing.
-func (s *Service) claim(ctx context.Context, to string, jobs *seampb.BackupJobs) (string, error) {
-	known, err := bounded(ctx, placeWithin, func(ctx context.Context) (string, error) {
-		known, err := s.knownAs(ctx, to, jobs)
-		if j := jobs.To(known); err != nil || j.GetFollow() && j.LatestFull != 0 {
-			return known, err
-		}
+// claim prepares a place for a command, and returns the other names under which it has jobs.
+// If this node alone fails there, it leaves the place to the job's owners.
+func (s *Service) claim(ctx context.Context, to string, jobs *seampb.BackupJobs) ([]string, error) {
+	aliases, err := bounded(ctx, placeWithin, func(ctx context.Context) ([]string, error) {
 		bucket, err := s.open(to)
-		if err == nil {
-			err = backup.Claim(ctx, bucket, s.cfg.ClusterID())
+		if err != nil {
+			return nil, err
 		}
-		return known, err
+		ours, err := backup.Inspect(ctx, bucket, s.cfg.ClusterID())
+		if err != nil {
+			return nil, err
+		} else if j := jobs.To(to); !ours && j.GetFollow() && j.LatestFull != 0 && len(s.others()) == 0 {
+			return nil, s.vacant() // no other node could tell a missing mount from a place that was emptied
+		} else if err := backup.Claim(ctx, bucket, s.cfg.ClusterID()); err != nil || !ours {
+			return nil, err
+		}
+		return s.aliases(ctx, bucket, to, jobs)
 	})
-	if errors.Is(err, errNoAnswer) {
-		err = fmt.Errorf("%w %s", err, s.cfg.Addr)
+	switch {
+	case err == nil, ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to):
+		return aliases, nil
+	case errors.Is(err, errNoAnswer):
+		return nil, fmt.Errorf("%w %s", err, s.cfg.Addr)
 	}
-	return known, err
+	return nil, err
 }
 
-// knownAs returns the name of the job that backs up to a place, or else the name that it is given. It fails if the place is another cluster's.
-func (s *Service) knownAs(ctx context.Context, to string, jobs *seampb.BackupJobs) (string, error) {
-	bucket, err := s.open(to)
-	if err != nil {
-		return "", err
+func (s *Service) vacant() error {
+	return fmt.Errorf(`%s finds the place empty, so a mount is missing, or the nodes do not share the place; if it was emptied on purpose, run "seam backup stop" and back up again`, s.cfg.Addr)
+}
+
+// claimedElsewhere reports whether some other node can claim a place.
+func (s *Service) claimedElsewhere(ctx context.Context, to string) bool {
+	ctx, cancel := context.WithTimeout(ctx, aliasWithin)
+	defer cancel()
+	others := s.others()
+	if len(others) == 0 {
+		return false
 	}
-	if ours, err := backup.Inspect(ctx, bucket, s.cfg.ClusterID()); !ours || jobs.To(to) != nil || len(jobs.GetJobs()) == 0 {
-		return to, err
+	_, failures := hedge.First(ctx, len(others), 0, func(ctx context.Context, i int) (*SeeResponse, error) {
+		return nil, s.askToSee(ctx, others[i], &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: backup.OwnerFile, Claim: true})
+	})
+	return len(failures) == 0
+}
+
+func (s *Service) askToSee(ctx context.Context, addr string, req *SeeRequest) error {
+	conn, err := s.cfg.Connect(addr)
+	if err == nil {
+		_, err = NewCopierClient(conn).See(ctx, req)
 	}
-	var known string
-	err = withProbe(ctx, bucket, func(file string) error {
-		found := make(chan string, len(jobs.Jobs))
-		for _, j := range jobs.Jobs {
+	return err
+}
+
+// aliases returns the names of the jobs that back up to the same place as another name.
+func (s *Service) aliases(ctx context.Context, bucket backup.Bucket, to string, jobs *seampb.BackupJobs) (names []string, _ error) {
+	others := slices.DeleteFunc(slices.Clone(jobs.GetJobs()), func(j *seampb.BackupJob) bool { return j.To == to })
+	if len(others) == 0 {
+		return nil, nil
+	}
+	err := withProbe(ctx, bucket, func(file string) error {
+		found := make(chan []string, len(others))
+		for _, j := range others {
 			go func() {
-				name, _ := bounded(ctx, aliasWithin, func(ctx context.Context) (string, error) {
+				name, _ := bounded(ctx, aliasWithin, func(ctx context.Context) ([]string, error) {
 					if _, err := s.See(ctx, &SeeRequest{Cluster: s.cfg.ClusterID(), To: j.To, File: file}); err != nil {
-						return "", err
+						return nil, err
 					}
-					return j.To, nil
+					return []string{j.To}, nil
 				})
 				found <- name
 			}()
 		}
-		for i := 0; i < len(jobs.Jobs) && known == ""; i++ {
-			known = <-found
+		for range others {
+			names = append(names, <-found...)
 		}
 		return nil
 	})
-	return cmp.Or(known, to), err
+	return names, err
+}
+
+// knownAs is aliases for a place that may be anything, or nothing.
+func (s *Service) knownAs(ctx context.Context, to string, jobs *seampb.BackupJobs) []string {
+	names, _ := bounded(ctx, 2*aliasWithin, func(ctx context.Context) ([]string, error) {
+		bucket, err := s.open(to)
+		if err != nil {
+			return nil, err
+		} else if ours, err := backup.Inspect(ctx, bucket, s.cfg.ClusterID()); !ours {
+			return nil, err
+		}
+		return s.aliases(ctx, bucket, to, jobs)
+	})
+	return names
 }
 
 var errNoAnswer = errors.New("it does not answer")
 
 // bounded stops waiting for a folder, which may hang for good.
-func bounded(ctx context.Context, limit time.Duration, fn func(context.Context) (string, error)) (string, error) {
+func bounded(ctx context.Context, limit time.Duration, fn func(context.Context) ([]string, error)) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	var result string
+	var result []string
 	done := make(chan error, 1)
 	go func() {
 		var err error
@@ -173,6 +216,6 @@ func bounded(ctx context.Context, limit time.Duration, fn func(context.Context) 
 	case err := <-done:
 		return result, err
 	case <-ctx.Done():
-		return "", errNoAnswer
+		return nil, errNoAnswer
 	}
 }

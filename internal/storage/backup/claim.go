@@ -13,6 +13,9 @@ import (
 // OwnerFile holds the ID of the one cluster that may back up to a place. The manifests say the same, so it can be made again.
 const OwnerFile = "cluster"
 
+// ErrTaken is wrapped by the error for a place that is not a cluster's to use.
+var ErrTaken = errors.New("so choose another place")
+
 // Inspect reports whether a place is a cluster's. It fails if it is another's, or holds a salvage.
 func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error) {
 	owner, err := readAll(ctx, b, OwnerFile)
@@ -25,7 +28,7 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	} else if slices.Contains(names, Name{}) {
-		return false, errors.New("it holds a salvage, so choose another place")
+		return false, fmt.Errorf("it holds a salvage, %w", ErrTaken)
 	}
 	// Whichever cluster came first has the oldest manifest that can be read.
 	var unreadable error
@@ -42,13 +45,13 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 		}
 	}
 	if !ours && unreadable != nil {
-		return false, fmt.Errorf("it holds backups that may be another cluster's, so choose another place: %v", unreadable)
+		return false, fmt.Errorf("it holds backups that may be another cluster's, %w: %v", ErrTaken, unreadable)
 	}
 	return ours, nil
 }
 
 func taken(owner, cluster string) error {
-	return fmt.Errorf("it holds the backups of cluster %.64q, and this is %s, so choose another place", owner, cluster)
+	return fmt.Errorf("it holds the backups of cluster %.64q, and this is %s, %w", owner, cluster, ErrTaken)
 }
 
 // Claim makes a place a cluster's, unless it is another's, or holds a salvage.

@@ -193,11 +193,13 @@ func TestPruningSparesABackupThatEndsWhileItChecks(t *testing.T) {
 func TestPruningLeavesAWholePlaceAtEveryMoment(t *testing.T) {
 	c := makeUpCluster(1, 200)
 	b := c.place(t, InMemory(), append([]Name{{20, 90}}, twoChains...)...)
-	deleted, err := Prune(t.Context(), meddled{b, func(op, _ string) (err error) {
+	deleted, err := Prune(t.Context(), meddled{b, func(op, _ string) error {
 		if op == "delete" {
-			_, err = VerifyPlace(t.Context(), b, func(int, int) {})
+			if _, err := VerifyPlace(t.Context(), b, func(int, int) {}); err != nil {
+				t.Error(err)
+			}
 		}
-		return err
+		return nil
 	}}, 120)
 	must(t, err)
 	if left, err := VerifyPlace(t.Context(), b, func(int, int) {}); deleted == 0 || !slices.Equal(left, twoChains[3:]) {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/testing/fakes3"
@@ -86,22 +87,25 @@ func TestALargeFileIsNeverHeldWhole(t *testing.T) {
 
 func TestFewLargeUploadsAreHeldAtOnce(t *testing.T) {
 	_, b := openFake(t, false)
+	_, other := openFake(t, false)
 	large := writing(make([]byte, smallBytes+1))
 	var nest func(depth int) error
 	nest = func(depth int) error {
-		if depth == cap(largeUploads) {
+		if depth == largeAtOnce {
 			ctx, cancel := context.WithCancel(t.Context())
 			cancel()
 			held := errors.New("one more was held")
 			if err := b.Create(ctx, "more", func(w io.Writer) error { return cmp.Or(large(w), held) }); !errors.Is(err, context.Canceled) {
 				return err
 			}
-			return b.Create(t.Context(), "small", writing([]byte("x")))
+			ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			return errors.Join(b.Create(ctx, "small", writing([]byte("x"))), other.Create(ctx, "elsewhere", large))
 		}
 		return b.Create(t.Context(), fmt.Sprint(depth), func(w io.Writer) error { return errors.Join(large(w), nest(depth+1)) })
 	}
-	if err := nest(0); err != nil || len(largeUploads) > 0 {
-		t.Error(err, len(largeUploads))
+	if err := nest(0); err != nil || len(b.(*s3Bucket).slots()) > 0 {
+		t.Error("a slot is still taken, or:", err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -17,12 +18,19 @@ import (
 const (
 	// A file goes to S3 in one request if it has at most partBytes, as all have but those with a very busy key.
 	partBytes = 28 << 20
-	// An upload that holds more than smallBytes needs one of the process's largeUploads.
+	// An upload that holds more than smallBytes needs one of its place's largeAtOnce slots.
 	smallBytes  = 1 << 20
+	largeAtOnce = 3
 	abortWithin = 10 * time.Second
 )
 
-var largeUploads = make(chan struct{}, 3)
+// largeUploads has the slots of each place, so that one which hangs holds up no other.
+var largeUploads sync.Map
+
+func (b *s3Bucket) slots() chan struct{} {
+	slots, _ := largeUploads.LoadOrStore(b.s3Address, make(chan struct{}, largeAtOnce))
+	return slots.(chan struct{})
+}
 
 // Create gives the file its name in one request, which S3 takes whole or not at all.
 func (b *s3Bucket) Create(ctx context.Context, name string, write func(io.Writer) error) error {
@@ -49,7 +57,7 @@ type upload struct {
 func (u *upload) Write(p []byte) (written int, _ error) {
 	if !u.large && len(u.held)+len(p) > smallBytes {
 		select {
-		case largeUploads <- struct{}{}:
+		case u.slots() <- struct{}{}:
 			u.large = true
 		case <-u.ctx.Done():
 			return 0, u.ctx.Err()
@@ -119,7 +127,7 @@ func (u *upload) finish() error {
 
 func (u *upload) close() {
 	if u.held = nil; u.large {
-		<-largeUploads
+		<-u.slots()
 	}
 	if u.id != "" {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(u.ctx), abortWithin)
