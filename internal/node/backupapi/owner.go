@@ -192,7 +192,7 @@ func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob
 type report struct {
 	done, total uint32
 	bytes       int64
-	// reading is set while some node gets on with a file, and awaited if the round checks all that a command needs.
+	// reading is set while some node gets on with a long file, and awaited if the round checks all that a command needs.
 	reading, awaited bool
 	ended            bool
 	err              error
@@ -204,8 +204,10 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 	if rep.err == nil && (rep.ended || rep.reading || rep.bytes > r.Bytes || rep.done > r.Done) {
 		j.Progressed = now
 	}
-	if rep.total > 0 {
-		r.Done, r.Total, r.Bytes = rep.done, rep.total, rep.bytes
+	if rep.ended && rep.err == nil {
+		r.Bytes = rep.bytes
+	} else if rep.total > 0 { // a try that only gets as far as an earlier one is no progress
+		r.Done, r.Total, r.Bytes = max(r.Done, rep.done), max(r.Done, rep.total), max(r.Bytes, rep.bytes)
 	}
 	code := status.Code(rep.err)
 	if text := status.Convert(rep.err).Message(); rep.err != nil && code != codes.OutOfRange {

@@ -80,6 +80,18 @@ func TestAJobThatHasMetAnotherWriterKeepsMeetingIt(t *testing.T) {
 	}
 }
 
+func TestTriesThatGetNoFurtherDoNotProlongAJob(t *testing.T) {
+	j, now := &seampb.BackupJob{Wanted: 9, Full: &seampb.BackupRound{Timestamp: 9}}, time.Duration(0)
+	for ; j.Active() && now < time.Hour; now += time.Second {
+		for _, rep := range []report{{total: 4}, {done: 3, total: 4, bytes: 7}, {ended: true, err: status.Error(codes.Aborted, "busy")}} {
+			rep.record(j, j.Full, int64(now))
+		}
+	}
+	if now > awayPatience+time.Minute {
+		t.Errorf("after %v the job is %v", now, j)
+	}
+}
+
 func TestARoundThatHangsIsReportedAsEnded(t *testing.T) {
 	now := time.Now()
 	r := &round{name: backup.Name{Since: 1, Timestamp: 2}, movedAt: now}

@@ -32,6 +32,8 @@ const (
 	fullTasksPerNode = 16
 	// nodesPerTask are asked in turn, before the round fails.
 	nodesPerTask = 3
+	// Reading for longCopy is progress for the job. Any try reads for less, even if its file then fails.
+	longCopy = time.Minute
 )
 
 // A round writes one manifest. The files in the place are its checkpoint.
@@ -55,7 +57,7 @@ type round struct {
 	mu    sync.Mutex
 	state report
 	spans []*backup.Span
-	// movedAt is when it began, or last got on. readAt is when a node last said that it was reading for it.
+	// movedAt is when it began, or last got on. readAt is when a node last said that it was getting on with a long copy.
 	movedAt, readAt time.Time
 	// busy counts the calls that each node has yet to answer.
 	busy map[string]int
@@ -245,12 +247,14 @@ func (r *round) ask(ctx context.Context, addr string, span keys.Span, getsOn cha
 
 // watch tells of a copy that is getting on. A file ends only between keys, and one key may have gigabytes of changes.
 func (r *round) watch(ctx context.Context, copier CopierClient, id uint64, getsOn chan<- struct{}) {
-	for every := tempoOf(r.name).slice; sleep.For(ctx, every); {
+	for every, began := tempoOf(r.name).slice, time.Now(); sleep.For(ctx, every); {
 		if resp, err := copier.Progress(ctx, &ProgressRequest{Id: id}); err != nil || resp.Idle >= int64(every) {
 			continue
 		}
 		r.mu.Lock()
-		r.movedAt, r.readAt = time.Now(), time.Now()
+		if r.movedAt = time.Now(); time.Since(began) >= longCopy {
+			r.readAt = r.movedAt
+		}
 		r.mu.Unlock()
 		select {
 		case getsOn <- struct{}{}:

@@ -102,7 +102,10 @@ func TestACopyThatGetsOnIsNeitherDoubledNorEnded(t *testing.T) {
 			copier := &slowCopier{idle: idle}
 			r := roundWith(t, copier)
 			go r.copySome(t.Context(), keys.Span{})
-			time.Sleep(9*time.Minute + time.Second)
+			if time.Sleep(5 * time.Second); r.report(time.Now()).reading {
+				t.Error("a try that has only begun counts as progress")
+			}
+			time.Sleep(9 * time.Minute)
 			if rep := r.report(time.Now()); copier.asked.Load() != want || rep.ended != (idle > 0) || rep.reading != (idle == 0) {
 				t.Errorf("idle for %v: %d nodes were asked, and the report is %+v", idle, copier.asked.Load(), rep)
 			}
