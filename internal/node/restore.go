@@ -51,7 +51,7 @@ func (s *restoreService) Ping(_ context.Context, req *restore.Request) (*restore
 	} else if run, ok := s.runs.Load(req.Run); ok && run.(*restoreRun).place.Hung() {
 		return nil, status.Error(codes.Unavailable, "the backup's folder does not answer this node")
 	}
-	return &restore.Response{}, nil
+	return &restore.Response{}, s.n.server.CutOff() // or its loads would wait out their patience
 }
 
 func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
