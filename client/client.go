@@ -508,7 +508,8 @@ func Covering() ReadOption {
 	return impl.Covering()
 }
 
-// OnNode asks the node at addr, once, and no other.
+// OnNode reads from the node at addr, once, and from no other. If that node calls the timestamp
+// the future, the others are asked whether it is: the error is [ErrUnavailable] unless they agree.
 func OnNode(addr string) ReadOption {
 	return impl.OnNode(addr)
 }

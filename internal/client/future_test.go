@@ -33,6 +33,24 @@ func TestOnlyWhatNoMajorityHasLoggedIsTheFuture(t *testing.T) {
 	})
 }
 
+func TestOneNodeIsNotBelievedAboutTheFuture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const written = fakeEpoch + int64(time.Hour)
+		one := [][]uint64{{1, 2, 3}}
+		for at, want := range map[int64]error{written: ErrUnavailable, written + 1: ErrFuture} {
+			f, c := withMarks(t, [5]int64{1: written, 2: written}, [5][][]uint64{one, one, one})
+			f.failWith(seampb.Error_FUTURE)
+			f.sightings()
+			if _, err := c.Get(testContext(t), key, At(at), OnNode(f.nodes[0].addr)); !errors.Is(err, want) {
+				t.Errorf("a read %d after the write got %v, want %v", at-written, err, want)
+			}
+			if seen := f.sightings(); len(seen) != 1 || seen[0].store != 1 {
+				t.Errorf("the read went to %v", seen)
+			}
+		}
+	})
+}
+
 func TestQuestionThatIsLateOnceIsAskedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for late, want := range map[int]error{1: nil, 2: ErrUnavailable} {

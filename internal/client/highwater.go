@@ -122,6 +122,8 @@ func (k *call) judgeFuture(mark int64, covered bool) {
 	}
 	k.mu.Unlock()
 	switch {
+	case reached && k.target.only:
+		k.finish(nil, errorOf(errClockBehind))
 	case reached:
 		time.AfterFunc(maxBackoff, k.attempt)
 	case covered:
@@ -138,7 +140,9 @@ func (k *call) goOnUncovered(u scan.Uncovered) {
 		k.finish(nil, u)
 		return
 	}
-	at, err := u.Fix(scanner{c: k.c, ctx: k.ctx, target: k.target}, keys.Only(read.Key))
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+	defer cancel()
+	at, err := u.Fix(scanner{c: k.c, ctx: ctx, target: k.target}, keys.Only(read.Key))
 	if err != nil {
 		k.finish(nil, err)
 		return

@@ -73,6 +73,28 @@ func TestCoveringReadHearsFromEveryMajority(t *testing.T) {
 	})
 }
 
+// overrun returns by how much a call that has no deadline outlasts Config.Timeout, while a range's majority is silent.
+func overrun(t *testing.T, call func(*Client) error) time.Duration {
+	one := [][]uint64{{1, 2, 3}}
+	f, c := withMarks(t, [5]int64{}, [5][][]uint64{one, one, one})
+	f.nodes[1].freeze()
+	f.nodes[2].freeze()
+	f.play(func(*fakeNode, *seampb.Request) *seampb.Response { return failure(seampb.Error_UNAVAILABLE) })
+	began := time.Now()
+	if err := call(c); !errors.Is(err, ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+	return time.Since(began) - c.config.Timeout
+}
+
+func TestCoveringGetHasOneTimeoutForAllItsSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if by := overrun(t, func(c *Client) error { _, err := c.Get(t.Context(), key, Covering()); return err }); by < 0 || by > 2*maxBackoff {
+			t.Errorf("it ended %v after its timeout", by)
+		}
+	})
+}
+
 // A copy of store 2 has taken its place, and has committed a write with store 3, which is out of reach.
 func TestCoveringReadDoesNotCountAProcessThatWasReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -81,7 +81,7 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if k.inFlight = false; k.req.Txn != nil {
 		return k.judgeTxn(e)
 	}
-	if e.Code == seampb.Error_FUTURE && k.req.Read != nil && !k.target.only {
+	if e.Code == seampb.Error_FUTURE && k.req.Read != nil && k.original.cn == nil { // a hedge's failure counts for nothing
 		k.future, k.last = e, errNoMarks
 		go k.c.marks.join(k)
 		return false, nil
