@@ -316,7 +316,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [The Go client dropped options in silence](bugs/bug-options-dropped-in-silence.md) | |
 | [RequestStatus called a write that paid declined, and gave a decline no time](bugs/bug-status-of-a-branch.md) | |
 | [RequestStatus called half a span delete applied](bugs/bug-status-of-half-a-span-delete.md) | |
-| [A transfer's status was absent under one of its accounts](bugs/bug-status-under-the-wrong-key.md) | |
+| [A transfer's status was absent under one of its accounts](bugs/bug-status-under-the-wrong-key.md) | `old-transfer-is-absent` |
 | [A single write and a transaction were refused differently](bugs/bug-two-evaluators.md) | |
 | [Following backups kept pins from expiring, and history from being collected](bugs/bug-following-backups-stopped-upkeep.md) | |
 | [A backup to a seventeenth place dropped another place's pin](bugs/bug-new-place-dropped-a-pin.md) | |
@@ -366,7 +366,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A split that was "unavailable" could still happen](bugs/bug-unavailable-split-happened.md) | |
 | [A burst of new watches was half canceled](bugs/bug-burst-of-watches.md) | |
 | [A request for progress was answered ahead of an acknowledged write](bugs/bug-progress-ahead-of-a-write.md) | |
-| [A watch of a range with no majority held up a client's other watches](bugs/bug-watch-behind-a-lost-range.md) | |
+| [A watch of a range with no majority held up a client's other watches](bugs/bug-watch-behind-a-lost-range.md) | `watch-starts-by-the-clock` |
 | [A watch was confirmed at a revision long before its start](bugs/bug-watch-confirmed-too-early.md) | |
 | [Watches of one large revision kept knocking each other out](bugs/bug-watches-of-a-large-revision.md) | |
 | [A drained node stopped repair](bugs/bug-drain-stopped-repair.md) | |
@@ -382,7 +382,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A forced removal took the new store](bugs/bug-forced-removal-took-the-new-store.md) | |
 | [An upgrade began with a node down](bugs/bug-upgrade-began-with-a-node-down.md) | |
 | [A salvage without the first range dropped the settings and policies in silence](bugs/bug-lost-first-range-drops-settings.md) | |
-| [One bad page cost a salvage a whole range](bugs/bug-one-bad-page-empties-a-salvaged-range.md) | |
+| [One bad page cost a salvage a whole range](bugs/bug-one-bad-page-empties-a-salvaged-range.md) | `salvaged-log-needs-a-bad-page` |
 | [Backups kept a wrong value after its replica was mended](bugs/bug-backups-keep-a-mended-wrong-value.md) | |
 | [Copies of a cluster added their old state to its backups](bugs/bug-copies-back-up-to-the-real-place.md) | |
 | [One wrong clock pruned all backups but the last](bugs/bug-prune-by-a-wrong-clock.md) | |
@@ -395,13 +395,15 @@ Some of these were limits that the manual or the journal had admitted.
 | [An import took a scan's escapes for text](bugs/bug-import-garbles-a-scan.md) | |
 | [A span delete that was refused deleted a part of its span](bugs/bug-refused-span-delete-deleted.md) | |
 | [`seam check` reported a problem in a salvaged cluster that was not yet open](bugs/bug-check-failed-before-open.md) | |
-| [A node that had missed a restore said that its keys had not existed](bugs/bug-empty-node-denied-a-restore.md) | |
+| [A node that had missed a restore said that its keys had not existed](bugs/bug-empty-node-denied-a-restore.md) | `used-node-misses-a-restore` |
 | [A restored cluster gave out timestamps that the old one had used](bugs/bug-feed-resumed-across-a-restore.md) | |
 | [A restored cluster repeated a refusal from after its time](bugs/bug-refusal-from-the-lost-future.md) | |
 | [A restore counted a time ago by the operator's clock](bugs/bug-restore-ago-by-the-wrong-clock.md) | |
 | [A restore to an earlier time had later settings and policies](bugs/bug-restore-took-later-settings.md) | |
 | [One node's hung mount held up a restore for good](bugs/bug-restore-waited-for-a-hung-mount.md) | |
-| [The audit trail could miss or misstate a span delete](bugs/bug-audit-missed-span-deletes.md) | |
+| [A node that was cut off held up a restore for a minute](bugs/bug-restore-waited-for-a-cut-off-node.md) | |
+| [A call of several requests ran past `Config.Timeout`](bugs/bug-timeout-of-each-request.md) | `timeout-of-each-request` |
+| [The audit trail could miss or misstate a span delete](bugs/bug-audit-missed-span-deletes.md) | `audit-entry-lost-with-a-disk` |
 | [The packs of a busy range were in no share of a node's memory](bugs/bug-large-packs.md) | |
 | [A snapshot of a long key took more memory than the node had](bugs/bug-long-key-snapshot-memory.md) | |
 | [An archival never ended if its span took over six seconds to read](bugs/bug-archival-never-ended.md) | |

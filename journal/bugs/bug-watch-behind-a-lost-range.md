@@ -11,5 +11,7 @@
 
 **The cost.** Each such watch holds up its stream's requests for 5 s. It may get a write that was acknowledged just before it was asked for, as a watch on a follower of etcd may.
 Its start rests on the clock: it could miss a write if the range is served out of this node's reach, by two machines whose time is over 5 s behind.
+That is open, as `watch-starts-by-the-clock`. Afterwards, nothing tells such a write from one that came before the watch, so an earlier start would give events that were not asked for.
+`TestWatchOfASilentRangeGetsEveryWriteAfterItsConfirmation` shows it on a fake feed.
 
 **The test.** `TestWatchOfALostRangeHoldsUpNoOtherAndMissesNothing`.
