@@ -32,6 +32,8 @@ These were set aside:
 
 **The cost.** No format changes. A leader reads once for each part in an entry that has a copy of an Unlock, or a span that a split has cut.
 
+The four cases then passed 20 runs each, on two cores where ef3e152a failed every run.
+
 **The tests.** `TestNoTwoTransactionsHaveOneSpan`, `TestUnlockTellsAppliedBeforeFromNeverApplied` and `TestNobodyIsAnsweredForAPartThatNeverApplied`.
 
 The simulator missed it because its transactions seldom queued for spans, and those spans were mostly empty. Its seeds from 58,000,000,000 now do that, beside splits and scans and over slow links.
