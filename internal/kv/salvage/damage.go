@@ -87,7 +87,7 @@ func (d *damage) lend(from *Source, unreadable []*Source) {
 	for _, s := range d.survivors {
 		id := replicaID{s.Store, from.Range}
 		r := d.find(id)
-		if r == nil || len(r.Borrowed) > 0 || compareLogs(r.position(r.Usable), end) >= 0 ||
+		if r == nil || !s.Borrows || len(r.Borrowed) > 0 || compareLogs(r.position(r.Usable), end) >= 0 ||
 			slices.ContainsFunc(unreadable, func(u *Source) bool { return u.Tail && u.replica() == id }) {
 			continue
 		}

@@ -91,6 +91,16 @@ func TestSettingsOutliveTheFirstRange(t *testing.T) {
 	}
 }
 
+func TestNoLogIsLentToANodeOfAnEarlierRelease(t *testing.T) {
+	all := rangeOf(1, "", "", 5)
+	old := store(2, copyOf(all, 2))
+	old.Borrows = false
+	tail := &Source{Store: 1, Range: 1, Tail: true, Lends: []*Entry{{Index: 10, Term: 2}, {Index: 11, Term: 2}}}
+	if got := summarize(Plan([]*Survivor{store(1, copyOf(all, 2, nil)), old}, []*Source{tail})); got != "- MINORITY s1 r1 @10" {
+		t.Errorf("the plan is %s", got)
+	}
+}
+
 func TestBorrowedEntriesTakeThePlaceOfAReplicasOwn(t *testing.T) {
 	var own []raftgroup.Entry
 	for index := range uint64(4) {

@@ -37,7 +37,7 @@ func store(id uint64, replicas ...*Replica) *Survivor {
 	for _, r := range replicas {
 		r.Id = id
 	}
-	return &Survivor{Store: id, Incarnation: id, Ended: true, Replicas: replicas}
+	return &Survivor{Borrows: true, Store: id, Incarnation: id, Ended: true, Replicas: replicas}
 }
 
 func (s *Survivor) with(change func(*Survivor)) *Survivor {

@@ -107,7 +107,9 @@ type Survivor struct {
 	Trusted      []*wire.Reach `protobuf:"bytes,12,rep,name=trusted,proto3" json:"trusted,omitempty"`
 	TrustedAlone []*wire.Reach `protobuf:"bytes,13,rep,name=trusted_alone,json=trustedAlone,proto3" json:"trusted_alone,omitempty"`
 	// Its copy of the settings and policies.
-	System        []*seampb.SystemRecord `protobuf:"bytes,14,rep,name=system,proto3" json:"system,omitempty"`
+	System []*seampb.SystemRecord `protobuf:"bytes,14,rep,name=system,proto3" json:"system,omitempty"`
+	// It applies entries that are lent to it. The program of ef3e152a would pass over them in silence.
+	Borrows       bool `protobuf:"varint,15,opt,name=borrows,proto3" json:"borrows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *Survivor) GetSystem() []*seampb.SystemRecord {
 		return x.System
 	}
 	return nil
+}
+
+func (x *Survivor) GetBorrows() bool {
+	if x != nil {
+		return x.Borrows
+	}
+	return false
 }
 
 // Replica is one that has data.
@@ -846,7 +855,7 @@ var File_internal_kv_salvage_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x1cinternal/kv/wire/state.proto\"\xf8\x04\n" +
+	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x1cinternal/kv/wire/state.proto\"\x92\x05\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -863,7 +872,8 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05heard\x18\v \x03(\v2\x13.seam.wire.v1.ReachR\x05heard\x12-\n" +
 	"\atrusted\x18\f \x03(\v2\x13.seam.wire.v1.ReachR\atrusted\x128\n" +
 	"\rtrusted_alone\x18\r \x03(\v2\x13.seam.wire.v1.ReachR\ftrustedAlone\x12-\n" +
-	"\x06system\x18\x0e \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x1a:\n" +
+	"\x06system\x18\x0e \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x18\n" +
+	"\aborrows\x18\x0f \x01(\bR\aborrows\x1a:\n" +
 	"\fRemovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x02\n" +

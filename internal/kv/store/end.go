@@ -87,7 +87,7 @@ func (s *Store) receiveAfterEnd(b *wire.Batch) {
 
 // Survivor describes the store for a salvage. It stops the workers meanwhile.
 func (s *Store) Survivor() (*salvage.Survivor, error) {
-	v := &salvage.Survivor{Store: s.env.Store, Incarnation: s.env.Incarnation, Ended: s.Ended(), Damaged: s.Damaged(), Past: s.past, RewoundAt: s.rewoundAt}
+	v := &salvage.Survivor{Store: s.env.Store, Incarnation: s.env.Incarnation, Ended: s.Ended(), Damaged: s.Damaged(), Past: s.past, RewoundAt: s.rewoundAt, Borrows: true}
 	if s.Ended() {
 		v.Incarnation = s.endedIn
 		proto.Merge(v, s.hearsayAtEnd)
