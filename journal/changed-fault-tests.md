@@ -1530,15 +1530,41 @@ So the script now also shows that the node still leads, as that reader proposed.
 ## The short `wide` is strict again
 
 It has the form of 557a10b1, which had been withdrawn after it failed: it ends with a count through each API, under the load, and both must be answered within 20 s. The two early scans, which met the demand by themselves, are gone.
-[The starvation](bugs/bug-starved-scans.md) was fixed first. No second reader has seen this yet.
+[The starvation](bugs/bug-starved-scans.md) was fixed first. A second reader's verdict is [below](#the-differences-from-ef3e152a).
 
 ## Entries that are damaged on purpose
 
 A replica [no longer applies](bugs/bug-damaged-entry-was-applied.md) an entry that fails its checksum, which was how the tests of checks and disputes in `kv/store` made one wrong. They now give the changed entry a new checksum.
 Two followers with the same damage used to count as one opinion, so the four tests of disputes now give their digests a common source. No demand changed.
-`TestCopyOfADamagedEntryOutvotesNobody` allowed a dispute. Its successor `TestEntryThatIsDamagedOnItsWayIsSentAgain` requires that all three replicas serve the right value. No second reader has seen this yet.
+`TestCopyOfADamagedEntryOutvotesNobody` allowed a dispute. Its successor `TestEntryThatIsDamagedOnItsWayIsSentAgain` requires that all three replicas serve the right value. A second reader's verdict is [below](#the-differences-from-ef3e152a).
 
 ## A coordinator that only answers
 
 A reminder now says when its locks are [overdue](bugs/bug-archival-never-ended.md), and only the coordinator's own goroutine can keep those. The stand-in of `TestCoordinatorThatAnswersItsRemindersKeepsItsLocksForAWhile` answers as a stuck node does, and so keeps none.
-Its times and demands are the same. No second reader has seen this yet.
+Its times and demands are the same. A second reader's verdict is [below](#the-differences-from-ef3e152a).
+
+## The differences from ef3e152a
+
+A second reader went through every test, storm and mutant that lost or changed a line. No script's transcript, checker or oracle did. No seed or storm's limit changed, except as said here.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestSalvageOfACopyDoesNotEndItsOriginals` | Its old schedule now stops the ended copy before the originals must answer. A new one, with a copy that is known to be old, does not. | **Weaker, and it stays so.** The old form was run, and fails: the originals refuse while such a copy runs. That is [the cost of a fix](bugs/bug-ended-node-leads-clients-to-old-cluster.md), in time and not in data. They must still not end, and `R36 copy-ends-originals` is caught. Stricter in that the copy may give no answer at all. Nothing read the originals while it ran; that read is back. |
+| `TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients` | The ended node is off while the originals return. | **As strict** on its subject, which needs originals that serve. But its last check had become **weaker**, since a node now says the same words when it only hears from an ended peer. It now requires that the node has itself ended. |
+| `TestSalvageFromOneSurvivor` | None. | It had gone **blind** in the same way, and has the same mending. The new mutant `R36 end-is-passed-on` shows it. |
+| `TestSalvageOfAStrayCopyEndsNoNodeOfTheOriginals` | Its one exception is gone. | **Stricter.** |
+| `TestEntryThatIsDamagedOnItsWayIsSentAgain` | Two flips, where every copy had one. | **Stricter** in that all three must serve, which a flip without end would rule out. **Weaker** in that its reads had become recent ones. It makes current ones again too. |
+| The tests of checks and disputes in `kv/store` | A changed entry gets a new checksum, and in disputes the followers' digests get a common source. | **As strict**: the replicas differ as they did, and the demands are the same. The common source is now the test's doing, so they no longer show how one comes about. Two followers that go wrong alike, after the checksum, outvote the right replica. |
+| `TestReplicaHaltsAtAnEntryThatItCannotApply`, `TestHaltedLeaderIsReplaced` | None. | They had gone **blind** to strange writes: those had no checksum, for which a replica now halts anyway. `halt write` survived. They have one now, and the lack of one is a case of its own. |
+| `TestCoordinatorThatAnswersItsRemindersKeepsItsLocksForAWhile` | Its stand-in keeps no overdue lock. | **Weaker**: the leader's bound held against any coordinator, and now rests on the coordinator's answer. Nothing showed that a real stuck one acts as the stand-in does. `TestStuckCoordinatorKeepsNoOverdueLock` now does. |
+| The short `wide` | Two required counts at its end, for two optional ones at its start. | **Stricter**: it is 557a10b1's form, with a line of log. Those counts have 20 s and no fault, and meet the demand by themselves, so only the full size requires one within 4 s. |
+| `TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers` | The other callers come sooner after the flood. | Another moment, not a harder one. It now tries both. |
+| `TestSlowScanGetsThroughTransactions` | Its scan never counts as starved. | **As strict**: it gets none of the new help. |
+| `TestScanGetsThroughThoughItsSealsTakeOverASecond`, `TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn`, `TestPruningLeavesAWholePlaceAtEveryMoment`, `TestRecoveryOlderThanRequestKeepLeavesNoDoubt`, `TestBusyKeyForgetsNoRequestID`, `TestMutations`, the etcd API's count and refusals | Each has a new demand, or has lost a mark or a favor. | **Stricter.** |
+| `TestRoundOutlastsAPruneAndNotALoss`, `TestBackupIsFullOnceItsFilesOrItsHistoryAreGone`, `TestDeleteSpanTilesWhileRangesChange`, the tests of revocation, the salvage's payments, the storms' request IDs | They follow a new code, argument or rule of validity. | **As strict.** The random draws are the same. |
+| `TestNext`, `TestANewPlaceTakesNoPinFromAnother`, `TestTwoJobsOfAPlaceAreJoined`, `TestAPlaceHasOneJobUnderAllItsNames` | They expect what a fix now does: a repair onto a draining store, and no refusal of a place. | As exact as before, about other behavior. |
+| `TestTimestampsAreAsRoundAsTheirRateAllows` | A lead of 26 ms is allowed at a million writes a second, where 1 ms was. | **Looser**, by the design of that fix. It is no fault test. |
+| The tests and four mutants of spare tables | Gone with the mechanism. | Right. |
+| `R42 file-that-the-owner-cannot-see` | It names a unit test. | `TestBackupRefusesAFolderThatTheNodesDoNotShare` is unchanged, but no longer proves that guard. |
+
+The reader's own changes only add cases and demands, except that the strange writes now have a checksum. Nobody else has read them.

@@ -87,4 +87,14 @@ Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and th
 | `R5 view-keeps-tombstones`, `R19 forgetful-and-gone`, `operator recover-asks-displaced-stores` | Not traced. | A unit test each. |
 | `R7 newer`, `R19 silent`, `R22 copy-before-the-last-digest`, `identity old-disk-believes` | Not traced. | Other tests that were there already. |
 | `R31 saved`, `identity replaced-before-gone` | One of two tests passes without the guard. | The other, as before. |
-| `R23 slow-scan-waits`, `lasting pressed-neighbor` | Not traced. Both guard progress, and no answer depends on them. | **Nothing, so `make mutants` still names them.** |
+| `R23 slow-scan-waits`, `lasting pressed-neighbor` | Not traced. Both guard progress, and no answer depends on them. | Nothing did for a while. See below. |
+
+**Those that were new or changed since ef3e152a.** Of 80, three survived. They and the two above are now caught. None showed a bug in the product.
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `halt write` | The test's entries had no checksum, for which a replica now halts anyway. | The same test, with checksums. |
+| `R33 room-for-each-share` | The other callers came too long after the flood. | The same test, with earlier ones too, and a unit test. |
+| `R42 prune-oldest-first` | The test left it to the prune to report what its check had found. | The same test, which reports it itself. |
+| `lasting pressed-neighbor` | The range had come to replace its full voter before it needed it. | The same test, with a second case in which no store can. |
+| `R23 slow-scan-waits` | The range now pays for the test's one stall with saved time, so its fences are not brief. After four stalls the guard saves three attempts of six. | The same test, which now checks what the scan says that it needs. |

@@ -77,6 +77,15 @@ func through(t *testing.T, n *local.Node) shell {
 	return newShell(t, "SEAM_INSECURE=1", "SEAM_ENDPOINTS="+n.Addr)
 }
 
+// awaitOwnEnd waits until a node has itself ended. One that only hears from an ended peer refuses too, but not for good.
+func awaitOwnEnd(t *testing.T, n *local.Node) {
+	t.Helper()
+	eventually(t, "a node that was away ended", func() bool {
+		out, _, _ := through(t, n).run("status")
+		return strings.Contains(out, hasEnded) && !strings.Contains(out, "says that")
+	})
+}
+
 func TestSalvageFromOneSurvivor(t *testing.T) {
 	t.Parallel()
 	c, s := startCluster(t, local.Config{Nodes: 3})
@@ -118,12 +127,8 @@ func TestSalvageFromOneSurvivor(t *testing.T) {
 	// The lost disks turn up. They are a majority, but hear that the cluster has ended, and make for a better salvage.
 	must(t, a.Start(t.Context()))
 	must(t, b.Start(t.Context()))
-	for _, n := range []*local.Node{a, b} {
-		eventually(t, "a node that was away ended", func() bool {
-			out, _, _ := through(t, n).run("status")
-			return strings.Contains(out, hasEnded)
-		})
-	}
+	awaitOwnEnd(t, a)
+	awaitOwnEnd(t, b)
 	s.fails(1, "choose another folder", "salvage", "--to", dir, "--yes")
 	dir = t.TempDir()
 	if r := s.salvage(dir, "--yes"); r.SoundSpans != 3 {
@@ -252,6 +257,7 @@ func TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients(t *test
 	must(t, survivor.Start(t.Context()))
 	s.salvage(t.TempDir(), "--yes")
 	through(t, old.Node(1)).fails(1, hasEnded, "get", "g")
+	awaitOwnEnd(t, old.Node(1))
 }
 
 // The survivor had rebooted, so the others' ranges have no record of it, and they do not end on its word.

@@ -86,6 +86,7 @@ func TestSalvageOfACopyDoesNotEndItsOriginals(t *testing.T) {
 			s.start(all[1:]...)
 			time.Sleep(3 * time.Second) // for them to meet
 			if s.expectOnly("no answer", time.Second, all[0]); !known {
+				s.expectOnly("before", time.Second, all[1:]...)
 				s.kill(all[0]) // while it runs, they may take themselves for lost disks that have turned up, and wait
 			}
 			s.expect("before", all[1:]...)

@@ -80,6 +80,11 @@ func surveying(prefix string, checks, valueBytes int) *seampb.Txn {
 }
 
 func TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
+	t.Run("while they queue", func(t *testing.T) { expectOthersAnswered(t, longestQueue*3/4) })
+	t.Run("later", func(t *testing.T) { expectOthersAnswered(t, 3*leastPatience) })
+}
+
+func expectOthersAnswered(t *testing.T, afterFlood time.Duration) {
 	for name, flood := range map[string]struct {
 		share uint16
 		calls int
@@ -93,13 +98,33 @@ func TestTransactionsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 		for i := range flood.calls {
 			c.submitAs(t, flood.share, flood.txn(i))
 		}
-		c.runFor(longestQueue * 3 / 4)
+		c.runFor(afterFlood)
 		others := []*Transaction{c.submitAs(t, 1, transfer(1, 1, 2)), c.submitAs(t, 1, surveying("other", 1, 1))}
 		c.runFor(leastPatience / 2)
 		for _, other := range others {
 			if other.outcome == nil {
 				t.Errorf("%s: another has no answer (%v)", name, other.err)
 			}
+		}
+	}
+}
+
+func TestShareThatFillsTheRoomLeavesAnotherItsPart(t *testing.T) {
+	for name, bytes := range map[string]int{"places": 1, "bytes": mostActiveBytes / roomParts / 4} {
+		var q queue
+		var r room
+		admit := func(share uint16) (admitted int) {
+			for range 2 * mostActive {
+				q.push(&Transaction{Share: share})
+			}
+			for own := q.pop(&r); own != nil; own = q.pop(&r) {
+				r.take(own.Share, lingeringPerPlace, bytes)
+				admitted++
+			}
+			return admitted
+		}
+		if first, second := admit(1), admit(2); first > mostActive || second < first/roomParts || second > first/roomParts+1 {
+			t.Errorf("by %s, %d of one share are let in, and then %d of another", name, first, second)
 		}
 	}
 }

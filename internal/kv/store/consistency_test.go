@@ -112,10 +112,13 @@ func TestCopyOfAWrongRecordOutvotesNobody(t *testing.T) {
 	}
 }
 
-// expectOnly requires that no store reads a key as anything but a value, and returns how many read it.
+// expectOnly requires that no store reads a key as anything but a value, and returns how many give a recent read of it.
 func (c *stepped) expectOnly(key, value string) (served int) {
 	c.t.Helper()
 	for i, s := range c.stores {
+		if got := c.answerOf(s, &seampb.Request{Read: &seampb.Read{Key: []byte(key)}}); got.Error == nil && string(got.Item.GetValue()) != value {
+			c.t.Errorf("store %d gives %q for a current read of %q", i, got.Item.GetValue(), key)
+		}
 		got := c.answerOf(s, &seampb.Request{Read: &seampb.Read{Key: []byte(key), Mode: seampb.Read_RECENT}})
 		if got.Error == nil && string(got.Item.GetValue()) != value {
 			c.t.Errorf("store %d reads %q as %q", i, key, got.Item.GetValue())

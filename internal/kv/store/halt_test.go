@@ -19,11 +19,14 @@ func strangeEntries() map[string][]byte {
 		data, _ := proto.MarshalOptions{}.MarshalAppend([]byte{tag}, m)
 		return data
 	}
+	// These have a sound checksum, or a replica would halt for the lack of one, whatever they held.
 	write := func(change func(*seampb.Write)) []byte {
 		w := put("a", "strange").Write
 		change(w)
-		return encode(1, &wire.Writes{Writes: []*seampb.Write{put("a", "first half").Write, w}})
+		return wire.EncodeChecked(1, &wire.Writes{Writes: []*seampb.Write{put("a", "first half").Write, w}})
 	}
+	writes := &wire.Writes{}
+	writes.ProtoReflect().SetUnknown(unknown)
 	thresholds := &wire.Thresholds{}
 	thresholds.ProtoReflect().SetUnknown(unknown)
 	return map[string][]byte{
@@ -34,7 +37,8 @@ func strangeEntries() map[string][]byte {
 		"empty change":          {2},
 		"field of a change":     encode(2, &wire.Change{Thresholds: thresholds}),
 		"kind of member change": encode(2, &wire.Change{Members: &wire.MemberChange{Kind: 99}}),
-		"field of an entry":     append([]byte{1}, unknown...),
+		"field of an entry":     wire.EncodeChecked(1, writes),
+		"no checksum":           encode(1, &wire.Writes{Writes: []*seampb.Write{put("a", "strange").Write}}),
 		"kind of write":         write(func(w *seampb.Write) { w.Mutation.Kind = 99 }),
 		"field of a write":      write(func(w *seampb.Write) { w.Mutation.ProtoReflect().SetUnknown(unknown) }),
 	}

@@ -129,6 +129,11 @@ func TestFollowerCatchesUpAtThreeSnapshotsASecond(t *testing.T) {
 // left neighbor is from before the split, and so in the way. The neighbor could do without it, but must catch it up.
 func TestFullVoterIsFilledPastAStaleNeighbor(t *testing.T) {
 	t.Parallel()
+	t.Run("B may take its place", func(t *testing.T) { fillPastAStaleNeighbor(t, true) })
+	t.Run("nobody can", func(t *testing.T) { fillPastAStaleNeighbor(t, false) })
+}
+
+func fillPastAStaleNeighbor(t *testing.T, replaceable bool) {
 	config := Config()
 	config.Settings.LogMaxEntries = 4
 	s := start(t, config)
@@ -148,8 +153,11 @@ func TestFullVoterIsFilledPastAStaleNeighbor(t *testing.T) {
 		until ^D r2 .*live$
 		until-no ^B r2
 		stay B
-		run 2s
-
+		run 2s`)
+	if !replaceable {
+		do(t, s, `drop back ^.>B (r2 |snapshot OFFER.* r2 )`)
+	}
+	do(t, s, `
 		space C exhausted
 		run 1s
 		release deaf
