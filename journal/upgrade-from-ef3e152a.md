@@ -35,13 +35,16 @@ Between the steps, both releases' commands split and merged ranges, changed sett
 | --- | --- | --- | --- | --- | --- |
 | at 4244334e | 80,360 | 0 | 0 | 282 ms | 0 |
 | at 9b9ca0d0 | 74,617 | 0 | 0 | 170 ms | 0 |
+| at 31c432bd | 71,103 | 0 | 0 | 667 ms | 0 |
+| at c2f14711 | 92,304 | 0 | 0 | 191 ms | 0 |
 
 From the second run on, each release's `seam restore` and `seam salvage` also ran against the other's nodes, and one salvage was of a mixed cluster.
+From the third on, the mixed cluster twice lost a disk, whose store was removed by force and refilled.
 As a control, a build gave [the new timestamps](bugs/bug-revision-in-a-double.md) to entries of version 2. The run reported differing replicas 5 s after the first node had it.
 
 A separate run with TLS and no load kept the certificates of ef3e152a. A prefix and a revocation held at every step.
 
-Not tried: five replicas, S3, a forced removal or a lost disk during the upgrade, and etcd's or HTTP's clients under it.
+Not tried: five replicas, S3, a damaged disk, and etcd's or HTTP's clients under it.
 
 ## By reading
 
@@ -51,6 +54,8 @@ Every change to what an entry does is either marked in the entry, or is to an an
 - A node of ef3e152a does not count the call-offs of a forced removal. So the fix for one that comes back holds only once every node has the new program.
 
 ## What it found
+
+A salvage of a mixed cluster [could lend a log to a node that would not apply it](bugs/bug-log-lent-to-an-old-node.md).
 
 The guide said that the upgrade from 9dd52c34 needs no `seam upgrade`. That left the cluster at version 2, with the fixes of version 3 off. The guide now ends both upgrades with it, and `seam status` says that fixes are off until then.
 `TestFirstReleasesClusterGoesOnToTheNewestVersion` follows those steps.
