@@ -100,6 +100,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [client-cost](client-cost.md) | What do the Go client and the driver spend on a request, and how was the whole job measured? |
 | [whole-job](whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [final-figures](final-figures.md) | Which runs are behind the guide to performance? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [failover](failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
 | [transaction-api](transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
 | [etcd-watch](etcd-watch.md) | How do thousands of etcd watches share feeds, and what does `Compact` do? |

@@ -326,7 +326,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | |
 | [The command dropped arguments in silence](bugs/bug-arguments-dropped-in-silence.md) | |
 | [The feed spelled text unlike an export](bugs/bug-feed-spelled-unlike-export.md) | |
-| [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | |
+| [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | `undelete-from-a-backup` |
 | [One write of two kinds crashed every replica, at each start](bugs/bug-mixed-write.md) | |
 | [Three calls of one certificate stopped all other transactions](bugs/bug-one-certificate-filled-the-coordinator.md) | |
 | [The answer of a branch that was not taken filled a node's memory](bugs/bug-untaken-branch-memory.md) | |
@@ -388,9 +388,9 @@ Some of these were limits that the manual or the journal had admitted.
 | [Copies of a cluster added their old state to its backups](bugs/bug-copies-back-up-to-the-real-place.md) | |
 | [One wrong clock pruned all backups but the last](bugs/bug-prune-by-a-wrong-clock.md) | |
 | [A new mount never cured the backups](bugs/bug-remount-never-cures-backups.md) | |
-| [Revisions did not survive a double](bugs/bug-revision-in-a-double.md) | |
+| [Revisions did not survive a double](bugs/bug-revision-in-a-double.md) | `revision-in-a-double` |
 | [etcd's count stopped 1,000 keys past the limit](bugs/bug-etcd-count-stops-early.md) | |
-| [A Txn's events come in the order of their keys](bugs/bug-etcd-event-order.md) | |
+| [A Txn's events come in the order of their keys](bugs/bug-etcd-event-order.md) | `etcd-event-order` |
 | [etcd's health check failed with a prefix](bugs/bug-etcd-health-with-prefix.md) | |
 | [A Txn on one key could not nest nine deletes](bugs/bug-etcd-nine-nested.md) | |
 | [An import took a scan's escapes for text](bugs/bug-import-garbles-a-scan.md) | |
@@ -416,3 +416,12 @@ Some of these were limits that the manual or the journal had admitted.
 | [A forced removal went by members that the log had changed](bugs/bug-forced-removal-on-stale-members.md) | |
 | [A table from a copy of the same store can pass for its own](bugs/bug-table-of-a-copy.md) | `table-of-a-copy` |
 | [A range needs one zone while it changes between three and five replicas](bugs/bug-zone-lost-while-replicas-change.md) | `zone-lost-while-replicas-change` |
+| [Commands failed through forwarded ports](bugs/bug-commands-fail-through-forwarded-ports.md) | |
+| [Copies that back up first take the place](bugs/bug-copy-writes-first.md) | `copy-writes-first` |
+| [No first backup could be made through a node without the mount](bugs/bug-first-endpoint-lacks-the-mount.md) | |
+| [A following backup went with a link that an earlier backup had used](bugs/bug-follow-goes-by-another-name.md) | |
+| [An S3 place that hung stalled the backups to another](bugs/bug-hung-s3-place-stalls-another.md) | |
+| [A backup never returned once a follower's place had been moved aside](bugs/bug-rotated-under-a-follower.md) | |
+| [A backup outwaited its five minutes when S3 refused only its data](bugs/bug-s3-busy-for-data.md) | |
+| [Readers that had stopped reading kept healthy ones from their feeds](bugs/bug-stalled-readers-starved-the-rest.md) | |
+| [Two jobs in one place took each other for copies of the cluster](bugs/bug-two-old-jobs-of-one-place.md) | |

@@ -1,0 +1,20 @@
+# What the fixes since ef3e152a cost
+
+The fixes were made without regard to speed, so the question is only what they took from it. Each bug's file has the cost of its own fix. This one has the cost to whole workloads.
+
+The two builds ran in turn on one idle virtual machine of 32 cores, with fsync on and every answer checked. All runs are shown, in their order.
+
+## The ledger
+
+    bench/job.sh large --accounts 6000000 --rates 400000 --duration 20s --fault-every 30s --fault-for 4s
+
+| | ef3e152a | 02ba62f3 |
+| --- | --- | --- |
+| CPU for each operation, µs | 31.5, 29.8, 29.9 | 31.1, 31.1, 30.4 |
+| write p50, ms | 3.30, 3.11, 3.17 | 3.27, 3.32, 3.28 |
+| write p99, ms | 23.1, 14.2, 12.4 | 22.2, 15.9, 23.0 |
+| write p99.9, ms | 82, 56, 71 | 100, 76, 113 |
+| read p99, ms | 7.1, 6.3, 5.5 | 5.9, 5.8, 5.7 |
+| the machine's wait for its host, s | 6.9, 0.6, 1.5 | 1.2, 1.5, 0.9 |
+
+No request failed, and no answer was wrong. CPU and the median write are about 4% higher. The slowest writes may be slower too, but three runs that vary so much cannot show it.
