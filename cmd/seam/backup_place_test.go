@@ -204,6 +204,7 @@ func TestAnOldCopyOfAClusterAddsNothingToItsBackups(t *testing.T) {
 			t.Errorf("exit %d: %s", code, stderr)
 		}
 	}
+	must(t, os.Remove(filepath.Join(dir, fmt.Sprint("fork-", m.Since))))
 	if list := s.stretches(dir); len(list) != 1 || list[0].To != fmt.Sprint(m.Timestamp) {
 		t.Errorf("the place has %v", list)
 	}

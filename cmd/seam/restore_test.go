@@ -147,13 +147,16 @@ func TestRestoreOfASalvage(t *testing.T) {
 	s.check()
 }
 
+// writtenData is the data file of writeBackup.
+var writtenData = backup.Name{Timestamp: 9}.DataPrefix() + "data"
+
 // writeBackup makes files with so many spans of so many keys each.
 func writeBackup(t *testing.T, spans, each int, value string) (dir string) {
 	dir = t.TempDir()
 	bucket, err := backup.Open(dir)
 	must(t, err)
 	m := &backup.Manifest{Cluster: "old " + value[:1], Timestamp: 9}
-	m.Spans, err = backup.WriteFile(t.Context(), bucket, "data", func(w *backup.Writer) error {
+	m.Spans, err = backup.WriteFile(t.Context(), bucket, writtenData, func(w *backup.Writer) error {
 		bounds := make([][]byte, spans+1)
 		for i := 1; i < spans; i++ {
 			bounds[i] = fmt.Appendf(nil, "%03d", i)
@@ -174,10 +177,10 @@ func TestRestoreRefusesBadFilesAndThenTakesGoodOnes(t *testing.T) {
 	t.Parallel()
 	_, s := startCluster(t, local.Config{Nodes: 1})
 	dir, other := writeBackup(t, 3, 10, "v"), writeBackup(t, 3, 10, "w")
-	data := filepath.Join(dir, "data")
+	data := filepath.Join(dir, writtenData)
 	sound, err := os.ReadFile(data)
 	must(t, err)
-	foreign, err := os.ReadFile(filepath.Join(other, "data"))
+	foreign, err := os.ReadFile(filepath.Join(other, writtenData))
 	must(t, err)
 	for _, bad := range [][]byte{foreign, sound[:len(sound)-1], append([]byte{^sound[0]}, sound[1:]...)} {
 		must(t, os.WriteFile(data, bad, 0o600))

@@ -1,12 +1,19 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -16,10 +23,13 @@ func TestRestoreHasTheSettingsAndPoliciesOfItsTime(t *testing.T) {
 	_, s := startCluster(t, local.Config{Nodes: 1})
 	dir := t.TempDir()
 	s.backup(dir)
-	s.ok("config", "set", "request.keep=72h")
+	s.ok("config", "set", "request.keep=72h", "history.keep=9m")
+	s.ok("config", "reset", "history.keep")
+	s.ok("policy", "set", "--prefix", "dropped, too/", "--replicas", "3")
+	s.ok("policy", "drop", "b", "")
 	s.ok("policy", "set", "--prefix", "acct/", "--replicas", "3")
 	at := fmt.Sprint(decode[item](s, "timestamp", "put", "a", "1").Timestamp)
-	policies := s.ok("policy", "list", "--json")
+	policies, settings := s.ok("policy", "list", "--json"), s.ok("config", "get")
 	s.ok("config", "set", "request.keep=10s", "history.keep=7m")
 	s.ok("policy", "drop", "--prefix", "acct/")
 	s.ok("policy", "set", "--prefix", "later/", "--replicas", "3")
@@ -37,6 +47,30 @@ func TestRestoreHasTheSettingsAndPoliciesOfItsTime(t *testing.T) {
 	s.restore(dir)
 	s.mentions("7m", "config", "get", "history.keep")
 	s.mentions("later/", "policy", "list")
+
+	dropUndos(t, dir)
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	s.restore(dir, "--at", at)
+	s.prints(policies, "policy", "list", "--json")
+	s.prints(settings, "config", "get")
+}
+
+// dropUndos makes a place's latest manifest like one of ef3e152a.
+func dropUndos(t *testing.T, dir string) {
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	m, err := backup.ReadManifest(t.Context(), bucket)
+	must(t, err)
+	undos := system.Records(m.System).Under(seampb.UndoPrefix)
+	m.System = slices.DeleteFunc(m.System, func(r *seampb.SystemRecord) bool { return slices.Contains(undos, r) })
+	for _, r := range system.Records(m.System).Under("audit/admin/") { // an entry's own time is only close to that of its change
+		var e seampb.AuditEntry
+		var u seampb.SystemUndo
+		must(t, errors.Join(e.UnmarshalVT(r.Value), u.UnmarshalVT(undos.Get(seampb.UndoPrefix+filepath.Base(r.Key)))))
+		e.Time = cmp.Or(u.Timestamp, e.Time)
+		r.Value, _ = e.MarshalVT()
+	}
+	must(t, errors.Join(bucket.Delete(t.Context(), m.Name().File()), backup.WriteManifest(t.Context(), bucket, m)))
 }
 
 // The old cluster's clocks were ahead, and a consumer of its feed has a checkpoint after the time that is restored.
@@ -77,4 +111,23 @@ func TestRestoreUndoesAJumpOfTheClocks(t *testing.T) {
 		t.Errorf("a write has the time %v", wrote)
 	}
 	s.fails(1, "future", "watch", "", "", "--from", strconv.FormatInt(jumped, 10))
+}
+
+// The old cluster's time was an hour ahead, and it served for ten minutes after its last backup.
+func TestRestoreGivesOutNoTimeThatTheOldClusterMayHaveReachedSince(t *testing.T) {
+	t.Parallel()
+	dir, written := t.TempDir(), time.Now().Add(-10*time.Minute)
+	m := &backup.Manifest{Cluster: "old", Timestamp: written.Add(time.Hour).UnixNano()}
+	m.Spans = []*backup.Span{{Timestamp: m.Timestamp}}
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	must(t, backup.WriteManifest(t.Context(), bucket, m))
+	must(t, os.Chtimes(filepath.Join(dir, m.Name().File()), written, written))
+	checkpoint := time.Now().Add(time.Hour - time.Second).UnixNano()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.restore(dir)
+	if wrote := int64(decode[item](s, "timestamp", "put", "a", "1").Timestamp); wrote <= checkpoint {
+		t.Errorf("a write has the timestamp %d, and the old cluster reached %d", wrote, checkpoint)
+	}
+	s.fails(1, "too old", "watch", "", "", "--from", strconv.FormatInt(checkpoint, 10))
 }

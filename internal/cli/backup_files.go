@@ -57,7 +57,12 @@ func newBackupList() *cobra.Command {
 	return placeCommand(&cobra.Command{
 		Use:   "list PLACE",
 		Short: "List the times that a place can restore",
-	}, func(_ context.Context, s *session, _ backup.Bucket, timeline backup.Timeline) error {
+	}, func(ctx context.Context, s *session, bucket backup.Bucket, timeline backup.Timeline) error {
+		if fork, err := backup.ReadFork(ctx, bucket); err != nil {
+			return err
+		} else if fork != 0 {
+			fmt.Fprintf(s.err, "warning: %v\n", fork.Err())
+		}
 		list := []stretchJSON{}
 		if timeline.Latest() == (backup.Name{}) {
 			return s.print(list, "This is a salvage, which has no one time.")
@@ -113,9 +118,16 @@ checked first. It is safe while a backup is being written. A time ago counts fro
 later than a minute after the latest backup, in case this machine's clock is wrong.`,
 		Example: "  seam backup prune s3://backups/ledger --before -168h",
 	}, func(ctx context.Context, s *session, bucket backup.Bucket, timeline backup.Timeline) error {
-		deleted, err := backup.Prune(ctx, bucket, before.resolve(pruneClock(time.Now(), timeline)))
+		if err := backup.DropLapsedHolds(ctx, bucket, time.Now()); err != nil {
+			return err
+		}
+		keepFrom := before.resolve(pruneClock(time.Now(), timeline))
+		deleted, err := backup.Prune(ctx, bucket, keepFrom)
 		if err != nil {
 			return err
+		}
+		if held, _ := backup.EarliestHeld(ctx, bucket); held < keepFrom {
+			fmt.Fprintf(s.err, "warning: a restore of %s has not finished, so its files stay for up to a day\n", clockTime(held))
 		}
 		left, err := backup.ReadTimeline(ctx, bucket)
 		if err != nil {

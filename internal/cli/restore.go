@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,11 +39,15 @@ type openJSON struct {
 	Doubtful []spanJSON `json:"doubtful"`
 }
 
+type restoreOptions struct {
+	at, deletedFrom     moment
+	oldIsGone, pastFork bool
+}
+
 func newRestore() *cobra.Command {
 	var (
 		from, prefix, as string
-		at               moment
-		oldIsGone        bool
+		o                restoreOptions
 	)
 	cmd := &cobra.Command{
 		Use:   "restore",
@@ -55,7 +60,9 @@ interrupted, run it again.
 
 With --prefix this command reads the files itself, and writes that prefix's keys to a live
 cluster where they have no value. It restores no request IDs, and is not atomic: balances
-that come back without their counterparts leave a ledger unbalanced. See docs/backup.md.`,
+that come back without their counterparts leave a ledger unbalanced. With --deleted-from it
+writes the keys that were deleted from then up to --at, each with the value that it lost.
+See docs/backup.md.`,
 		Example: `  seam restore --from /mnt/shared/ledger
   seam restore --from s3://backups/ledger --at 2030-01-02T15:04:05Z
   seam restore --from s3://backups/ledger --prefix jrnl/d2/ --at -10m`,
@@ -66,10 +73,13 @@ that come back without their counterparts leave a ledger unbalanced. See docs/ba
 			return invalid(fmt.Errorf("--from: %w", err))
 		}
 		f := cmd.Flags()
-		if !f.Changed("prefix") && f.Changed("as") {
-			return invalid(errors.New("--as needs --prefix"))
-		} else if !f.Changed("prefix") {
-			return s.restore(ctx, c, from, at, oldIsGone)
+		for _, name := range []string{"as", "deleted-from"} {
+			if !f.Changed("prefix") && f.Changed(name) {
+				return invalid(fmt.Errorf("--%s needs --prefix", name))
+			}
+		}
+		if !f.Changed("prefix") {
+			return s.restore(ctx, c, from, o)
 		} else if !f.Changed("as") {
 			as = prefix
 		}
@@ -80,16 +90,19 @@ that come back without their counterparts leave a ledger unbalanced. See docs/ba
 		} else if len(old) == 0 || len(renamed) == 0 {
 			return invalid(errors.New("a prefix must not be empty"))
 		}
-		return s.restorePrefix(ctx, c, from, at, old, renamed)
+		return s.restorePrefix(ctx, c, from, o, old, renamed)
 	})
 	f := cmd.Flags()
 	f.StringVar(&from, "from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
-	f.Var(&at, "at", "the time to restore, if not the latest: a timestamp, a time ago such as -10m, or an RFC 3339 time")
+	f.Var(&o.at, "at", "the time to restore, if not the latest: a timestamp, a time ago such as -10m, or an RFC 3339 time")
 	f.StringVar(&prefix, "prefix", "", "restore only the absent keys that begin with `P`, into a live cluster")
 	f.StringVar(&as, "as", "", "put `Q` in the place of that prefix, to compare old and new")
+	f.Var(&o.deletedFrom, "deleted-from", "with --prefix: restore the keys that were deleted at this time or later")
+	// --past-fork is off by default, since the later backups may be a drill's. Give it if they are not, and the place cannot be changed (journal/bugs/bug-copy-writes-first.md).
+	f.BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the place: take its later backups for the real one's")
 	// --old-nodes-are-gone spares clients a new configuration. It is off by default, since old nodes that came back could
 	// serve them old data. Give it once every old disk is destroyed or ended. No gain was measured (journal/restore.md).
-	f.BoolVar(&oldIsGone, "old-nodes-are-gone", false, "after a salvage: allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
+	f.BoolVar(&o.oldIsGone, "old-nodes-are-gone", false, "after a salvage: allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))
 	return cmd
 }
@@ -115,25 +128,54 @@ func checkTimeAgo(c *client.Client, at moment, reached int64) error {
 	return nil
 }
 
-func (s *session) restorePrefix(ctx context.Context, c *client.Client, from string, when moment, prefix, as []byte) error {
-	at, err := timeToRestore(ctx, c, when)
+// checkFork refuses a time that may be of a copy of the cluster.
+func (o restoreOptions) checkFork(fork backup.Fork) error {
+	if fork == 0 || o.pastFork {
+		return nil
+	}
+	return fmt.Errorf("%w or pass --past-fork; if not, pass --at %d, or use the real cluster's new place", fork.Err(), fork)
+}
+
+func (s *session) restorePrefix(ctx context.Context, c *client.Client, from string, o restoreOptions, prefix, as []byte) error {
+	at, err := timeToRestore(ctx, c, o.at)
 	if err != nil {
 		return err
 	}
+	deletedFrom, err := timeToRestore(ctx, c, o.deletedFrom)
+	if err != nil {
+		return err
+	} else if at != 0 && deletedFrom > at {
+		return invalid(errors.New("--deleted-from is later than --at"))
+	}
 	var image *backup.Image
 	var count *backup.Count
-	var reached int64
+	var reach backup.Reach
 	bucket, err := place.Open(from)
 	if err == nil {
-		reached, err = backup.Reached(ctx, bucket)
+		reach, err = backup.ReadReach(ctx, bucket)
 	}
 	if err == nil {
-		if err := checkTimeAgo(c, when, reached); err != nil {
+		if err := cmp.Or(checkTimeAgo(c, o.at, reach.Latest), checkTimeAgo(c, o.deletedFrom, reach.Latest)); err != nil {
 			return err
 		}
-		image, err = backup.Find(ctx, bucket, at)
+		if deletedFrom == 0 {
+			image, err = backup.Find(ctx, bucket, at)
+		} else {
+			image, err = backup.FindDeleted(ctx, bucket, deletedFrom, at)
+		}
 	}
 	if err == nil {
+		at = image.Outline().Timestamp
+		err = o.checkFork(reach.Fork.Before(at))
+	}
+	if err == nil {
+		hold := backup.Hold{At: at, By: rand.Text()}
+		if deletedFrom != 0 {
+			hold.At = deletedFrom - 1
+		}
+		if hold.Take(ctx, bucket, time.Now()) == nil { // a restore needs no right to write
+			defer hold.Release(context.WithoutCancel(ctx), bucket)
+		}
 		count, err = image.Verify(ctx, keys.Prefix(prefix))
 	}
 	if err != nil {
@@ -179,8 +221,8 @@ func toLeaders(c *client.Client) restore.Send {
 	}
 }
 
-func (s *session) restore(ctx context.Context, c *client.Client, from string, when moment, oldIsGone bool) error {
-	at, err := timeToRestore(ctx, c, when)
+func (s *session) restore(ctx context.Context, c *client.Client, from string, o restoreOptions) error {
+	at, err := timeToRestore(ctx, c, o.at)
 	if err != nil {
 		return err
 	}
@@ -188,7 +230,7 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, wh
 	loaders, err := s.admin.FindLoaders(ctx, from, at)
 	if err != nil {
 		return err
-	} else if err := checkTimeAgo(c, when, loaders.Reached); err != nil {
+	} else if err := cmp.Or(checkTimeAgo(c, o.at, loaders.Reached), o.checkFork(backup.Fork(loaders.Fork))); err != nil {
 		return err
 	}
 	// The same words can mean another time by now, and other words a change of mind. Only the user knows which.
@@ -197,16 +239,20 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, wh
 	} else if begun != 0 {
 		return fmt.Errorf("the cluster has begun to restore another time, %s: give --at %d to go on with that, or use a new cluster", clockTime(begun), begun)
 	}
-	if err := restore.CheckApart(loaders.Manifest.Salvage, loaders.Addresses, loaders.Authorities); err != nil && !oldIsGone {
+	if err := restore.CheckApart(loaders.Manifest.Salvage, loaders.Addresses, loaders.Authorities); err != nil && !o.oldIsGone {
 		return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
 	}
 	m, steps := loaders.Manifest, s.steps()
 	cfg := restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
-		Now: time.Now().UnixNano(), Reached: loaders.Reached,
+		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders,
 	}
+	release := loaders.Hold(ctx)
 	count, err := restore.Run(ctx, cfg)
 	steps.bar.clear()
+	if err == nil || ctx.Err() == nil && !client.IsRetryable(err) && !admin.MayPass(err) && !send.Unfinished(ctx, m) {
+		release()
+	}
 	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
 		if m.Salvage == nil {
 			return fmt.Errorf("%w; run the command again with --at %d to go on", err, m.Timestamp)

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
@@ -42,7 +43,7 @@ type restoreRun struct {
 
 type foundImage struct {
 	restore.Loader
-	reached int64
+	backup.Reach
 }
 
 func (s *restoreService) Ping(_ context.Context, req *restore.Request) (*restore.Response, error) {
@@ -63,7 +64,7 @@ func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
 		}
 		if l.Image, err = backup.Find(s.n.ctx, bucket, req.At); err == nil {
 			l.Backup, l.Send = l.Outline().ID(), s.send
-			l.reached, err = backup.Reached(s.n.ctx, bucket)
+			l.Reach, err = backup.ReadReach(s.n.ctx, bucket)
 		}
 		return l, err
 	})
@@ -132,8 +133,13 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 	}
 	return d, s.with(ctx, req, func(l foundImage, _ keys.Span) error {
 		if req.Backup == 0 {
-			_, exact := l.System()
-			d.Manifest, d.Reached, d.Inexact = l.Outline(), l.reached, !exact
+			d.Manifest, d.Reached = l.Outline(), l.Latest
+			records, redo, exact := l.System()
+			if d.Inexact = !exact; len(redo) > 0 {
+				d.Manifest.System, exact = systemapi.Redo(records, redo)
+				d.Inexact = d.Inexact || !exact
+			}
+			d.Lead, d.Fork = int64(l.Lead), int64(l.Fork.Before(d.Manifest.Timestamp))
 		}
 		return nil
 	})
@@ -149,6 +155,40 @@ func (s *restoreService) Verify(ctx context.Context, req *restore.Request) (coun
 
 func (s *restoreService) Load(ctx context.Context, req *restore.Request) (*restore.Response, error) {
 	return &restore.Response{}, s.with(ctx, req, func(l foundImage, span keys.Span) error { return l.Load(ctx, span) })
+}
+
+func (s *restoreService) Prospect(ctx context.Context, req *restore.Request) (*restore.Use, error) {
+	if _, err := s.Ping(ctx, req); err != nil {
+		return nil, err
+	}
+	used, err := s.n.system.Used(ctx)
+	return &restore.Use{Used: used}, err
+}
+
+func (s *restoreService) Announce(ctx context.Context, req *restore.Request) (*restore.Response, error) {
+	if _, err := s.Ping(ctx, req); err != nil {
+		return nil, err
+	}
+	return &restore.Response{}, s.n.system.HearOfRestore(ctx)
+}
+
+func (s *restoreService) Hold(ctx context.Context, req *restore.Request) (*restore.Response, error) {
+	return s.changeHold(ctx, req, func(h backup.Hold, b backup.Bucket) error { return h.Take(ctx, b, time.Now()) })
+}
+
+func (s *restoreService) Release(ctx context.Context, req *restore.Request) (*restore.Response, error) {
+	return s.changeHold(ctx, req, func(h backup.Hold, b backup.Bucket) error { return h.Release(ctx, b) })
+}
+
+func (s *restoreService) changeHold(ctx context.Context, req *restore.Request, change func(backup.Hold, backup.Bucket) error) (*restore.Response, error) {
+	if _, err := s.Ping(ctx, req); err != nil {
+		return nil, err
+	}
+	bucket, err := place.Open(req.From)
+	if err != nil {
+		return nil, err
+	}
+	return &restore.Response{}, change(backup.Hold{At: req.At, By: req.Cluster}, bucket)
 }
 
 func (n *Node) closedForRestore() bool {

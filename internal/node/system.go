@@ -12,13 +12,22 @@ import (
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/node/systemapi"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // serveSystem joins the node to the system keyspace.
 func (n *Node) serveSystem() {
-	n.system = systemapi.New(systemapi.Config{Addr: n.addr, Cluster: n.client, Store: n.systemStore, Actor: server.ActorIn, Logger: n.cfg.Logger, FS: n.cfg.FS, Dir: n.cfg.Dir})
+	others := admin.New(nil, n.clientTLS())
+	n.system = systemapi.New(systemapi.Config{
+		Addr: n.addr, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID, Nodes: n.addresses, Connect: others.Conn,
+		Actor: server.ActorIn, Logger: n.cfg.Logger, FS: n.cfg.FS, Dir: n.cfg.Dir,
+	})
 	n.server.RegisterSystem(n.system)
-	n.wg.Go(func() { n.system.Run(n.ctx) })
+	systemapi.RegisterKeeperServer(n.server.ForNodes(), n.system)
+	n.wg.Go(func() {
+		defer others.Close()
+		n.system.Run(n.ctx)
+	})
 }
 
 func (n *Node) audit() *systemapi.Service { return n.system }

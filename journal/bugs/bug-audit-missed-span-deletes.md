@@ -25,7 +25,7 @@ A node saves the entry in `AUDIT`, with an unknown outcome, before it starts the
 ## What it cost
 
 A span delete waits for two more syncs, which concurrent ones share, and for a second on a disk that hangs. It goes ahead if the file cannot be written.
-An entry that is not yet in the trail is still lost with its node's disk. That is open, as `audit-entry-lost-with-a-disk`, and `TestLostDiskLosesNoEntry` shows it.
+An entry that is not yet in the trail is [kept by other nodes too](bug-audit-entry-lost-with-a-disk.md).
 The trail is still bounded, so a caller can push out its own older entries, which then remain in the nodes' logs.
 
 ## The test

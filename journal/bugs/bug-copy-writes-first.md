@@ -1,16 +1,18 @@
-# Copies that back up first take the place
-
-This bug is open.
+# The backups of copies that wrote first were restored as the real ones
 
 **Who found it.** The independent test of the fixes to backups.
 
-**How it showed.** The nodes were stopped, and their folders copied. A drill started the copies before the real nodes came back, and could reach the backups. The real job then failed, and a restore gave the drill's state.
+**How it showed.** The nodes were stopped, and their folders copied. A drill started the copies before the real nodes came back, and could reach the backups. The real job then failed, and a restore gave the drill's state with no warning. A prune would have deleted the last backups of the real state.
 
-**The cause.** [The check for copies](bug-copies-back-up-to-the-real-place.md) lets the first writer win. Until the real cluster has written, the place and the job look the same to both.
+**The cause.** [The check for copies](bug-copies-back-up-to-the-real-place.md) lets the first writer win, and the place kept no trace of the second.
 
-**What was done.** The real job now ends with an error that names the cause, where it had waited for good.
+**Why no rule can choose.** Take two sets of disk images of one moment, and start one set and then the other. Which set the operator calls real changes no byte that either can read. New addresses or copied files are signs of a move as much as of a drill.
 
-**What was considered, and not built.** A job could wait for a command once all its nodes have new addresses, or run on copied folders. But a drill may have the same addresses, and a real cluster that was moved has the same signs, and would lose its following backup.
-A fix needs the operator to say which of the two is real.
+**The fix.** The job that finds the place taken leaves a file `fork-T` there, with the last time that both shared, before it fails. A restore of any later time then refuses, and names both choices: `--at T`, or `--past-fork`.
+`prune` and `verify` fail, and `list` warns, until the operator deletes the file. So both histories are kept, one in the place and one in the cluster whose job says that it needs a new place, and neither is taken for the other.
 
-**The test** is `TestCopiesThatBackUpFirstLeaveThePlaceToTheRealCluster`, which is expected to fail.
+Until the second copy has tried to back up, the first is all that the place can know of, just as after a move.
+
+**The cost.** A drill that comes second, and so did no harm before, now also stops prunes and plain restores until the file is deleted.
+
+**The test** is `TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked`. Its forerunner required the real cluster to keep the place, which is the choice that no rule can make.

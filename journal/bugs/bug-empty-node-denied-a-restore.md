@@ -7,9 +7,7 @@
 **The cause.** A restore loads data beneath the closed timestamp, and needs only a majority. The replica that missed it was exact, by R1, at every time up to its closed timestamp.
 
 **The fix.** A store that has never held data answers a read of the past only if its replica is recent, as for a recent read. To refuse all times before the founding would have broken reads of a few seconds ago in a new cluster,
-and to wait for every node would let one stop a restore. A cluster that held data before its restore still shows that, its own true past, on a node that is cut off.
-That is open, as `used-node-misses-a-restore`, and `TestUsedNodeThatMissedARestoreDeniesNoKey` shows it in the simulator. Such a node cannot tell a restore from any other partition, in which it must serve the past.
-To refuse a cluster that has any history would close it, but would also refuse one in which a key was tried out and deleted.
+and to wait for every node would let one stop a restore. A cluster that held data before its restore [does wait for them](bug-used-node-missed-a-restore.md).
 
 **The cost.** In a cluster that has never been written to, a node that is cut off refuses reads of the past.
 

@@ -9,9 +9,13 @@
 **The fix.** History begins after every manifest in the place. A second reader showed that this also carried over a jump of a year, which a restore had been the only way to undo.
 So it holds only up to two hours past the clocks and the restored time. Beyond that the restore warns, and the old checkpoints are refused as the future until time reaches them.
 
-No file shows how far a cluster got after its last backup, and if its time was ahead then no clock does. A bare timestamp cannot tell the two clusters apart, so no fix is possible for that.
+We first held that nothing shows how far a cluster whose time was ahead got after its last backup. A second reader saw that this is wrong: a manifest's timestamp, less the time of its file, is the cluster's lead.
+So history now also begins after the clock plus that lead, within the same two hours.
+
+No fix is possible if the time jumped after the last backup, if the place's clock was as far ahead, or if a copy of the files has lost their times.
+The restore then sees just what a cluster with right clocks would have left, and a bare timestamp cannot tell two clusters apart.
 A consumer must start afresh after a restore, and `Config.Cluster` makes the Go client insist on it.
 
-**The cost.** The new cluster's time may be up to two hours further ahead.
+**The cost.** The new cluster's time may be up to two hours further ahead, also if the place's clock is behind.
 
-**The test.** `TestRestoreGivesOutNoTimeThatTheOldClusterReached` and `TestRestoreUndoesAJumpOfTheClocks`.
+**The test.** `TestRestoreGivesOutNoTimeThatTheOldClusterReached`, `TestRestoreGivesOutNoTimeThatTheOldClusterMayHaveReachedSince` and `TestRestoreUndoesAJumpOfTheClocks`.

@@ -15,7 +15,8 @@ A backup's pin keeps request IDs until they are copied. A threshold that was rea
 | Replay the audit trail | Its text is cut short, and cannot be played backwards. |
 | Keep each whole version | Policies take up to 16 KiB, and all the records have 256. |
 
-An earlier release left no such records, and a cluster keeps only 12 KiB of them. If one is lacking, the restore takes the manifest before the time. It warns if that may lack a change, which nothing can then recover.
+An earlier release left no such records, and a cluster keeps only 12 KiB of them. If one is lacking, the restore takes an earlier manifest, and makes the changes since again from the audit trail's text.
+At first it only warned that it might lack those. It still warns if the text was cut short, or if the oldest manifest already has the later change. No file then has the value of that time.
 
 **The cost.** A change of settings or policies reads every range once, and waits up to a second more if one has no majority. Request IDs are kept for as long as a backup's pin needs them. A doubt that was cleared shortly before the time may have to be cleared again.
 

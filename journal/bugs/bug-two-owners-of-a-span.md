@@ -29,6 +29,7 @@ These were set aside:
 - *Counting attempts in the coordinator.* A leader may finish a session's locks by itself, so even a first attempt can rightly find no lock.
 
 **What is left.** The second fix is a net, and has holes that only the first closes. A repeat that comes before the lost part does is answered from its record, and so is `RequestStatus`.
+That is the known issue `record-before-a-lost-part`. No fault is known to lose a part, so its test forges an Unlock. The record is the commit, and names no keys, so `RequestStatus` could do better only by asking every range.
 
 **The cost.** No format changes. A leader reads once for each part in an entry that has a copy of an Unlock, or a span that a split has cut.
 

@@ -18,7 +18,7 @@ Each range deletes its piece at a timestamp of its own, and takes writes until t
 Programs still delete by pieces, so the runbook no longer reads one state. `seam export --deleted-from` takes from the feed the value that each key lost, and the last one if it was deleted twice.
 An export and an import for each timestamp, the latest first, would have done the same with no new flag. But that reads the span once for each range, and is a long loop to type on a bad day.
 
-A backup is still restored at one time. The runbook says to restore at several, for a delete by pieces whose history is gone. That is open, as `undelete-from-a-backup`.
+[The restore of a prefix](bug-undelete-from-a-backup.md) does the same with a backup.
 
 ## What it cost
 

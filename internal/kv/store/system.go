@@ -16,7 +16,9 @@ import (
 
 // The store saves some records, to start with them. It need not save the pins: until its
 // first poll it collects nothing, and serves all the history that it has.
-var savedRecords = []savedRecord{{system.SettingsKey, []byte("settings")}, {system.PoliciesKey, []byte("span policies")}}
+var savedRecords = []savedRecord{
+	{system.SettingsKey, []byte("settings")}, {system.PoliciesKey, []byte("span policies")}, {system.RestoredKey, []byte("superseded by a restore")},
+}
 
 type savedRecord struct {
 	key string
@@ -63,7 +65,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
 		horizon = 0
 	}
-	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.CompactedKey}}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.CompactedKey, system.RestoredKey}}
 }
 
 // AdoptSystem takes the answer to a poll that began at a time of the cluster's clock.
@@ -112,6 +114,9 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 
 // System returns the store's copy of the system keyspace.
 func (s *Store) System() *system.Copy { return s.env.System.Copy.Load() }
+
+// Used reports whether the store has held data since it opened, other than a restore's.
+func (s *Store) Used() bool { return s.env.Used.Load() }
 
 // SystemStale reports whether polls have lately failed.
 func (s *Store) SystemStale() bool { return s.env.SystemStale() }

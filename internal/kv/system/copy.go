@@ -14,7 +14,12 @@ const (
 	PinsKey     = "pins"
 	// CompactedKey has a revision as a varint.
 	CompactedKey = "compacted"
+	// RestoredKey exists once a restore has cleared every range.
+	RestoredKey = "restored"
 )
+
+// UsedKey exists once some store has held data that no restore gave it. It outlasts that data.
+const UsedKey = "used"
 
 // pollsPerSecond bounds what all the nodes together ask of the first range's leader.
 const pollsPerSecond = 200
@@ -38,6 +43,8 @@ type Copy struct {
 	Backups  []*seampb.BackupJob
 	// Compacted is the revision before which the etcd API serves no history.
 	Compacted int64
+	// Restored says that a replica which knows of no restore has missed one.
+	Restored bool
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
 	AskedAt, FreshUntil int64
 }
@@ -55,7 +62,10 @@ func Decode(r Records) (*Copy, error) {
 		return nil, err
 	}
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
-	return &Copy{Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon, Backups: backups.Jobs, Compacted: compacted}, nil
+	return &Copy{
+		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon, Backups: backups.Jobs,
+		Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
+	}, nil
 }
 
 // Compact returns the update that raises Compacted to a revision, or nil if it is no lower.

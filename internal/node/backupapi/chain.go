@@ -1,6 +1,7 @@
 package backupapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -53,11 +54,25 @@ func (r *round) requireAlone(ctx context.Context) error {
 	}
 	for _, n := range slices.Backward(later) {
 		if n != r.name {
-			return r.explain(ctx, n)
+			return r.recordFork(ctx, later, r.explain(ctx, n))
 		}
 	}
 	r.chain.nextLook.Store(new(time.Now().Add(min(patrolRest*time.Since(began), longestRest))))
 	return nil
+}
+
+// recordFork keeps a restore from taking another writer's manifests for this cluster's, which may be the real one.
+func (r *round) recordFork(ctx context.Context, later []backup.Name, verdict error) error {
+	if status.Code(verdict) != codes.AlreadyExists {
+		return verdict
+	}
+	shared := min(r.after, cmp.Or(r.latest, r.after))
+	for _, n := range later {
+		if !n.Full() {
+			shared = min(shared, n.Since)
+		}
+	}
+	return cmp.Or(backup.Fork(shared).Record(ctx, r.bucket), verdict)
 }
 
 // explain accepts a manifest if the cluster has another job in the place that may have written it, until a command joins the two.

@@ -43,8 +43,8 @@ type round struct {
 	name backup.Name
 	// restsOn has the first and the last of the manifests that changes are added to.
 	restsOn []string
-	// from is the time of the job's latest full backup, and after is as in seampb.BackupRound.
-	from, after int64
+	// from and latest are the times of the job's latest full backup and latest manifest, and after is as in seampb.BackupRound.
+	from, latest, after int64
 	// awaited is set if a command waits for the round, and following if its job follows.
 	awaited, following bool
 	// unproven is set unless the job follows and has written a full backup. It may then claim an empty place that other nodes see too.
@@ -296,6 +296,9 @@ func (r *round) release(addr string) {
 	r.busy[addr]--
 }
 
+// notBackedUp are the system records that mean nothing to another cluster.
+var notBackedUp = []string{system.PinsKey, system.BackupsKey, system.UsedKey, system.RestoredKey}
+
 // finish writes the manifest, with the system records as they are now.
 func (r *round) finish(ctx context.Context) error {
 	if err := r.checkPlace(ctx); err != nil { // it may have been emptied meanwhile
@@ -307,7 +310,7 @@ func (r *round) finish(ctx context.Context) error {
 	}
 	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
 	m.System = slices.DeleteFunc(slices.Clone(c.Records), func(record *seampb.SystemRecord) bool {
-		return record.Key == system.PinsKey || record.Key == system.BackupsKey || !r.name.Full() && r.audit.has(record.Key)
+		return slices.Contains(notBackedUp, record.Key) || !r.name.Full() && r.audit.has(record.Key)
 	})
 	switch err := backup.WriteManifest(ctx, r.bucket, m); {
 	case errors.Is(err, fs.ErrExist): // an earlier owner's holds the same data, if it is whole

@@ -105,7 +105,9 @@ func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServer
 	if err = errNotAdmin; g.Role == certs.Admin {
 		resp, err = handler(ctx, req)
 	}
-	s.logAction(ctx, path.Base(info.FullMethod), req.(proto.Message), err)
+	if s.logAction(ctx, path.Base(info.FullMethod), req.(proto.Message), err); err == nil {
+		s.shareAudit()
+	}
 	return resp, err
 }
 

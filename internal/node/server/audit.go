@@ -60,6 +60,19 @@ func (s *Server) auditAction(ctx context.Context, action string, req proto.Messa
 	}
 }
 
+// shareAudit lets an admin's action stand even if no other node answers, since it may be what mends the cluster.
+func (s *Server) shareAudit() {
+	if s.cfg.Audit != nil {
+		_ = s.cfg.Audit().Share()
+	}
+}
+
+// submitAction is for a range's operation that has been audited.
+func (t *ticket) submitAction(req room.Request) {
+	t.s.shareAudit()
+	t.submit([]room.Request{req})
+}
+
 func (st *stream) mayBeNode() bool { return st.grant.Role == certs.Node || st.s.cfg.Certs == nil }
 
 // permit also sees that a span delete names its caller. Only a node may name another.
@@ -94,8 +107,11 @@ func (s *Server) submitAudited(st Store, reqs []room.Request, to Responder) {
 func (s *Server) submitSpanDelete(req room.Request, t *ticket) {
 	w, one := req.Write, []room.Request{req}
 	asked := systemapi.Deletes{Call: cmp.Or(req.PartOf.GetId(), w.Nonce), Spans: []keys.Span{{Start: w.Key, End: w.Mutation.GetEnd()}}}
-	to := &audited{t, asked, s.cfg.Audit().AuditDeletes(req.Actor, asked)}
-	if !s.withStore(func(st Store) { st.Submit(one, to) }) {
+	settle, err := s.cfg.Audit().AuditDeletes(req.Actor, asked)
+	to := &audited{t, asked, settle}
+	if err != nil {
+		s.refuse(one, to, seampb.Error_UNAVAILABLE, err.Error())
+	} else if !s.withStore(func(st Store) { st.Submit(one, to) }) {
 		s.refuse(one, to, seampb.Error_UNAVAILABLE, "the node's store is not running")
 	}
 }
@@ -132,7 +148,12 @@ func (s *Server) coordinateAudited(ctx context.Context, share uint16, req *seamp
 			deletes.Spans = append(deletes.Spans, part.Span())
 		}
 	}
-	settle := s.cfg.Audit().AuditDeletes(req.Actor, deletes)
+	settle, err := s.cfg.Audit().AuditDeletes(req.Actor, deletes)
+	if err != nil {
+		settle(systemapi.Deletes{})
+		respond(&seampb.Response{Error: &seampb.Error{Message: err.Error(), Unfit: true}})
+		return
+	}
 	s.cfg.Coordinate(ctx, share, req, func(resp *seampb.Response) {
 		if result := resp.Result; result.GetDecline() != nil || resp.Error != nil && resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
 			deletes.Spans = nil

@@ -130,6 +130,10 @@ func (in *intake) sort() {
 			st.coordinate(req.Request)
 		case req.Write != nil:
 			in.writes = append(in.writes, req)
+		case isAction(req.Request):
+			if t := st.admit(in.requests[i:i+1], false); t != nil {
+				go t.submitAction(req)
+			}
 		case req.Read.GetRelay() && st.s.cfg.Relay != nil:
 			if t := st.admit(in.requests[i:i+1], false); t != nil {
 				t.submitRelayed(req.Request)

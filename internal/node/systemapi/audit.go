@@ -51,15 +51,19 @@ type unwritten struct {
 	byTrail map[Trail]system.Records
 	// deletes are yet to be made records, and unlogged to be in the node's log.
 	deletes, unlogged deletions
-	// underWay has the span deletes that are yet to be answered.
+	// underWay has the span deletes that are yet to be answered. settled is set if the copies show one that has been.
 	underWay      map[*deletions]bool
+	settled       bool
 	added, toSave chan struct{}
 	saved         chan struct{}
 	dropped       atomic.Uint64
+	// version rises after each change that other nodes must save, and kept has their entries, by process.
+	version atomic.Uint64
+	kept    map[uint64]*kept
 }
 
 func (u *unwritten) init() {
-	u.byTrail, u.underWay = map[Trail]system.Records{}, map[*deletions]bool{}
+	u.byTrail, u.underWay, u.kept = map[Trail]system.Records{}, map[*deletions]bool{}, map[uint64]*kept{}
 	u.added, u.toSave, u.saved = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
 }
 
@@ -81,8 +85,8 @@ func (s *Service) log(message string, e *seampb.AuditEntry) {
 	s.cfg.Logger.Info(message, "action", e.Action, "request", e.Detail, "by", e.By, "from", e.From)
 }
 
-// Audit has an admin's action written soon, and never waits. Entries of one minute that agree in all
-// but the port are one, on whichever nodes they are made.
+// Audit has an admin's action written soon, and never waits. Share must come before the answer.
+// Entries of one minute that agree in all but the port are one, on whichever nodes they are made.
 func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string) {
 	u, e := &s.unwritten, s.entry(by, action, detail)
 	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, action, detail)))
@@ -94,25 +98,28 @@ func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string) {
 		u.dropped.Add(1)
 	default:
 		u.byTrail[trail] = append(held, &seampb.SystemRecord{Key: key, Value: wire.Encode(e)})
+		u.version.Add(1)
 		u.saveSoon()
 		signal(u.added)
 	}
 }
 
-// AuditDeletes comes before a request that may delete spans, and returns once no crash can leave them out of the trail.
-// The request's answer goes to settle, which never waits.
-func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(done Deletes)) {
+// AuditDeletes comes before a request that may delete spans, and returns once no crash or lost disk can leave them out of the trail.
+// If it fails, the request must be refused. Either way its answer goes to settle, which never waits.
+func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(done Deletes), _ error) {
 	u, list := &s.unwritten, deletions(s.deletionsOf(by, asked))
 	if len(list) > mostPieces {
 		list = list.byCaller()
 	}
 	u.mu.Lock()
 	u.underWay[&list] = true
-	saved := u.saveSoon()
+	u.version.Add(1)
+	saved, late := u.saveSoon(), time.After(spoolWithin)
 	u.mu.Unlock()
+	err := s.Share()
 	select {
 	case <-saved:
-	case <-time.After(spoolWithin):
+	case <-late:
 	}
 	return func(done Deletes) {
 		found := s.deletionsOf(by, done)
@@ -124,8 +131,9 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 				u.dropped.Add(1)
 			}
 		}
+		u.settled = true
 		signal(u.added)
-	}
+	}, err
 }
 
 // Dropped counts the entries that came faster than they could be written.
@@ -141,11 +149,13 @@ func (s *Service) writeTrail(ctx context.Context) {
 		}
 		for written := false; !written && sleep.For(ctx, 100*time.Millisecond); {
 			u.mu.Lock()
-			unlogged := u.unlogged
-			if u.unlogged = nil; len(unlogged) > 0 {
-				u.saveSoon() // their outcomes are now known
-			}
+			unlogged, settled := u.unlogged, u.settled
+			u.unlogged, u.settled = nil, false
 			u.mu.Unlock()
+			if settled {
+				signal(u.toSave)
+				s.updateKeepers()
+			}
 			if !lines.AllowN(time.Now(), len(unlogged)) {
 				unlogged = unlogged.byCaller()
 			}
@@ -182,6 +192,7 @@ func (s *Service) Flush(ctx context.Context) error {
 		return err
 	}
 	signal(u.toSave)
+	s.updateKeepers()
 	return nil
 }
 

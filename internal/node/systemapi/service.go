@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -43,6 +45,7 @@ type Cluster interface {
 type Store interface {
 	Time() (now int64, sure bool)
 	Nodes() int
+	Used() bool
 	Cluster() *placement.Cluster
 	Settings() *settings.Settings
 	System() *system.Copy
@@ -56,6 +59,10 @@ type Config struct {
 	Cluster Cluster
 	// Store fails unless the store is running, and in a cluster.
 	Store func() (Store, error)
+	// These find the nodes that keep copies of its audit entries.
+	ClusterID func() string
+	Nodes     func() []*seampb.Address
+	Connect   func(addr string) (*grpc.ClientConn, error)
 	// Actor says who has made a call.
 	Actor  func(context.Context) *seampb.Actor
 	Logger *slog.Logger
@@ -67,16 +74,22 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	seampb.UnimplementedSystemServer
+	UnimplementedKeeperServer
 
 	cfg               Config
 	polling, flushing *semaphore.Weighted
 	unwritten         unwritten
 	pollFailed        atomic.Bool
+	// process is as in KeepRequest, and keepers has a *keeper for each address.
+	process uint64
+	keepers sync.Map
+	// useNoted belongs to Run.
+	useNoted bool
 }
 
 // New returns a service, whose Run must be called.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1)}
+	s := &Service{cfg: cfg, process: rand.Uint64(), polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1)}
 	s.unwritten.init()
 	if err := s.loadSpool(); err != nil {
 		cfg.Logger.Warn("the audit trail may lack this node's last entries, whose file cannot be read", "err", err)
@@ -99,6 +112,8 @@ func (s *Service) Run(ctx context.Context) {
 	for pause := time.Duration(0); sleep.For(ctx, sleep.OnGrid(pause)); {
 		pause = 100 * time.Millisecond
 		if st, err := s.cfg.Store(); err == nil {
+			s.unwritten.adoptOrphans()
+			s.noteUse(ctx, st)
 			s.poll(ctx, st)
 			pause = system.PollEvery(st.Nodes(), st.Settings().HistoryKeep)
 			pause -= rand.N(pause / 8) // or nodes that started together would ask together

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,8 +28,16 @@ func (u *unwritten) saveSoon() <-chan struct{} {
 	return u.saved
 }
 
-// toSpool runs under mu.
-func (u *unwritten) toSpool() (records system.Records) {
+// toSpool and own run under mu.
+func (u *unwritten) toSpool() system.Records {
+	records := u.own()
+	for _, k := range u.kept {
+		records = append(records, k.records...)
+	}
+	return records
+}
+
+func (u *unwritten) own() (records system.Records) {
 	for _, t := range trims {
 		records = append(records, u.byTrail[Trail(t.Prefix)]...)
 	}
@@ -108,15 +115,7 @@ func (s *Service) loadSpool() error {
 	} else if _, err := entriesIn(saved.Records); err != nil { // one that is damaged would make the whole trail unreadable
 		return err
 	}
-	u := &s.unwritten
-	for _, t := range trims {
-		for _, r := range saved.Records {
-			if strings.HasPrefix(r.Key, t.Prefix) {
-				u.byTrail[Trail(t.Prefix)] = append(u.byTrail[Trail(t.Prefix)], r)
-			}
-		}
-	}
-	signal(u.added)
+	s.unwritten.take(saved.Records)
 	return nil
 }
 

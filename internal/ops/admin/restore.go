@@ -32,9 +32,10 @@ const (
 // Loaders is restore.Files on a cluster's nodes. Work that one of them fails to finish goes to another.
 type Loaders struct {
 	Manifest *backup.Manifest
-	// Reached and Inexact are as in restore.Description.
-	Reached int64
-	Inexact bool
+	// These are as in restore.Description.
+	Reached, Fork int64
+	Lead          time.Duration
+	Inexact       bool
 	// These are the new cluster's.
 	Cluster     string
 	Addresses   []string
@@ -74,7 +75,7 @@ func (c *Client) FindLoaders(ctx context.Context, from string, at int64) (*Loade
 		return nil, err
 	}
 	l.Manifest, l.at, l.backup, l.Authorities = d.Manifest, d.Manifest.Timestamp, d.Manifest.ID(), d.Authorities
-	l.Reached, l.Inexact = d.Reached, d.Inexact
+	l.Reached, l.Fork, l.Lead, l.Inexact = d.Reached, d.Fork, time.Duration(d.Lead), d.Inexact
 	var g errgroup.Group
 	for _, addr := range live {
 		g.Go(func() error {
@@ -114,6 +115,17 @@ func (l *Loaders) Verify(ctx context.Context, span keys.Span) (*backup.Count, er
 func (l *Loaders) Load(ctx context.Context, span keys.Span) error {
 	_, err := onSomeNode(ctx, l, restore.RestoreClient.Load, span)
 	return err
+}
+
+// Hold has some node keep a prune from the files, if it may write to the place. What it returns undoes that.
+func (l *Loaders) Hold(ctx context.Context) (release func()) {
+	try := func(method loaderMethod[*restore.Response]) {
+		ctx, cancel := context.WithTimeout(ctx, anyWithin)
+		defer cancel()
+		_, _ = onSomeNode(ctx, l, method, keys.Span{})
+	}
+	try(restore.RestoreClient.Hold)
+	return func() { try(restore.RestoreClient.Release) }
 }
 
 type loaderMethod[T any] = func(restore.RestoreClient, context.Context, *restore.Request, ...grpc.CallOption) (T, error)

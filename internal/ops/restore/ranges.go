@@ -79,6 +79,14 @@ func (send Send) Begun(ctx context.Context, outline *backup.Manifest) (int64, er
 	return 0, nil
 }
 
+// Unfinished reports whether the cluster may hold just a part of an outline, and so needs its files again.
+func (send Send) Unfinished(ctx context.Context, outline *backup.Manifest) bool {
+	ranges, err := send.Look(ctx, keys.Span{})
+	return err != nil || slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool {
+		return s.Phase().Closed() && s.Restoration.Backup == outline.ID()
+	})
+}
+
 // enter returns once all of a span's ranges have reached a phase.
 func (send Send) enter(ctx context.Context, span keys.Span, step *seampb.RestoreStep) error {
 	_, err := send.walk(ctx, span, seampb.RangeOp_RESTORE, step, func(s *seampb.RestoreStatus) error {

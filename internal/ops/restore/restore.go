@@ -41,7 +41,15 @@ type Files interface {
 	Load(context.Context, keys.Span) error
 }
 
-// Config is what a restore works with. The last five are optional.
+// Nodes are the new cluster's. One that has held data serves its own past while it is cut off, so it must hear of the restore.
+type Nodes interface {
+	// Require fails unless all that must hear can do so now.
+	Require(context.Context) error
+	// Announce follows the clearing of every range. It returns once no node can serve what they held before.
+	Announce(context.Context) error
+}
+
+// Config is what a restore works with. All but the first three are optional.
 type Config struct {
 	// Manifest is the outline of what is restored.
 	Manifest *backup.Manifest
@@ -52,6 +60,10 @@ type Config struct {
 	Now int64
 	// Reached is the latest time in the backup's place. The old cluster got that far, whatever the clocks say.
 	Reached int64
+	// Lead is how far the old cluster's time was ahead of the clocks. It may have served until now.
+	Lead time.Duration
+	// Nodes is needed if the cluster may have held data.
+	Nodes Nodes
 	// Parallel is how many parts are worked on at once.
 	Parallel int
 	// Prepare runs once the ranges are split, and before they are loaded.
@@ -70,6 +82,9 @@ func (cfg Config) historyAfter() int64 {
 	if cfg.Reached-latest > int64(longestCarry) {
 		return latest
 	}
+	if cfg.Lead <= longestCarry {
+		latest = max(latest, cfg.Now+int64(cfg.Lead))
+	}
 	return max(latest, cfg.Reached)
 }
 
@@ -79,11 +94,13 @@ func (cfg Config) LeavesBehind() bool { return cfg.Reached > cfg.historyAfter() 
 type run struct {
 	Config
 	id uint64
+	// announced is set if an earlier run got past that step.
+	announced bool
 }
 
 // Run returns with the cluster open or, if the files are a salvage's, serving administrators. It counts what that holds.
 func Run(ctx context.Context, cfg Config) (*backup.Count, error) {
-	r := run{cfg, cfg.Manifest.ID()}
+	r := run{Config: cfg, id: cfg.Manifest.ID()}
 	ranges, err := r.Send.Look(ctx, keys.Span{})
 	if err != nil {
 		return nil, err
@@ -98,8 +115,9 @@ func Run(ctx context.Context, cfg Config) (*backup.Count, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.announced = slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase() >= seampb.Restoration_LOADED })
 	if spans := unloaded(r.Manifest.Spans, ranges); len(spans) > 0 {
-		for _, step := range []func(context.Context, []*backup.Span) error{r.begin, r.split, r.load} {
+		for _, step := range []func(context.Context, []*backup.Span) error{r.requireNodes, r.begin, r.announce, r.split, r.load} {
 			if err := step(ctx, spans); err != nil {
 				return nil, err
 			}
@@ -191,6 +209,20 @@ func (r run) verify(ctx context.Context) (*backup.Count, error) {
 		total.Keys, total.Records, total.Bytes = total.Keys+n.GetKeys(), total.Records+n.GetRecords(), total.Bytes+n.GetBytes()
 		return err
 	})
+}
+
+func (r run) requireNodes(ctx context.Context, _ []*backup.Span) error {
+	if r.Nodes == nil || r.announced {
+		return nil
+	}
+	return r.Nodes.Require(ctx)
+}
+
+func (r run) announce(ctx context.Context, _ []*backup.Span) error {
+	if r.Nodes == nil || r.announced {
+		return nil
+	}
+	return r.Nodes.Announce(ctx)
 }
 
 // begin clears no range until all are closed and empty. The first range decides between two backups.

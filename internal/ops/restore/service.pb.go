@@ -129,7 +129,11 @@ type Description struct {
 	// These come with the outline. The first is the latest time of any manifest in the place.
 	Reached int64 `protobuf:"fixed64,3,opt,name=reached,proto3" json:"reached,omitempty"`
 	// The outline's settings and policies may not be just those of its time.
-	Inexact       bool `protobuf:"varint,4,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	Inexact bool `protobuf:"varint,4,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	// How many nanoseconds the old cluster's time was ahead of the place's clock, at least.
+	Lead int64 `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Unless it is 0, two copies of the cluster went on from this time, and the outline is of a later one.
+	Fork          int64 `protobuf:"fixed64,6,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +196,64 @@ func (x *Description) GetInexact() bool {
 	return false
 }
 
+func (x *Description) GetLead() int64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
+func (x *Description) GetFork() int64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+type Use struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Used          bool                   `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Use) Reset() {
+	*x = Use{}
+	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Use) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Use) ProtoMessage() {}
+
+func (x *Use) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Use.ProtoReflect.Descriptor instead.
+func (*Use) Descriptor() ([]byte, []int) {
+	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Use) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
 type Response struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -200,7 +262,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	mi := &file_internal_ops_restore_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +274,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	mi := &file_internal_ops_restore_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +287,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{3}
 }
 
 var File_internal_ops_restore_service_proto protoreflect.FileDescriptor
@@ -240,19 +302,27 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12\x10\n" +
 	"\x03run\x18\a \x01(\x06R\x03run\x12\x14\n" +
 	"\x05start\x18\b \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x99\x01\n" +
+	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc1\x01\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x10R\areached\x12\x18\n" +
-	"\ainexact\x18\x04 \x01(\bR\ainexact\"\n" +
+	"\ainexact\x18\x04 \x01(\bR\ainexact\x12\x12\n" +
+	"\x04lead\x18\x05 \x01(\x03R\x04lead\x12\x12\n" +
+	"\x04fork\x18\x06 \x01(\x10R\x04fork\"\x19\n" +
+	"\x03Use\x12\x12\n" +
+	"\x04used\x18\x01 \x01(\bR\x04used\"\n" +
 	"\n" +
-	"\bResponse2\x82\x02\n" +
+	"\bResponse2\xfc\x03\n" +
 	"\aRestore\x12;\n" +
 	"\x04Ping\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12B\n" +
 	"\bDescribe\x12\x18.seam.restore.v1.Request\x1a\x1c.seam.restore.v1.Description\x129\n" +
 	"\x06Verify\x12\x18.seam.restore.v1.Request\x1a\x15.seam.backup.v1.Count\x12;\n" +
-	"\x04Load\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.ResponseB-Z+github.com/seamkv/seam/internal/ops/restoreb\x06proto3"
+	"\x04Load\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12:\n" +
+	"\bProspect\x12\x18.seam.restore.v1.Request\x1a\x14.seam.restore.v1.Use\x12?\n" +
+	"\bAnnounce\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12;\n" +
+	"\x04Hold\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12>\n" +
+	"\aRelease\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.ResponseB-Z+github.com/seamkv/seam/internal/ops/restoreb\x06proto3"
 
 var (
 	file_internal_ops_restore_service_proto_rawDescOnce sync.Once
@@ -266,26 +336,35 @@ func file_internal_ops_restore_service_proto_rawDescGZIP() []byte {
 	return file_internal_ops_restore_service_proto_rawDescData
 }
 
-var file_internal_ops_restore_service_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_ops_restore_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_ops_restore_service_proto_goTypes = []any{
 	(*Request)(nil),         // 0: seam.restore.v1.Request
 	(*Description)(nil),     // 1: seam.restore.v1.Description
-	(*Response)(nil),        // 2: seam.restore.v1.Response
-	(*backup.Manifest)(nil), // 3: seam.backup.v1.Manifest
-	(*backup.Count)(nil),    // 4: seam.backup.v1.Count
+	(*Use)(nil),             // 2: seam.restore.v1.Use
+	(*Response)(nil),        // 3: seam.restore.v1.Response
+	(*backup.Manifest)(nil), // 4: seam.backup.v1.Manifest
+	(*backup.Count)(nil),    // 5: seam.backup.v1.Count
 }
 var file_internal_ops_restore_service_proto_depIdxs = []int32{
-	3, // 0: seam.restore.v1.Description.manifest:type_name -> seam.backup.v1.Manifest
+	4, // 0: seam.restore.v1.Description.manifest:type_name -> seam.backup.v1.Manifest
 	0, // 1: seam.restore.v1.Restore.Ping:input_type -> seam.restore.v1.Request
 	0, // 2: seam.restore.v1.Restore.Describe:input_type -> seam.restore.v1.Request
 	0, // 3: seam.restore.v1.Restore.Verify:input_type -> seam.restore.v1.Request
 	0, // 4: seam.restore.v1.Restore.Load:input_type -> seam.restore.v1.Request
-	2, // 5: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
-	1, // 6: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
-	4, // 7: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
-	2, // 8: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
+	0, // 5: seam.restore.v1.Restore.Prospect:input_type -> seam.restore.v1.Request
+	0, // 6: seam.restore.v1.Restore.Announce:input_type -> seam.restore.v1.Request
+	0, // 7: seam.restore.v1.Restore.Hold:input_type -> seam.restore.v1.Request
+	0, // 8: seam.restore.v1.Restore.Release:input_type -> seam.restore.v1.Request
+	3, // 9: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
+	1, // 10: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
+	5, // 11: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
+	3, // 12: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
+	2, // 13: seam.restore.v1.Restore.Prospect:output_type -> seam.restore.v1.Use
+	3, // 14: seam.restore.v1.Restore.Announce:output_type -> seam.restore.v1.Response
+	3, // 15: seam.restore.v1.Restore.Hold:output_type -> seam.restore.v1.Response
+	3, // 16: seam.restore.v1.Restore.Release:output_type -> seam.restore.v1.Response
+	9, // [9:17] is the sub-list for method output_type
+	1, // [1:9] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -302,7 +381,7 @@ func file_internal_ops_restore_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ops_restore_service_proto_rawDesc), len(file_internal_ops_restore_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

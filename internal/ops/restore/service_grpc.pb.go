@@ -26,6 +26,10 @@ const (
 	Restore_Describe_FullMethodName = "/seam.restore.v1.Restore/Describe"
 	Restore_Verify_FullMethodName   = "/seam.restore.v1.Restore/Verify"
 	Restore_Load_FullMethodName     = "/seam.restore.v1.Restore/Load"
+	Restore_Prospect_FullMethodName = "/seam.restore.v1.Restore/Prospect"
+	Restore_Announce_FullMethodName = "/seam.restore.v1.Restore/Announce"
+	Restore_Hold_FullMethodName     = "/seam.restore.v1.Restore/Hold"
+	Restore_Release_FullMethodName  = "/seam.restore.v1.Restore/Release"
 )
 
 // RestoreClient is the client API for Restore service.
@@ -41,6 +45,13 @@ type RestoreClient interface {
 	Verify(ctx context.Context, in *Request, opts ...grpc.CallOption) (*backup.Count, error)
 	// Load returns once the ranges have committed some keys.
 	Load(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
+	// Prospect says whether the cluster has ever held data. It fails if the node is cut off.
+	Prospect(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Use, error)
+	// Announce returns once the node has saved that every range has been cleared.
+	Announce(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
+	// Hold keeps a prune from the request's time, and Release lets it again.
+	Hold(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
+	Release(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 }
 
 type restoreClient struct {
@@ -91,6 +102,46 @@ func (c *restoreClient) Load(ctx context.Context, in *Request, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *restoreClient) Prospect(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Use, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Use)
+	err := c.cc.Invoke(ctx, Restore_Prospect_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *restoreClient) Announce(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, Restore_Announce_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *restoreClient) Hold(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, Restore_Hold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *restoreClient) Release(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, Restore_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RestoreServer is the server API for Restore service.
 // All implementations must embed UnimplementedRestoreServer
 // for forward compatibility.
@@ -104,6 +155,13 @@ type RestoreServer interface {
 	Verify(context.Context, *Request) (*backup.Count, error)
 	// Load returns once the ranges have committed some keys.
 	Load(context.Context, *Request) (*Response, error)
+	// Prospect says whether the cluster has ever held data. It fails if the node is cut off.
+	Prospect(context.Context, *Request) (*Use, error)
+	// Announce returns once the node has saved that every range has been cleared.
+	Announce(context.Context, *Request) (*Response, error)
+	// Hold keeps a prune from the request's time, and Release lets it again.
+	Hold(context.Context, *Request) (*Response, error)
+	Release(context.Context, *Request) (*Response, error)
 	mustEmbedUnimplementedRestoreServer()
 }
 
@@ -125,6 +183,18 @@ func (UnimplementedRestoreServer) Verify(context.Context, *Request) (*backup.Cou
 }
 func (UnimplementedRestoreServer) Load(context.Context, *Request) (*Response, error) {
 	return nil, status.Error(codes.Unimplemented, "method Load not implemented")
+}
+func (UnimplementedRestoreServer) Prospect(context.Context, *Request) (*Use, error) {
+	return nil, status.Error(codes.Unimplemented, "method Prospect not implemented")
+}
+func (UnimplementedRestoreServer) Announce(context.Context, *Request) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Announce not implemented")
+}
+func (UnimplementedRestoreServer) Hold(context.Context, *Request) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
+}
+func (UnimplementedRestoreServer) Release(context.Context, *Request) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
 }
 func (UnimplementedRestoreServer) mustEmbedUnimplementedRestoreServer() {}
 func (UnimplementedRestoreServer) testEmbeddedByValue()                 {}
@@ -219,6 +289,78 @@ func _Restore_Load_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Restore_Prospect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Request)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).Prospect(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_Prospect_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).Prospect(ctx, req.(*Request))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Restore_Announce_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Request)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).Announce(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_Announce_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).Announce(ctx, req.(*Request))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Restore_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Request)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).Hold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_Hold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).Hold(ctx, req.(*Request))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Restore_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Request)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).Release(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_Release_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).Release(ctx, req.(*Request))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Restore_ServiceDesc is the grpc.ServiceDesc for Restore service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -241,6 +383,22 @@ var Restore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Load",
 			Handler:    _Restore_Load_Handler,
+		},
+		{
+			MethodName: "Prospect",
+			Handler:    _Restore_Prospect_Handler,
+		},
+		{
+			MethodName: "Announce",
+			Handler:    _Restore_Announce_Handler,
+		},
+		{
+			MethodName: "Hold",
+			Handler:    _Restore_Hold_Handler,
+		},
+		{
+			MethodName: "Release",
+			Handler:    _Restore_Release_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

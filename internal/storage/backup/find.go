@@ -101,7 +101,7 @@ func (im *Image) instead(ctx context.Context, failure error) (*Image, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		im.spare.image = other
+		other.deletedFrom, im.spare.image = im.deletedFrom, other
 	}
 	return im.spare.image, nil
 }

@@ -25,6 +25,8 @@ type Image struct {
 	at      int64
 	base    *Manifest
 	changes []*Manifest
+	// deletedFrom is set by FindDeleted.
+	deletedFrom int64
 	// mergeBytes bounds the changes that a Scan holds.
 	mergeBytes int
 	// spare is nil unless the place can restore the same time without base.
@@ -37,7 +39,7 @@ func (im *Image) Outline() *Manifest {
 		return im.base
 	}
 	outline := &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: im.base.Spans}
-	if outline.System, _ = im.System(); len(im.changes) == 0 {
+	if outline.System, _, _ = im.System(); len(im.changes) == 0 {
 		return outline
 	}
 	// These two thresholds are old enough for any range, or merges would be wrong. The others are not, and may have been lowered.

@@ -23,10 +23,7 @@ func (im *Image) scan(ctx context.Context, span keys.Span, fn func(*Chunk) error
 	for rest, first := span, true; ; first = false {
 		m := merge{Image: im, ctx: ctx, span: rest, out: out, withRecords: first}
 		m.newest = btree.NewG(32, func(a, b *seampb.Item) bool { return bytes.Compare(a.Key, b.Key) < 0 })
-		if err := m.gatherChanges(span); err != nil {
-			return err
-		}
-		if err := m.layOverBase(); err != nil {
+		if err := m.run(span); err != nil {
 			return err
 		}
 		if rest.Start = m.span.End; bytes.Equal(m.span.End, span.End) {
@@ -46,6 +43,20 @@ type merge struct {
 
 	newest *btree.BTreeG[*seampb.Item]
 	held   int
+}
+
+func (m *merge) run(whole keys.Span) error {
+	if m.deletedFrom != 0 {
+		if err := m.gatherLosses(); err != nil {
+			return err
+		}
+		m.release(keys.Span{})
+		return m.out.err
+	}
+	if err := m.gatherChanges(whole); err != nil {
+		return err
+	}
+	return m.layOverBase()
 }
 
 func (m *merge) read(p piece) (*Chunk, error) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// Prune deletes the files that only a restore of a time before keepFrom could need. The latest time always stays.
+// Prune deletes the files that only a restore of a time before keepFrom could need. The latest time always stays, as does any that is held.
 // It returns how many there were. It may be interrupted, and may run while a backup is written, since a backup
 // is confirmed only if it rests on the place's newest full one (R42).
 func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error) {
@@ -96,7 +96,11 @@ func planPrune(ctx context.Context, b Bucket, keepFrom int64) (plan prunePlan, _
 	} else if broken := t.breakBefore(names, names[len(names)-1].Timestamp); broken != nil {
 		return plan, broken
 	}
-	keepFrom = min(keepFrom, t.Latest().Timestamp)
+	held, err := EarliestHeld(ctx, b)
+	if err := errors.Join(err, requireNoFork(ctx, b)); err != nil {
+		return plan, err
+	}
+	keepFrom = min(keepFrom, held, t.Latest().Timestamp)
 	chosen, _ := t.Ending(keepFrom)
 	bases := map[Name]Name{}
 	plan.oldest = t.Latest()

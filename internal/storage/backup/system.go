@@ -25,13 +25,13 @@ const (
 // changedBy has the records that a restore takes back, by the first word of the actions that change them.
 var changedBy = map[string]string{"config": "settings", "policy": "policies"}
 
-// System returns the system records as of the image's time. They are not exact if the settings or policies
-// were changed about then without an undo, by an earlier release or too often for the cluster to keep them all.
-func (im *Image) System() (records []*seampb.SystemRecord, exact bool) {
+// System returns the system records as of the image's time. A change may lack its undo, if it is an earlier release's or there were too many.
+// They are then those of the manifest before, and redo has the changes since, in order. They are not exact if no manifest is early enough.
+func (im *Image) System() (records []*seampb.SystemRecord, redo []*seampb.AuditEntry, exact bool) {
 	chain := im.chain()
 	last := chain[len(chain)-1]
 	if im.at == 0 { // a salvage
-		return last.System, true
+		return last.System, nil, true
 	}
 	t := im.trailOf(chain)
 	exact = true
@@ -42,30 +42,31 @@ func (im *Image) System() (records []*seampb.SystemRecord, exact bool) {
 	}
 	for _, key := range []string{changedBy["config"], changedBy["policy"]} {
 		value, whole := t.undo(key, last)
-		if !whole && len(chain) > 1 { // the manifest before has nothing later, but lacks what was changed since
-			before := chain[len(chain)-2]
-			value, _ = t.undo(key, before)
-			whole = t.changedAt[key] <= before.Timestamp
+		for i := len(chain) - 2; !whole && i >= 0; i-- {
+			value, _ = t.undo(key, chain[i])
+			if whole = !slices.ContainsFunc(chain[i].System, func(r *seampb.SystemRecord) bool { return slices.Contains(t.lacking[key], r.Key) }); whole {
+				redo = append(redo, t.since(key, chain[i].Timestamp)...)
+			}
 		}
 		if exact = exact && whole; len(value) > 0 {
 			records = append(records, &seampb.SystemRecord{Key: key, Value: value})
 		}
 	}
-	return append(records, t.entries...), exact
+	return append(records, t.entries...), redo, exact
 }
 
 // A trail is what the records under AuditPrefix say of an image's time.
 type trail struct {
-	// entries are those up to then, oldest first, and changedAt has the latest of them for each record of changedBy.
-	entries   []*seampb.SystemRecord
-	changedAt map[string]int64
-	// later undo the changes after it, newest first. lacking has the records with a later change that none undoes.
+	// entries are those up to then, oldest first, and changes has those of them that changed each record of changedBy.
+	entries []*seampb.SystemRecord
+	changes map[string][]*seampb.AuditEntry
+	// later undo the changes after it, newest first. lacking has, for each record, the keys of the later entries that none undoes.
 	later   []*seampb.SystemUndo
-	lacking map[string]bool
+	lacking map[string][]string
 }
 
 func (im *Image) trailOf(chain []*Manifest) trail {
-	t, through := trail{changedAt: map[string]int64{}, lacking: map[string]bool{}}, im.at
+	t, through := trail{changes: map[string][]*seampb.AuditEntry{}, lacking: map[string][]string{}}, im.at
 	if im.at == chain[len(chain)-1].Timestamp {
 		through += auditSkew
 	}
@@ -89,13 +90,17 @@ func (im *Image) trailOf(chain []*Manifest) trail {
 			var e seampb.AuditEntry
 			_ = e.UnmarshalVT(r.Value) // the cluster refuses one that is unreadable
 			verb, _, _ := strings.Cut(e.Action, " ")
-			key, u, at, isLater := changedBy[verb], undos[r.Key], e.Time, e.Time > through
+			key, u, isLater := changedBy[verb], undos[r.Key], e.Time > through
 			if seen[r.Key] = true; u != nil {
-				at, isLater = u.Timestamp, u.Timestamp > im.at
+				isLater = u.Timestamp > im.at
 			}
-			if isLater {
-				t.lacking[key] = t.lacking[key] || u == nil
-			} else if t.changedAt[key] = max(t.changedAt[key], at); len(t.entries) < maxAudited {
+			switch {
+			case key != "" && !isLater:
+				t.changes[key] = append(t.changes[key], &e)
+			case key != "" && u == nil:
+				t.lacking[key] = append(t.lacking[key], r.Key)
+			}
+			if !isLater && len(t.entries) < maxAudited {
 				t.entries = append(t.entries, r)
 			}
 		}
@@ -115,5 +120,12 @@ func (t trail) undo(key string, m *Manifest) (value []byte, whole bool) {
 			value, left, i = before, slices.Delete(left, i, i+1), -1
 		}
 	}
-	return value, len(left) == 0 && !t.lacking[key]
+	return value, len(left) == 0 && len(t.lacking[key]) == 0
+}
+
+// since returns a record's changes that a manifest of some time may lack, oldest first. To repeat those that it has does no harm.
+func (t trail) since(key string, at int64) []*seampb.AuditEntry {
+	changes := slices.DeleteFunc(slices.Clone(t.changes[key]), func(e *seampb.AuditEntry) bool { return e.Time <= at-auditSkew })
+	slices.Reverse(changes)
+	return changes
 }

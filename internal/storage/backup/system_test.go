@@ -28,7 +28,7 @@ func manifestAfter(since, end int64, changes []settingsChange) *Manifest {
 		m.System = append(m.System, &seampb.SystemRecord{Key: key, Value: encoded})
 	}
 	for i, c := range changes {
-		if add(fmt.Sprint(adminPrefix, i), &seampb.AuditEntry{Time: c.at * second, Action: "config set"}); !c.old {
+		if add(fmt.Sprint(adminPrefix, i), &seampb.AuditEntry{Time: c.at * second, Action: "config set", Detail: c.value}); !c.old {
 			add(fmt.Sprint(seampb.UndoPrefix, i), seampb.UndoOf("settings", []byte(value), []byte(c.value), c.at*second))
 		}
 		value = c.value
@@ -55,15 +55,20 @@ func TestImageHasNoLaterSettings(t *testing.T) {
 		{undone, 1, 15, "a=11 b=2", 3, true},
 		{undone, 1, 20, "a=1 b=2", 4, true},
 		{old, 1, 11, "a=1", 1, true},
-		{old, 1, 13, "a=1", 2, false},
+		{old, 1, 13, "a=1, then a=2", 2, true},
+		{old, 3, 13, "a=3", 2, false},
 		{old, 1, 17, "a=3", 3, true},
 	} {
 		im := &Image{at: test.at * second, base: manifestAfter(0, 10, test.changes[:test.inFull])}
 		if test.at > 10 {
 			im.changes = []*Manifest{manifestAfter(10, 20, test.changes)}
 		}
-		records, exact := im.System()
-		if string(records[0].Value) != test.want || len(records) != 1+test.entries || exact != test.exact || len(im.Outline().System) != len(records) {
+		records, redo, exact := im.System()
+		got := string(records[0].Value)
+		for _, e := range redo {
+			got += ", then " + e.Detail
+		}
+		if got != test.want || len(records) != 1+test.entries || exact != test.exact || len(im.Outline().System) != len(records) {
 			t.Errorf("%+v: got %v, and exact is %v", test, records, exact)
 		}
 	}

@@ -57,7 +57,10 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	if err = firstBreak(ctx, b); Lost(err) {
 		err = firstBreak(ctx, b)
 	}
-	return checked, err
+	if err != nil {
+		return checked, err
+	}
+	return checked, requireNoFork(ctx, b)
 }
 
 func firstBreak(ctx context.Context, b Bucket) error {

@@ -73,3 +73,9 @@ func (w watched) List(ctx context.Context, prefix string) ([]string, error) {
 	defer w.add(-1)
 	return w.Bucket.List(ctx, prefix)
 }
+
+func (w watched) Survey(ctx context.Context, prefix, after string) (map[string]backup.FileState, error) {
+	w.add(1)
+	defer w.add(-1)
+	return w.Bucket.Survey(ctx, prefix, after)
+}

@@ -39,6 +39,18 @@ func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
+	co, archive, call, release := c.loseALock(t)
+	release()
+	if r := call.Wait(); r.Error.GetCode() != seampb.Error_UNKNOWN_OUTCOME {
+		t.Errorf("the caller got %v", r)
+	}
+	if r := co.TransactUnjudged(archive, time.Minute, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN || c.Err() != nil {
+		t.Errorf("its repeat got %v (%v)", r, c.Err())
+	}
+}
+
+// loseALock takes a span's lock from under a transaction that has committed, and holds back the Unlock with its part.
+func (c *Cluster) loseALock(t *testing.T) (*Coordinator, *seampb.Txn, *Call, func()) {
 	c.LearnRoutes()
 	c.txns.mayLose = true
 	co := c.NewCoordinator("X")
@@ -54,11 +66,5 @@ func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
 	}
 	c.newCall(&seampb.Request{Write: bystep.Session{Session: held[0].Session}.Unlock(bystep.Part("n..z", held[0].Grant))}, nil).attempt()
 	c.RunFor(50 * time.Millisecond)
-	unlock.Release()
-	if r := call.Wait(); r.Error.GetCode() != seampb.Error_UNKNOWN_OUTCOME {
-		t.Errorf("the caller got %v", r)
-	}
-	if r := co.TransactUnjudged(archive, time.Minute, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN || c.Err() != nil {
-		t.Errorf("its repeat got %v (%v)", r, c.Err())
-	}
+	return co, archive, call, unlock.Release
 }

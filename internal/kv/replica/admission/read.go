@@ -167,9 +167,11 @@ func (r *Reader) recent(v *lifecycle.View) (int64, bool) {
 }
 
 // mayMissRestore reports whether a replica must be recent to answer a read of the past. A restore
-// puts data beneath the closed timestamp, and an empty store that has missed that would deny it (R39).
+// puts data beneath the closed timestamp, and a replica that has missed that would deny it. A restore waits
+// until every store of a used cluster has heard of it, but not for an empty store (R39).
 func (r *Reader) mayMissRestore(v *lifecycle.View, read *seampb.Read) bool {
-	return !r.env.Used.Load() && v.RangeState.Phase() == seampb.Restoration_NONE && read.Shape != seampb.Read_BOUNDS
+	c := r.env.System.Copy.Load()
+	return (!r.env.Used.Load() || c != nil && c.Restored) && v.RangeState.Phase() == seampb.Restoration_NONE && read.Shape != seampb.Read_BOUNDS
 }
 
 // oldestCurrent keeps the timestamp of a current read well inside the history,

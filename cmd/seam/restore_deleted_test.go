@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package main
 
 import (
@@ -9,14 +7,11 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 // The second range is written after the first one's delete.
 func TestOneRestoreUndoesADeleteBesideWriters(t *testing.T) {
-	if knownbug.Shows(t, "undelete-from-a-backup") {
-		return
-	}
+	t.Parallel()
 	cluster, s := startCluster(t, local.Config{Nodes: 1})
 	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
 	must(t, err)
@@ -24,7 +19,9 @@ func TestOneRestoreUndoesADeleteBesideWriters(t *testing.T) {
 	place := t.TempDir()
 	s.ok("range", "split", "j/m")
 	s.ok("put", "j/a", "old")
+	s.ok("put", "j/b", "rightly deleted")
 	s.ok("backup", "--to", place)
+	s.ok("del", "j/b")
 	var first int64
 	_, err = c.DeleteSpan(t.Context(), []byte("j/"), []byte("j0"), client.RequestID("mistake"), client.EachPiece(func(p client.Piece) error {
 		if first == 0 {
@@ -34,7 +31,7 @@ func TestOneRestoreUndoesADeleteBesideWriters(t *testing.T) {
 		return nil
 	}))
 	must(t, err)
-	s.ok("backup", "--to", place)
-	s.ok("restore", "--from", place, "--prefix", "j/", "--at", fmt.Sprint(first-1))
+	s.ok("backup", "--to", place, "--full")
+	s.ok("restore", "--from", place, "--prefix", "j/", "--deleted-from", fmt.Sprint(first))
 	s.prints("j/a\told\nj/z\tnew\n", "scan", "--prefix", "j/")
 }

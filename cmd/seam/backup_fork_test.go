@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/ops/local"
+)
+
+func TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	dir := t.TempDir()
+	s.ok("put", "a", "100")
+	s.backup(dir, "--follow", "--detach")
+	reboot := func(change func(*local.Node) error) {
+		for _, n := range c.Nodes() {
+			n.Kill()
+		}
+		for _, n := range c.Nodes() {
+			must(t, errors.Join(change(n), n.ForgetSyncCounter(), n.Start(t.Context())))
+		}
+		eventually(t, "the cluster served", func() bool { _, _, code := s.run("get", "a"); return code == 0 })
+	}
+	reboot(func(n *local.Node) error { // a drill
+		return errors.Join(os.Rename(n.Dir, n.Dir+".real"), os.CopyFS(n.Dir, os.DirFS(n.Dir+".real")))
+	})
+	s.ok("put", "a", "drill")
+	s.backup(dir, "--full")
+	reboot(func(n *local.Node) error { return errors.Join(n.Wipe(), os.Rename(n.Dir+".real", n.Dir)) })
+	s.ok("put", "a", "250")
+	eventually(t, "the job failed", func() bool { out, _, _ := s.run("status"); return strings.Contains(out, "a copy of this cluster") })
+	elsewhere := t.TempDir()
+	s.backup(elsewhere)
+	s.restores(elsewhere, "a", "250")
+
+	const why = "two copies of the cluster"
+	s.fails(1, why, "backup", "prune", dir, "--before", "-1ns")
+	s.fails(1, why, "backup", "verify", dir)
+	s.fails(1, why, "restore", "--from", dir, "--prefix", "a", "--as", "b")
+	s.ok("restore", "--from", dir, "--prefix", "a", "--as", "b", "--past-fork")
+	s.prints("drill\n", "get", "b")
+	forks, _ := filepath.Glob(filepath.Join(dir, "fork-*"))
+	_, fresh := startCluster(t, local.Config{Nodes: 1})
+	fresh.fails(1, why, "restore", "--from", dir)
+	fresh.restore(dir, "--at", strings.TrimPrefix(filepath.Base(forks[0]), "fork-"))
+	fresh.prints("100\n", "get", "a")
+	for _, file := range forks {
+		must(t, os.Remove(file))
+	}
+	s.restores(dir, "a", "drill")
+}

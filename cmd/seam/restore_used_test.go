@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// A node that is silent may be cut off, and would then say that the backup's keys had not existed.
+func TestRestoreIntoAUsedClusterNeedsEveryNode(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	dir := writeBackup(t, 1, 1, "old")
+	s.ok("put", "z", "tried")
+	s.ok("del", "z")
+	c.Node(2).Kill()
+	s.fails(1, "every node must hear", "restore", "--from", dir)
+	s.ok("put", "z", "still served")
+	s.ok("del", "z")
+	must(t, c.Node(2).Start(t.Context()))
+	s.check()
+	s.restore(dir)
+	s.prints("old\n", "get", "000/000000")
+}
+
+func TestPruneSparesWhatAnUnfinishedRestoreNeeds(t *testing.T) {
+	t.Parallel()
+	const spans, each = 20, 2000
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	dir := writeBackup(t, spans, each, "old")
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	must(t, backup.WriteManifest(t.Context(), bucket, &backup.Manifest{Cluster: "old o", Timestamp: 20, Spans: []*backup.Span{{Timestamp: 20}}}))
+	first := s.command("restore", "--from", dir, "--at", "9")
+	must(t, first.Start())
+	done := make(chan error, 1)
+	go func() { done <- first.Wait() }()
+	eventually(t, "the restore began", func() bool {
+		holds, _ := filepath.Glob(filepath.Join(dir, "restoring-*"))
+		return len(holds) > 0 || len(done) > 0 || len(s.ranges()) > 1
+	})
+	c.Node(0).Pause()
+	s.run("backup", "prune", dir, "--before", "30")
+	c.Node(0).Resume()
+	must(t, <-done)
+	s.prints(fmt.Sprintln(spans*each), "scan", "", "", "--count")
+	s.mentions("The oldest time left is 20 ", "backup", "prune", dir, "--before", "30")
+}

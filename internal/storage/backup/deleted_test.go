@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// lost replays the writes, and returns what the deletes of a period took.
+func (c *madeUpCluster) lost(from, through int64) (lost []*seampb.Item) {
+	var held *seampb.Item
+	for _, w := range slices.Backward(c.writes) {
+		if w.Deleted() && from <= w.Modified && w.Modified <= through && held != nil && !held.Deleted() && bytes.Equal(held.Key, w.Key) {
+			lost = append(slices.DeleteFunc(lost, func(v *seampb.Item) bool { return bytes.Equal(v.Key, w.Key) }), held)
+		}
+		held = w
+	}
+	slices.Reverse(lost)
+	return lost
+}
+
+func TestDeletedKeysHaveTheValuesThatTheyLost(t *testing.T) {
+	c, b := makeUpCluster(1, 400), InMemory()
+	for _, n := range []Name{{0, 100}, {100, 200}, {0, 200}, {200, 300}, {0, 350}, {350, 400}} {
+		c.backUp(t, b, n)
+	}
+	for range 60 {
+		from := 101 + c.rnd.Int64N(200)
+		through := from + c.rnd.Int64N(301-from)
+		image, err := FindDeleted(t.Context(), b, from, through)
+		must(t, err)
+		image.mergeBytes = []int{1, 1000, mergeBytes}[c.rnd.IntN(3)]
+		var got []*seampb.Item
+		must(t, image.Scan(t.Context(), keys.Span{}, func(c *Chunk) error { got = append(got, c.Versions...); return nil }))
+		if got, want := listing(got, nil), listing(c.lost(from, through), nil); got != want {
+			t.Fatalf("from %d through %d it gives\n%s\nand not\n%s", from, through, got, want)
+		}
+	}
+	for _, period := range [][2]int64{{100, 150}, {250, 400}, {350, 0}, {401, 0}} {
+		if _, err := FindDeleted(t.Context(), b, period[0], period[1]); !errors.Is(err, ErrNotCovered) {
+			t.Errorf("the place lacks some changes of %v, and says: %v", period, err)
+		}
+	}
+}
+
+func TestPruneSparesAHeldTimeForADay(t *testing.T) {
+	c, dir := makeUpCluster(1, 300), t.TempDir()
+	b, err := Open(dir)
+	must(t, err)
+	for _, n := range []Name{{0, 100}, {100, 200}, {0, 200}} {
+		c.backUp(t, b, n)
+	}
+	must(t, Hold{At: 150, By: "a restore"}.Take(t.Context(), b, time.Now()))
+	must(t, DropLapsedHolds(t.Context(), b, time.Now().Add(holdLasts/2)))
+	_, err = Prune(t.Context(), b, 300)
+	must(t, err)
+	c.requireImage(t, b, 150)
+	must(t, DropLapsedHolds(t.Context(), b, time.Now().Add(2*holdLasts)))
+	_, err = Prune(t.Context(), b, 300)
+	must(t, err)
+	if _, err := Find(t.Context(), b, 150); !errors.Is(err, ErrNotCovered) {
+		t.Errorf("after the hold has lapsed: %v", err)
+	}
+}

@@ -1,0 +1,122 @@
+package backup
+
+// A mark is an empty file whose name has a time.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"time"
+)
+
+const forkPrefix, holdPrefix = "fork-", "restoring-"
+
+// holdLasts is how long a restore that never ends keeps files from a prune.
+const holdLasts = 24 * time.Hour
+
+func writeMark(ctx context.Context, b Bucket, file string) error {
+	if err := b.Create(ctx, file, func(io.Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+func timeOfMark(file, prefix string) (at int64, ok bool) {
+	_, err := fmt.Sscanf(file, prefix+"%d", &at)
+	return at, err == nil && at > 0
+}
+
+// A Fork is the time from which two copies of a cluster went on apart, or 0. The place has the later backups of the one
+// that wrote first. Nothing shows whether that is the real one, so only the operator can choose them (R42).
+type Fork int64
+
+func (f Fork) file() string { return fmt.Sprintf("%s%019d", forkPrefix, int64(f)) }
+
+// Record is for the copy that finds the place taken.
+func (f Fork) Record(ctx context.Context, b Bucket) error { return writeMark(ctx, b, f.file()) }
+
+// ReadFork returns a place's earliest.
+func ReadFork(ctx context.Context, b Bucket) (f Fork, _ error) {
+	files, err := b.List(ctx, forkPrefix)
+	for _, file := range files {
+		if at, ok := timeOfMark(file, forkPrefix); ok && file == Fork(at).file() && (f == 0 || Fork(at) < f) {
+			f = Fork(at)
+		}
+	}
+	return f, err
+}
+
+// Before returns the fork if it puts a time in doubt, and otherwise 0.
+func (f Fork) Before(at int64) Fork {
+	if int64(f) < at {
+		return f
+	}
+	return 0
+}
+
+// Err describes a fork, and is nil for none.
+func (f Fork) Err() error {
+	if f == 0 {
+		return nil
+	}
+	return fmt.Errorf("two copies of the cluster went on from %s, and the later backups here may be of the wrong one; if they are the real cluster's, delete the file %s", describeTime(int64(f)), f.file())
+}
+
+func requireNoFork(ctx context.Context, b Bucket) error {
+	f, err := ReadFork(ctx, b)
+	return errors.Join(err, f.Err())
+}
+
+// A Hold keeps a prune from the files of a time that is being restored.
+type Hold struct {
+	At int64
+	// By tells restores apart. It is the same in each run of one.
+	By string
+}
+
+func (h Hold) file() string {
+	return fmt.Sprintf("%s%019d-%016x", holdPrefix, h.At, hashOf([]byte(h.By)))
+}
+
+// Take begins the hold, or renews it. A salvage needs none.
+func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
+	if h.At == 0 {
+		return nil
+	}
+	return writeMark(ctx, b, fmt.Sprint(h.file(), "-", now.Unix()))
+}
+
+// Release ends it.
+func (h Hold) Release(ctx context.Context, b Bucket) error {
+	files, err := b.List(ctx, h.file())
+	for _, file := range files {
+		err = errors.Join(err, b.Delete(ctx, file))
+	}
+	return err
+}
+
+// DropLapsedHolds ends those of restores that were given up.
+func DropLapsedHolds(ctx context.Context, b Bucket, now time.Time) error {
+	files, err := b.Survey(ctx, holdPrefix, "")
+	for file, state := range files {
+		if _, ok := timeOfMark(file, holdPrefix); ok && now.UnixNano()-state.Modified >= int64(holdLasts) {
+			_ = b.Delete(ctx, file) // one that stays only keeps files
+		}
+	}
+	return err
+}
+
+// EarliestHeld returns the earliest time that is being restored, or math.MaxInt64.
+func EarliestHeld(ctx context.Context, b Bucket) (earliest int64, _ error) {
+	files, err := b.List(ctx, holdPrefix)
+	earliest = math.MaxInt64
+	for _, file := range files {
+		if at, ok := timeOfMark(file, holdPrefix); ok {
+			earliest = min(earliest, at)
+		}
+	}
+	return earliest, err
+}
