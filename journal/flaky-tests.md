@@ -19,6 +19,7 @@ Plain repeats found few. These made the rare orders common, each in a patched co
 | `TestGroupOfPlainRequestsAllocatesOnlyItsTickets` | 2 in 33 | It counts the whole process's objects, and 75 stray ones were enough. | A hundred times as many runs. |
 | `TestLocalCleansUp` | 1 in 20 | A folder named for a port was there. Another test's cluster can take a port as soon as it is free. | It looks whether the port is reserved. |
 | `TestRangesOnACluster` | once with slow syncs | A follower waits 30 ms for a timestamp, and a write does not wait for every follower. | The test waits for it. |
+| `TestChangeThatFindsNoRoomIsRefused` | once in CI, and not in 120 more | It measures the room, and then fills it. The audit entry of `seam init` is written some 150 ms after the start, and a filler that it overtakes is not stored. | The test waits until its filler is stored. |
 
 The client's tests were not seen to fail. But they counted attempts against timers of 25 to 500 ms, and listened again on ports that they had given up. They now run under `synctest`, in 7 s instead of 26.
 
