@@ -42,22 +42,32 @@ func (s *Server) RegisterSystem(service seampb.SystemServer) {
 
 // auditAction adds what an admin has done to the audit trail.
 func (s *Server) auditAction(ctx context.Context, action string, req proto.Message) {
-	trail, detail := systemapi.Admin, summary(req)
-	switch op, _ := req.(*seampb.RangeOp); {
-	case op == nil:
+	if s.cfg.Audit == nil {
+		return
+	}
+	audit, trail, detail, occasion := s.cfg.Audit(), systemapi.Admin, summary(req), uint64(0)
+	switch req := req.(type) {
+	case *seampb.DrainRequest:
+		detail, occasion = strings.TrimSpace(audit.Addr()+" "+detail), audit.Occasion(action, req.Cancel)
+	case *seampb.RemoveRequest:
+		occasion = audit.Occasion(fmt.Sprint(action, req.Store), req.Cancel)
+	case *seampb.RangeOp:
+		trail, action, detail = describeRangeOp(req)
+	}
+	audit.Audit(trail, ActorIn(ctx), strings.ToLower(action), detail, occasion)
+}
+
+func describeRangeOp(op *seampb.RangeOp) (_ systemapi.Trail, action, detail string) {
+	switch {
 	case op.Kind == seampb.RangeOp_RESTORE && op.Restore.GetPhase() == seampb.Restoration_OPEN:
-		action, detail = "open", ""
+		return systemapi.Admin, "open", ""
 	case op.Kind == seampb.RangeOp_RESTORE:
-		action, detail = "restore", ""
-	default:
-		trail, action, detail = systemapi.RangeOps, "range "+op.Kind.String(), systemapi.Shorten(op.Key)
-		if op.Store != 0 {
-			detail += fmt.Sprint(", store ", op.Store)
-		}
+		return systemapi.Admin, "restore", ""
 	}
-	if s.cfg.Audit != nil {
-		s.cfg.Audit().Audit(trail, ActorIn(ctx), strings.ToLower(action), detail)
+	if detail = systemapi.Shorten(op.Key); op.Store != 0 {
+		detail += fmt.Sprint(", store ", op.Store)
 	}
+	return systemapi.RangeOps, "range " + op.Kind.String(), detail
 }
 
 // shareAudit lets an admin's action stand even if no other node answers, since it may be what mends the cluster.
@@ -155,7 +165,7 @@ func (s *Server) coordinateAudited(ctx context.Context, share uint16, req *seamp
 		return
 	}
 	s.cfg.Coordinate(ctx, share, req, func(resp *seampb.Response) {
-		if result := resp.Result; result.GetDecline() != nil || resp.Error != nil && resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
+		if result := resp.Result; result.GetDecline() != nil || result.GetReplayed() || resp.Error != nil && resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
 			deletes.Spans = nil
 		} else if result != nil {
 			deletes.Spans, deletes.Timestamp = spansDeleted(nil, t, result.Branch), result.Timestamp

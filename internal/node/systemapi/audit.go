@@ -60,10 +60,13 @@ type unwritten struct {
 	// version rises after each change that other nodes must save, and kept has their entries, by process.
 	version atomic.Uint64
 	kept    map[uint64]*kept
+	// occasions has only the subjects that have been canceled.
+	occasions map[string]uint64
 }
 
 func (u *unwritten) init() {
 	u.byTrail, u.underWay, u.kept = map[Trail]system.Records{}, map[*deletions]bool{}, map[uint64]*kept{}
+	u.occasions = map[string]uint64{}
 	u.added, u.toSave, u.saved = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
 }
 
@@ -86,10 +89,10 @@ func (s *Service) log(message string, e *seampb.AuditEntry) {
 }
 
 // Audit has an admin's action written soon, and never waits. Share must come before the answer.
-// Entries of one minute that agree in all but the port are one, on whichever nodes they are made.
-func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string) {
+// Entries of one minute and one occasion that agree in all but the port are attempts at one action, on whichever nodes they are made.
+func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string, occasion uint64) {
 	u, e := &s.unwritten, s.entry(by, action, detail)
-	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, action, detail)))
+	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, action, detail, occasion)))
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	switch held := u.byTrail[trail]; {
@@ -103,6 +106,20 @@ func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string) {
 		signal(u.added)
 	}
 }
+
+// Occasion counts how often an action on some subject has been called off or asked for again, this request included.
+func (s *Service) Occasion(subject string, cancel bool) uint64 {
+	u := &s.unwritten
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if wasCanceled := u.occasions[subject]%2 == 1; wasCanceled != cancel {
+		u.occasions[subject]++
+	}
+	return u.occasions[subject]
+}
+
+// Addr is the node's.
+func (s *Service) Addr() string { return s.cfg.Addr }
 
 // AuditDeletes comes before a request that may delete spans, and returns once no crash or lost disk can leave them out of the trail.
 // If it fails, the request must be refused. Either way its answer goes to settle, which never waits.

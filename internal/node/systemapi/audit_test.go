@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -95,5 +97,31 @@ func TestFloodOfDeletesIsCountedAndCovered(t *testing.T) {
 	}
 	if counted != transactions*spans {
 		t.Errorf("the trail has %d of %d", counted, transactions*spans)
+	}
+}
+
+func TestTrailHasEachActionOnceAndNoRepeat(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	for range 2 {
+		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{}))
+		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{Cancel: true}))
+		must(kv.Commit(ctx, client.NewTxn().DeleteSpan([]byte("a"), []byte("b")), client.RequestID("atomic")))
+	}
+	revision := must(kv.Put(ctx, []byte("k"), nil)).Timestamp
+	must(pb.NewKVClient(c.Conn(0)).Compact(ctx, &pb.CompactionRequest{Revision: revision}))
+
+	counts := map[string]int{}
+	for _, e := range must(seampb.NewSystemClient(c.Conn(0)).AuditTrail(ctx, &seampb.AuditTrailRequest{})).Entries {
+		counts[e.Action+" "+e.Detail]++
+	}
+	drain := "drain " + c.Endpoints()[0]
+	for line, want := range map[string]int{
+		drain: 2, drain + " cancel:true": 2, `span delete ["a", "b")`: 1, fmt.Sprint("compact revision ", revision): 1,
+	} {
+		if counts[line] != want {
+			t.Errorf("the trail should have %s %d times: %v", line, want, counts)
+		}
 	}
 }

@@ -4,12 +4,14 @@ package systemapi
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Kept is the setting history.keep.
@@ -38,14 +40,21 @@ func (s *Service) Compact(ctx context.Context, revision int64) (raised bool, _ e
 	soon, cancel := context.WithTimeout(ctx, pollWithin)
 	defer cancel()
 	_ = s.cfg.Cluster.ReadBounds(soon, revision)
+	// Any client may compact, so the entry shares the room of its caller's span deletes.
+	entry := s.entry(s.cfg.Actor(ctx), "compact", fmt.Sprint("revision ", revision))
+	key := fmt.Sprintf("%s%08x/%016x", SpanDeletes, callerOf(entry), revision)
 	if _, err := s.settle(ctx, func(c *system.Copy) (*seampb.SystemUpdate, error) {
 		update := c.Compact(revision)
-		raised = raised || update != nil
+		if update != nil {
+			raised, update.Trims = true, trims
+			update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: key, Value: wire.Encode(entry), IfAbsent: true})
+		}
 		return update, nil
 	}, system.CompactedKey); err != nil {
 		return false, err
 	}
 	if s.poll(ctx, st); raised {
+		s.log("compaction", entry)
 		sleep.For(ctx, system.PollEvery(st.Nodes(), s.Kept())*5/4)
 	}
 	return raised, nil

@@ -55,17 +55,22 @@ func (s *Service) deletionsOf(by *seampb.Actor, of Deletes) (list []deletion) {
 	if of.InTransaction {
 		e.Action = "transaction with a span delete"
 	}
-	host, _, _ := net.SplitHostPort(e.From) // one call reaches several nodes, by several ports
 	for _, span := range of.Spans {
 		if !span.Empty() {
 			list = append(list, deletion{
 				time: cmp.Or(of.Timestamp, e.Time), by: e.By, from: e.From, node: e.Node, action: e.Action,
-				caller: uint32(xxhash.Sum64String(e.By + "\n" + host)), call: uint32(of.Call ^ of.Call>>32),
+				caller: callerOf(e), call: uint32(of.Call ^ of.Call>>32),
 				span: keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, count: 1, unsure: of.Timestamp == 0, piece: !of.InTransaction,
 			})
 		}
 	}
 	return list
+}
+
+// callerOf leaves out the port, since one call reaches several nodes by several.
+func callerOf(e *seampb.AuditEntry) uint32 {
+	host, _, _ := net.SplitHostPort(e.From)
+	return uint32(xxhash.Sum64String(e.By + "\n" + host))
 }
 
 // Shorten quotes a key, and leaves room in an entry for a second.
