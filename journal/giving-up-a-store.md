@@ -1,6 +1,6 @@
 # Giving up a store
 
-A store that can still open is set aside only on the word of the ranges that hold its keys. That is one gate, `instance.needed`, whatever the reason for giving the store up.
+A store is set aside only on the word of the ranges that hold its keys. That is one gate, `inquiry.MayGiveUp`, whatever the reason for giving the store up.
 
 ## The problem
 
@@ -40,7 +40,17 @@ A salvage asks the addresses of gone stores too, and names every `store.aside` o
 - An original that takes over again counts as rebooted. If another of a range's three disks is lost just then, the range needs a salvage, which loses nothing.
 - A gone store whose ranges have no majority does not rejoin as an empty one until they have, or until its folder is moved away.
 
+## A store that cannot open
+
+[Such a store](bugs/bug-two-stores-cannot-open.md) was at first left outside the gate, as was one whose `CLUSTER` file is lost. Now its node runs no store until every range has confirmed, since the store's word on its keys is worthless.
+It takes no more writes, so each range need confirm only once. A damaged store that ran until it was spared is asked about again, in case a peer has failed meanwhile.
+
+| option | why not |
+| --- | --- |
+| Set it aside at once, and have a salvage read every `store.aside` | One node would be several survivors, some of them long out of date. And a file that was only mislaid could no longer be put back. |
+| **Hold it, and have a salvage read it in place** | Chosen. A new store could not have helped a range with no majority anyway. |
+
 ## What is left
 
-A store that [cannot open](bugs/bug-two-stores-cannot-open.md), or whose Raft log is found damaged as it runs, is still set aside at once. So is one whose `CLUSTER` file is lost, or that grew from an old copy of the founder's disk. A salvage names these, and does not read them.
-The simulator still sets a fenced store aside at once. It plays the taking over only as the reboot of an original.
+A store that grew from an old copy of the founder's disk is still set aside at once, since no range of this history has had it. So is one of which nothing shows that it was ever in a cluster.
+The simulator still sets a fenced or broken store aside at once. It plays the taking over only as the reboot of an original.

@@ -16,7 +16,24 @@ func (m *machine) damage() uint64 {
 	m.kill()
 	scribble(m.site.t, filepath.Join(m.dir, "store"))
 	m.site.start(m)
+	m.awaitStore()
 	return old
+}
+
+// damageSpared is damage for a store whose ranges spared it just before they lost their majority.
+func (m *machine) damageSpared() uint64 {
+	stopped := m.node
+	m.kill()
+	scribble(m.site.t, filepath.Join(m.dir, "store"))
+	must(m.site.t, stopped.SetAsideUnasked())
+	m.site.start(m)
+	return stopped.StoreID()
+}
+
+// awaitStore waits while the node holds a store that cannot open.
+func (m *machine) awaitStore() uint64 {
+	eventually(m.site.t, "a store to run", func() bool { return m.node.StoreID() != 0 })
+	return m.node.StoreID()
 }
 
 // awaitDisowned waits until some machines count a store as gone.
@@ -60,12 +77,12 @@ func TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved(t *testing.T) {
 	damaged, away := all[0], all[2]
 	damaged.fs = halfEmptyDisk()
 	away.kill() // so that no refill ends
-	first := damaged.damage()
+	first := damaged.damageSpared()
 	damaged.awaitNode("its peer", func(n *seampb.NodeStatus) bool { return n.Addr == all[1].addr && n.State == seampb.NodeStatus_LIVE })
 	all[1].awaitNode("the second store", func(n *seampb.NodeStatus) bool {
 		return n.Store == damaged.node.StoreID() && n.State == seampb.NodeStatus_LIVE
 	})
-	second := damaged.damage()
+	second := damaged.damageSpared()
 	damaged.kill()
 	damaged.listen = s.address()
 	damaged.addr = damaged.listen
@@ -88,7 +105,7 @@ func TestDamagedStoreWhosePlaceItsBackupTookIsNotReleased(t *testing.T) {
 	m.fs = halfEmptyDisk()
 	s.awaitWhole(all...)
 	s.kill(all[1:]...) // so that it is not replaced
-	store := m.damage()
+	store := m.damageSpared()
 	m.kill()
 	must(t, os.Rename(filepath.Join(m.dir, "store.aside"), filepath.Join(backup, "store.aside")))
 	m.replaceDisk(backup)
@@ -123,7 +140,7 @@ func TestCopyFromBeforeAStoreJoinedDoesNotHaveItDeclaredGone(t *testing.T) {
 
 	store, newest := restored.node.StoreID(), restored.dir
 	restored.replaceDisk(unused)
-	lost := damaged.damage()
+	lost := damaged.damageSpared()
 	s.start(restored)
 	restored.awaitNode("its peer", func(n *seampb.NodeStatus) bool { return n.Addr == damaged.addr && n.State == seampb.NodeStatus_LIVE })
 	time.Sleep(2500 * time.Millisecond) // for it to look at its list twice

@@ -1,5 +1,19 @@
 package node
 
+import (
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/node/membership"
+)
+
+// SetAsideUnasked does to a closed node's store what follows once its ranges have spared it as damaged.
+func (n *Node) SetAsideUnasked() error {
+	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	return n.moveAside(saved, n.condemn(store.ErrCorrupt))
+}
+
 // HasHeardGoOn reports whether the node has heard another's store get further than it was when it last opened.
 func (n *Node) HasHeardGoOn(other *Node) bool {
 	st := other.instance.Load().store

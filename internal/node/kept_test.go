@@ -110,8 +110,10 @@ func TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority(t *testing.T) {
 	_, err := connect(t, c.Endpoints()[:2], nil).Put(t.Context(), []byte("late"), []byte("only on two"))
 	must(t, err)
 	for i := range 2 {
+		stopped := c.Node(i)
 		c.Kill(i)
 		scribble(t, filepath.Join(c.Dir(i), "store"))
+		must(t, stopped.SetAsideUnasked()) // as ef3e152a did
 	}
 	for i := range 3 {
 		c.Restart(i)

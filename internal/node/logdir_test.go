@@ -144,6 +144,7 @@ func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 			must(t, os.RemoveAll(log))
 			must(t, os.Rename(wrong, log))
 			cluster.Restart(2)
+			eventually(t, "a store to run", func() bool { return cluster.Node(2).StoreID() != 0 })
 			if _, err := os.Stat(filepath.Join(configs[2].Dir, "store.aside")); err != nil || logOf(t, configs[2]) == log {
 				t.Fatalf("the store was not replaced: %v", err)
 			}

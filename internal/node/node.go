@@ -65,9 +65,10 @@ type Node struct {
 	backups      *backupapi.Service
 
 	// instance is the latest, even while it is stopped. It is nil if the node
-	// started on a full disk, until there is room.
+	// started on a full disk or a broken store, until one opens.
 	instance           atomic.Pointer[instance]
 	reopened, rebuilds atomic.Uint64
+	broken             atomic.Pointer[broken]
 	lastKept           atomic.Pointer[kept]
 	undeclared         *undeclared
 
@@ -77,6 +78,8 @@ type Node struct {
 	badPage    error
 	// takingOver is set while an ousted store is opened in a new incarnation.
 	takingOver bool
+	// supervised is set once Start is over.
+	supervised bool
 
 	// allTaken is closed once the server has every connection that the port will give it.
 	allTaken chan struct{}
@@ -149,10 +152,13 @@ func (n *Node) listen() (err error) {
 	return nil
 }
 
-// openUnlessFull leaves the store of a full or failing disk for supervise to open.
+// openUnlessFull leaves the store of a full or failing disk for supervise to open, and a broken one for it to replace.
 func (n *Node) openUnlessFull() error {
 	err := n.openFirst()
-	if refused(err) {
+	if errors.Is(err, errHeld) {
+		n.cfg.Logger.Error("the store cannot open", "err", err)
+		return nil
+	} else if refused(err) {
 		n.cfg.Logger.Error("the disk is full or failing, and the store will open once it has room and works", "err", err)
 		return nil
 	}

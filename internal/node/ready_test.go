@@ -19,7 +19,7 @@ func (s *site) expectUnreadyWithoutData(m *machine, peer *machine) {
 	for range 2 {
 		m.kill()
 		s.start(m)
-		store := m.node.StoreID()
+		store := m.awaitStore()
 		peer.awaitNode("the node to join", func(n *seampb.NodeStatus) bool { return n.Store == store && n.State == seampb.NodeStatus_LIVE })
 		eventually(s.t, "the node to know the ranges", func() bool { return m.status().GetRanges() > 0 })
 		for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {

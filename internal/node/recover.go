@@ -20,8 +20,8 @@ import (
 // A store that has failed never answers again. What comes next depends on why:
 //
 //   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
-//     aside and the node joins as a new, empty store, which its peers fill. A store that
-//     can still open first waits until its ranges can spare it (spare.go).
+//     aside and the node joins as a new, empty store, which its peers fill. The old one
+//     first waits until its ranges can spare it (spare.go, remains.go).
 //   - If one replica's data is to blame, the store is opened again with that replica halted or paused.
 //   - If anything else that it holds is intact but makes no sense, its peers may hold the
 //     same and be failing alike. The node gives up, and touches nothing.
@@ -111,6 +111,14 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
 		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
+	if err := n.awaitSpared(saved, cause); err != nil {
+		return err
+	}
+	return n.moveAside(saved, verdict)
+}
+
+func (n *Node) moveAside(saved *membership.Saved, verdict *quarantine.Verdict) error {
+	cause := verdict.Cause()
 	damaged := saved.RanAt(n.addr)
 	if membership.Fences(cause) {
 		damaged = nil
@@ -137,7 +145,8 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 
 // supervise replaces each instance that fails, until the node closes or gives up.
 func (n *Node) supervise() {
-	if err := n.awaitFirst(); err != nil {
+	n.supervised = true
+	if err := n.awaitFirst(); err != nil && n.ctx.Err() == nil {
 		n.failed <- err
 		return
 	}

@@ -60,6 +60,7 @@ func TestLostOrDamagedStoreIsRebuiltFromPeers(t *testing.T) {
 				scribble(t, filepath.Join(c.Dir(0), damaged))
 			}
 			c.Restart(0)
+			eventually(t, "a store to run", func() bool { return c.Node(0).StoreID() != 0 })
 			if _, err := c.Admin(0).Init(t.Context(), &seampb.InitRequest{}); status.Code(err) != codes.AlreadyExists {
 				t.Errorf("init: %v", err)
 			}
@@ -86,6 +87,7 @@ func TestSecondCopySetAsideSparesTheFirst(t *testing.T) {
 		c.Stop(0)
 		scribble(t, filepath.Join(c.Dir(0), "store"))
 		c.Restart(0)
+		eventually(t, "a store to run", func() bool { return c.Node(0).StoreID() != 0 })
 	}
 	if kept, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside*", "state")); len(kept) != 2 {
 		t.Errorf("kept %v", kept)

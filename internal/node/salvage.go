@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/server"
@@ -28,10 +29,12 @@ type salvageService struct {
 	n *Node
 }
 
+var errNoStore = status.Error(codes.Aborted, "the node's store is not running")
+
 func (s salvageService) instance() (*instance, error) {
 	switch in := s.n.instance.Load(); {
 	case in == nil:
-		return nil, status.Error(codes.Aborted, "the node's store is not running")
+		return nil, errNoStore
 	case in.members().ClusterID() == "":
 		if aside, _ := s.n.folder().Aside(); len(aside) > 0 {
 			return nil, status.Errorf(codes.FailedPrecondition, "the node is in no cluster, and has set aside %s", strings.Join(aside, ", "))
@@ -43,12 +46,27 @@ func (s salvageService) instance() (*instance, error) {
 }
 
 func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*salvage.Description, error) {
+	describe := s.describeRunning
+	if b := s.n.broken.Load(); b != nil {
+		describe = b.describe
+	}
+	d, err := describe()
+	if err != nil {
+		return nil, err
+	}
+	d.Aside, _ = s.n.folder().Aside() // a disk that cannot be listed may still be read
+	if d.Members[d.Survivor.Store] = s.n.addr; s.n.certs != nil {
+		d.Authorities = s.n.certs.Authorities()
+	}
+	return d, nil
+}
+
+func (s salvageService) describeRunning() (*salvage.Description, error) {
 	in, err := s.instance()
 	if err != nil {
 		return nil, err
 	}
 	d := &salvage.Description{Cluster: in.members().ClusterID(), Boot: in.store.Boot(), Members: map[uint64]string{}, Barred: in.members().Barred()}
-	d.Aside, _ = s.n.folder().Aside() // a disk that cannot be listed may still be read
 	if d.Survivor, err = in.store.Survivor(); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
@@ -66,9 +84,7 @@ func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*sa
 			d.Live = append(d.Live, m.Store)
 		}
 	}
-	if d.Members[in.id], d.Survivor.Outdated = s.n.addr, view.Outdated != nil; s.n.certs != nil {
-		d.Authorities = s.n.certs.Authorities()
-	}
+	d.Survivor.Outdated = view.Outdated != nil
 	return d, nil
 }
 
@@ -107,14 +123,21 @@ func (salvageService) Enroll(ctx context.Context, req *salvage.EnrollRequest) (*
 }
 
 func (s salvageService) End(ctx context.Context, req *salvage.EndRequest) (*salvage.EndResponse, error) {
+	end := func(id uint64, end func() error) error {
+		if id != req.Store {
+			return status.Errorf(codes.FailedPrecondition, "the node no longer runs store %d", req.Store)
+		}
+		s.n.cfg.Logger.Info("admin action", "action", "Salvage", "by", certs.GrantIn(ctx).Name)
+		return end()
+	}
+	if b := s.n.broken.Load(); b != nil {
+		return &salvage.EndResponse{}, b.use(func(r *store.Remains) error { return end(r.Survivor().Store, r.End) })
+	}
 	in, err := s.instance()
 	if err != nil {
 		return nil, err
-	} else if in.id != req.Store {
-		return nil, status.Errorf(codes.FailedPrecondition, "the node no longer runs store %d", req.Store)
 	}
-	s.n.cfg.Logger.Info("admin action", "action", "Salvage", "by", certs.GrantIn(ctx).Name)
-	return &salvage.EndResponse{}, in.store.End()
+	return &salvage.EndResponse{}, end(in.id, in.store.End)
 }
 
 type salvageStream = grpc.ClientStreamingServer[salvage.Piece, salvage.Response]
@@ -157,12 +180,20 @@ func (s salvageService) Export(stream salvageStream) error {
 
 func (s salvageService) read(stream salvageStream, read func(salvage.Disk, context.Context, *salvage.Request) (*salvage.Response, error)) error {
 	req := new(salvage.Request)
-	return answer(stream, req, func(ctx context.Context) (*salvage.Response, error) {
+	return answer(stream, req, func(ctx context.Context) (resp *salvage.Response, err error) {
+		readDisk := func(d salvage.Disk) (*salvage.Response, error) { return read(d, ctx, req) }
+		if b := s.n.broken.Load(); b != nil {
+			err = b.use(func(r *store.Remains) (err error) {
+				resp, err = r.Salvage(req, readDisk)
+				return err
+			})
+			return resp, err
+		}
 		in, err := s.instance()
 		if err != nil {
 			return nil, err
 		}
-		return in.store.Salvage(req, func(d salvage.Disk) (*salvage.Response, error) { return read(d, ctx, req) })
+		return in.store.Salvage(req, readDisk)
 	})
 }
 

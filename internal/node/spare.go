@@ -15,7 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
-// No store that can still open is set aside while a range may need it (R21). Whether it is damaged, gone or
+// No store is set aside while a range may need it (R21). Whether it is damaged, gone or
 // ousted, the ranges that hold its keys must first confirm that they have a working majority without it.
 //
 // Meanwhile a damaged store votes on. One that is gone or ousted speaks to no peer and no client, but stays
@@ -26,6 +26,8 @@ const (
 	// sparedFor is how long the ranges' word counts. It outlasts the time between two of a store's looks at itself.
 	sparedFor = 2 * time.Second
 )
+
+const heldWarning = `the store serves nobody, and stays as it is while its ranges may need it: keep this folder, and name this node in the --endpoints of any "seam salvage"`
 
 var errTakesOver = errors.New("the copy that took this store's place has stopped, so this folder takes over again")
 
@@ -118,8 +120,7 @@ func (in *instance) awaitRelease(cause error) error {
 		if why == nil && (!ousted || !in.successorStopped()) {
 			break
 		} else if why != nil && !warned {
-			in.n.cfg.Logger.Error(`the store serves nobody, and stays as it is while its ranges may need it: keep this folder, and name this node in the --endpoints of any "seam salvage"`,
-				"cause", cause, "why", why)
+			in.n.cfg.Logger.Error(heldWarning, "cause", cause, "why", why)
 			warned = true
 		}
 	}

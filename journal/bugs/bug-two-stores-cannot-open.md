@@ -1,6 +1,8 @@
 # Two stores that cannot open take the majority from their ranges
 
-This is fixed in part (`two-stores-cannot-open`; F39, X14). It costs availability. No answer is wrong, and the folders are kept.
+This bug is open.
+
+What is left (`two-stores-cannot-open`; F39, X14) costs availability: the ranges wait for a salvage. [The loss of their last writes](#fixed-the-salvage-lost-what-they-held) is fixed.
 
 ## How it showed
 
@@ -49,9 +51,29 @@ store's own records twice. Damage to the parity, the copy or one half of the key
 **Changed tests.** The old expected failure now also flips a bit in every table. Two tests that aim at Pebble's footer count back a page further, past the parity. `TestUnreadableSectorsThatAreNeededAreNotWrittenOver` needs a second
 file that opening reads, and now takes the key where it took the options.
 
+## Fixed: the salvage lost what they held
+
+The independent test of damaged disks found that both stores were set aside at once, and that the salvage then took the third replica, however far behind. Nearly every byte of the two was sound.
+
+Such a store now waits at [the gate](../giving-up-a-store.md#a-store-that-cannot-open), and a salvage reads its *remains*:
+
+- **The log** gives every sound frame. The frames on either side of a bad one are replayed apart, since it may have replaced entries. So two logs that are damaged at different entries make up for each other.
+- **The engine** is opened only to read, with each of its logs cut before the first bad record, and each lost table as one hole. If the receipts show a gap, the packs are left out, which leaves the state of the last flush.
+- If the engine's own records cannot be read, only the log is given. Its tables could still be dumped, but with no span deletes or locks, and mixed with the keys of replicas that it had given up.
+
+Remains have no vote, and are never a sound source. A file `ENDED` takes the place of the record that ends a store.
+
+**A second bug came to light.** A store that stays in place is opened again at each start. But the engine stored the short log's count before the two were compared, so a log that had lost its end was refused only once.
+The runbook's step of renaming `store.aside` back could so have started a voter that had forgotten its entries. The comparison now comes before the engine writes, and no new log or manifest is made beside the other half.
+
+**The cost.** The node serves no client until its store is replaced, which is half a second later at best, and not while any range has no majority.
+
+**The tests** are `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole`, `TestStoresWhoseLogsArePutBackGoOn`, `TestStoresThatCannotOpenLendTheirLogsAndHaveNoVote`, `TestRemainsHaveAnEarlierStateOrNone`,
+`TestLostTableCostsRemainsOnlyItsKeys`, and `TestHalvesOfAStoreVouchForEachOther`, which now opens each store three times.
+
 ## Open: the logs
 
-A store is still set aside at once for damage to its Raft log or its engine's log, for a missing file other than a manifest, for an unreadable sector of its key, and for two bad pages in one table that opening needs.
+A store still cannot open, and so cannot vote, after damage to its Raft log or its engine's log, a missing file other than a manifest, an unreadable sector of its key, or two bad pages in one table that opening needs.
 `TestTwoStoresWithBadLogsLeaveRangesTheirMajority` shows the first, and is expected to fail.
 
 A log grows with every sync, so parity or a copy would have to be written with every sync too, which doubles the cost of each acknowledged write. Correcting a single bit by a frame's checksum would cost nothing, but could

@@ -81,7 +81,7 @@ func (f Folder) salvage(path string) (content []byte, patched bool, err error) {
 			if n == len(sector) {
 				return true
 			}
-			if clear(sector); !ofTheMedium(failure) {
+			if clear(sector); !store.OfTheMedium(failure) {
 				err = failure
 			}
 			return false

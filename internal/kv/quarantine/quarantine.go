@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,16 +58,11 @@ func (f Folder) Diagnose(cause error) *Verdict {
 // away fails everything, perhaps on all nodes at once, and comes back whole.
 func (f Folder) lost(read *store.ReadError) bool {
 	for range rereads {
-		if err := f.read(read.Path, read.Offset, read.Length); !ofTheMedium(err) || !f.works() {
+		if err := f.read(read.Path, read.Offset, read.Length); !store.OfTheMedium(err) || !f.works() {
 			return false
 		}
 	}
-	return ofTheMedium(f.read(read.Path, read.Offset, read.Length)) // or the volume came back just now
-}
-
-// ofTheMedium leaves out the errors that a lack of memory, files or rights would give.
-func ofTheMedium(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return store.OfTheMedium(f.read(read.Path, read.Offset, read.Length)) // or the volume came back just now
 }
 
 func (f Folder) read(path string, offset, length int64) error {

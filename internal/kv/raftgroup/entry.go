@@ -33,6 +33,12 @@ func newEntry(at rangestate.Position, data []byte, change *wire.Change) Entry {
 	return Entry{Position: at, Change: change, Writes: writesIn(data), size: len(data)}
 }
 
+// ReadEntry decodes an entry of any replica's log, and reports whether it is sound.
+func ReadEntry(at rangestate.Position, data []byte) (Entry, bool) {
+	change, err := ChangeIn(data)
+	return newEntry(at, data, change), err == nil && !altered(data)
+}
+
 // maxUnapplied is how many bytes of entries a leader may be waiting to apply.
 const maxUnapplied = 16 << 20
 

@@ -98,28 +98,6 @@ func (g *Group) visitUnapplied(visit func(at rangestate.Position, entry []byte) 
 	return err
 }
 
-// Retained returns the last of the applied entries that the log still has and can read, up to about so many bytes.
-// The position of the entry before them comes first, with no data.
-func (g *Group) Retained(most int) (entries []Entry) {
-	at := g.applied
-	for at.Index >= g.log.FirstIndex() && most > 0 {
-		read, err := g.log.Entries(nil, at.Index, at.Index+1, math.MaxUint64)
-		if err != nil {
-			break
-		}
-		change, err := ChangeIn(read[0])
-		if err != nil {
-			break
-		}
-		entries, most = append(entries, newEntry(at, read[0], change)), most-len(read[0])
-		at.Index--
-		at.Term, _ = g.log.Term(at.Index)
-	}
-	entries = append(entries, Entry{Position: at})
-	slices.Reverse(entries)
-	return entries
-}
-
 // Unapplied returns the rest of the log, committed or not, up to any entry that cannot be decoded.
 func (g *Group) Unapplied() (entries []Entry, err error) {
 	err = g.visitUnapplied(func(at rangestate.Position, entry []byte) bool {

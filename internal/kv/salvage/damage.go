@@ -7,26 +7,27 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/rangestate"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// Damage costs only the keys that no survivor can read. A replica with a hole is passed over if others do as well,
-// and otherwise only the hole is taken from them. One whose tail cannot be applied lends it to the others,
-// and itself counts as a replica that lacks it.
+// Damage costs only the keys that no survivor can read. Each replica near it first catches up from the others' logs (lend.go).
+// A replica with a hole is then passed over if others do as well, and otherwise only the hole is taken from them.
+//
+// If a log needs a hole's keys, it is applied as if they were absent. That may move the timestamps of later writes,
+// so the result counts only as a minority's, and any replica that can apply the same log exactly comes first.
 
 type replicaID struct{ store, rangeID uint64 }
 
 func (s *Source) replica() replicaID { return replicaID{s.Store, s.Range} }
 
+// Span returns the hole's keys.
+func (h *Hole) Span() keys.Span { return keys.Span{Start: h.Start, End: h.End} }
+
 // Plan returns sources that tile the keys, in order. It uses nothing that an unreadable source names.
 // The plan is exact if all the survivors have ended, and otherwise only a forecast.
 func Plan(survivors []*Survivor, unreadable []*Source) []*Source {
-	d := damage{survivors: slices.Clone(survivors), holes: map[replicaID][]keys.Span{}}
+	d := damage{survivors: catchUp(survivors, unreadable), holes: map[replicaID][]keys.Span{}}
 	for _, u := range unreadable {
-		if u.Tail && len(u.Borrowed) > 0 { // its own log may still do
-			continue
-		} else if d.lend(u, unreadable); !u.Tail || !d.cutTail(u.replica()) {
+		if !u.Tail {
 			d.holes[u.replica()] = append(d.holes[u.replica()], u.Span())
 		}
 	}
@@ -49,61 +50,9 @@ type damage struct {
 	holes     map[replicaID][]keys.Span
 }
 
-// find returns a replica, or nil.
-func (d *damage) find(id replicaID) *Replica {
-	for _, s := range d.survivors {
-		if i := slices.IndexFunc(s.Replicas, func(r *Replica) bool { return s.Store == id.store && r.final().Range.Id == id.rangeID }); i >= 0 {
-			return s.Replicas[i]
-		}
-	}
-	return nil
-}
-
-// edit returns a copy of a replica, which takes its place.
-func (d *damage) edit(id replicaID) *Replica {
-	i := slices.IndexFunc(d.survivors, func(s *Survivor) bool { return s.Store == id.store })
-	d.survivors[i] = proto.CloneOf(d.survivors[i])
-	return d.find(id)
-}
-
-// cutTail leaves a replica with only what it has applied, and reports whether it had more.
-func (d *damage) cutTail(id replicaID) bool {
-	if r := d.find(id); r == nil || r.Usable == r.Stages[0].Index {
-		return false
-	}
-	r := d.edit(id)
-	r.Stages, r.Usable, r.Committed = r.Stages[:1], r.Stages[0].Index, r.Stages[0].Index
-	return true
-}
-
-// lend has each replica that is behind a log go on with it from the last entry that they share, as a leader would.
-// Their votes stay as they were. One that has failed to apply a log gets none.
-func (d *damage) lend(from *Source, unreadable []*Source) {
-	lender, log := d.find(from.replica()), from.Lends
-	if len(log) == 0 || lender == nil {
-		return
-	}
-	end := &wire.Position{Index: log[len(log)-1].Index, Term: log[len(log)-1].Term}
-	for _, s := range d.survivors {
-		id := replicaID{s.Store, from.Range}
-		r := d.find(id)
-		if r == nil || !s.Borrows || len(r.Borrowed) > 0 || compareLogs(r.position(r.Usable), end) >= 0 ||
-			slices.ContainsFunc(unreadable, func(u *Source) bool { return u.Tail && u.replica() == id }) {
-			continue
-		}
-		shared := len(log) - 1
-		for shared >= 0 && !r.holds(&wire.Position{Index: log[shared].Index, Term: log[shared].Term}) {
-			shared--
-		}
-		if shared < 0 || log[shared].Index < r.Committed {
-			continue
-		}
-		at, rest := rangestate.Position{Index: log[shared].Index, Term: log[shared].Term}, &Replica{Committed: lender.Committed}
-		rest.Follow(rangestate.State{RangeState: r.at(at.Index).State}, at, logged(log[shared+1:]))
-		r = d.edit(id)
-		r.Stages = append(slices.DeleteFunc(r.Stages, func(s *Stage) bool { return s.Index > at.Index }), rest.Stages[1:]...)
-		r.Borrowed, r.Usable, r.Committed = log[shared+1:], rest.Usable, max(r.Committed, min(lender.Committed, rest.Usable))
-	}
+// exact reports whether a source has just what its log made of a sound replica.
+func exact(recipes []*Recipe) bool {
+	return !slices.ContainsFunc(recipes, func(r *Recipe) bool { return len(r.Holes) > 0 })
 }
 
 // doAsWell reports whether other sources have a majority as good as that of all which a replica gave.
@@ -128,6 +77,11 @@ func (d *damage) patch(best *keys.Map[*Source], span keys.Span, tried []replicaI
 		damaged := keys.NewMap[bool]()
 		for _, hole := range d.holes[s.replica()] {
 			damaged = damaged.Assign(hole, true)
+		}
+		for _, recipe := range s.Recipes {
+			for _, hole := range recipe.Holes {
+				damaged = damaged.Assign(hole.Span(), true)
+			}
 		}
 		var others *keys.Map[*Source]
 		without := append(slices.Clip(tried), s.replica())

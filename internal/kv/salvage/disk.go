@@ -13,7 +13,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -25,16 +24,34 @@ type Visitor = func(index uint64, entry *wire.Writes, data *eval.State)
 // Disk is an ended store. Tails and Unlocks are applied in batches that are never committed, so it stays as it is.
 type Disk struct {
 	Engine *mvcc.Engine
-	// Replay applies a source's tail to a copy of its replica, and returns the copy's data.
+	// Replay applies a source's tail to a copy of its replica, and returns the copy's data. It may fail with Stuck.
 	Replay func(*mvcc.Batch, *Source, Visitor) (*eval.State, error)
-	// Log returns what it can of the entries of a source's replica: see raftgroup's Retained and Unapplied.
-	Log func(_ *Source, mostApplied int) (applied, tail []raftgroup.Entry)
+	// Stretches outlines the store's log, and Entries returns the first few megabytes of a loan.
+	Stretches func() ([]*Stretch, error)
+	Entries   func(*Loan) ([]*Entry, error)
 	// IsDamage reports whether an error is the fault of what the store holds.
 	IsDamage func(error) bool
 }
 
-// Examine answers with what each part shows of the sessions that were under way.
+// Stuck is the error of a log that cannot be applied beyond an index. Its range may be any that the source needs.
+type Stuck struct {
+	Range, Through uint64
+	Span           keys.Span
+	Err            error
+}
+
+func (s *Stuck) Error() string { return fmt.Sprintf("applying entry %d: %v", s.Through+1, s.Err) }
+func (s *Stuck) Unwrap() error { return s.Err }
+
+// Examine answers with what each part shows of the sessions that were under way, or with what was asked of the log.
 func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
+	if req.Outline {
+		stretches, err := d.Stretches()
+		return &Response{Stretches: stretches}, err
+	} else if req.Wanted != nil {
+		entries, err := d.Entries(req.Wanted)
+		return &Response{Entries: entries}, err
+	}
 	response := &Response{}
 	for _, p := range req.Parts {
 		found, err := d.examine(p.Source, req.Sought)
@@ -51,12 +68,11 @@ func (d Disk) failed(s *Source, failure error) (*Response, error) {
 	if !d.IsDamage(failure) {
 		return nil, failure
 	}
+	if stuck, ok := errors.AsType[*Stuck](failure); ok {
+		return d.stuck(s, stuck)
+	}
 	whole := s.over(s.Span())
 	whole.Reason = failure.Error()
-	if _, err := d.Replay(d.Engine.NewBatch(), s, func(uint64, *wire.Writes, *eval.State) {}); err != nil {
-		whole.Tail, whole.Lends = true, d.lend(s)
-		return &Response{Unreadable: []*Source{whole}}, nil
-	}
 	holes, err := d.Engine.Holes(s.Span(), d.IsDamage)
 	if len(holes) == 0 { // the fault is not in its pages
 		holes = append(holes, s.Span())
@@ -68,23 +84,20 @@ func (d Disk) failed(s *Source, failure error) (*Response, error) {
 	return response, err
 }
 
-// mostLent bounds both the applied and the unapplied part of a log that is lent, since requests and plans hold it in memory.
-const mostLent = 32 << 20
-
-// lend returns as much of a source's own log as can be read and sent.
-func (d Disk) lend(s *Source) (log []*Entry) {
-	if len(s.Borrowed) > 0 {
-		return nil
+// stuck answers with the holes in a range that its recipe did not yet go round.
+func (d Disk) stuck(s *Source, at *Stuck) (*Response, error) {
+	u := &Source{Store: s.Store, Range: at.Range, Start: at.Span.Start, End: at.Span.End, Through: at.Through, Tail: true, Reason: at.Error()}
+	var known []*Hole
+	if i := slices.IndexFunc(s.Recipes, func(r *Recipe) bool { return r.Range == at.Range && r.Exact <= at.Through }); i >= 0 {
+		known = s.Recipes[i].Holes
 	}
-	applied, tail := d.Log(s, mostLent)
-	size := 0
-	if last := slices.IndexFunc(tail, func(e raftgroup.Entry) bool { size += len(e.Writes); return size > mostLent }); last >= 0 {
-		tail = tail[:last]
+	holes, err := d.Engine.Holes(at.Span, d.IsDamage)
+	for _, hole := range holes {
+		if !slices.ContainsFunc(known, func(h *Hole) bool { return h.Span().Covers(hole) }) {
+			u.Holes = append(u.Holes, &Hole{Start: hole.Start, End: hole.End})
+		}
 	}
-	for _, e := range append(applied, tail...) {
-		log = append(log, &Entry{Index: e.Index, Term: e.Term, Change: e.Change, Writes: e.Writes})
-	}
-	return log
+	return &Response{Unreadable: []*Source{u}}, err
 }
 
 // Export writes the parts to a file. The request fixes its name and all that it holds, so one that is there already is kept.

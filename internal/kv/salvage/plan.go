@@ -84,14 +84,13 @@ func (p *planner) readable(c *candidate) bool {
 // elect chooses a range's best replica. Among equals it spreads the work over the stores.
 func (p *planner) elect(rangeID uint64) {
 	rivals := p.replicas[rangeID]
-	latest := slices.MaxFunc(rivals, func(a, b *candidate) int { return compareLogs(a.Last, b.Last) }).final()
 	for _, c := range rivals {
 		for _, r := range rivals {
 			if c.holds(r.position(r.Committed)) {
 				c.known = max(c.known, r.Committed)
 			}
 		}
-		c.wrong = slices.Contains(latest.Diverged, c.Id) || latest.Tainted == c.Id
+		c.wrong, c.inexact = p.failedCheck(c), !exact(p.recipes(c, c.Usable))
 		c.verdict = p.judge(c, rivals)
 	}
 	rivals = slices.DeleteFunc(slices.Clone(rivals), func(c *candidate) bool { return !p.readable(c) })
@@ -102,10 +101,23 @@ func (p *planner) elect(rangeID uint64) {
 		return cmp.Or(
 			cmp.Compare(a.support, b.support), cmp.Compare(bit(!a.wrong), bit(!b.wrong)),
 			compareLogs(a.position(a.known), b.position(b.known)), compareLogs(a.position(a.Usable), b.position(b.Usable)),
+			cmp.Compare(bit(!a.inexact), bit(!b.inexact)), cmp.Compare(bit(a.on.Broken == ""), bit(b.on.Broken == "")), cmp.Compare(bit(a.Recipe == nil), bit(b.Recipe == nil)),
 			cmp.Compare(bit(!a.on.Damaged), bit(!b.on.Damaged)), cmp.Compare(p.work[b.on.Store], p.work[a.on.Store]))
 	})
 	p.elected[rangeID] = best
 	p.work[best.on.Store] += best.LiveBytes + 1
+}
+
+// failedCheck reports whether the latest log has a verdict against a candidate, or against the replica that it would be split from.
+func (p *planner) failedCheck(c *candidate) bool {
+	end := func(c *candidate) *wire.Position {
+		return slices.MaxFunc([]*wire.Position{c.Last, c.position(c.Usable)}, compareLogs)
+	}
+	latest := slices.MaxFunc(p.replicas[c.final().Range.Id], func(a, b *candidate) int {
+		return cmp.Or(compareLogs(end(a), end(b)), cmp.Compare(a.Usable, b.Usable))
+	}).final()
+	parent := p.replicaOn(c.on, c.Recipe.GetParent())
+	return slices.Contains(latest.Diverged, c.Id) || latest.Tainted == c.Id || parent != nil && p.failedCheck(parent)
 }
 
 func bit(set bool) uint64 {
@@ -131,10 +143,15 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 		if !elected {
 			v = verdict{Support_MINORITY, "its best replica has missed a split, a merge or a move"}
 		}
+		recipes, committed := p.recipes(c, through), c.known
+		if !exact(recipes) { // what its tail does is no more certain than a deposed leader's
+			v.limit(verdict{Support_MINORITY, whyInexact})
+			committed = c.Stages[0].Index - bit(c.Recipe.GetParent() != 0)
+		}
 		offers = append(offers, offer{
 			&Source{
 				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
-				Through: through, Committed: c.known, Complete: p.complete(c), LiveBytes: c.LiveBytes, InDoubt: c.InDoubt, Intact: c.Intact, Borrowed: c.Borrowed,
+				Through: through, Committed: committed, Complete: p.complete(c), LiveBytes: c.LiveBytes, InDoubt: c.InDoubt, Intact: c.Intact, Recipes: recipes,
 			},
 			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})

@@ -35,7 +35,8 @@ type Result struct {
 // Forecast returns the part of a result that the plan gives.
 func Forecast(survivors []*Survivor, unreadable []*Source) *Result {
 	// A range's state is in memory, so no bad page costs it.
-	r := &Result{Sources: Plan(survivors, unreadable), Unreadable: unreadable, First: firstRange(bestOffers(survivors, nil).At(nil), survivors)}
+	whole := catchUp(survivors, nil)
+	r := &Result{Sources: Plan(survivors, unreadable), Unreadable: unreadable, First: firstRange(bestOffers(whole, nil).At(nil), whole)}
 	if r.System = r.First.GetSystem(); r.First == nil {
 		r.System = commonestSystem(survivors)
 	}
@@ -65,9 +66,16 @@ func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 		return nil, errors.New("a store has not ended")
 	}
 	r, err := &Result{}, errUnreadable
+	broken, lending := slices.ContainsFunc(survivors, func(s *Survivor) bool { return s.Broken != "" }), false
 	for errors.Is(err, errUnreadable) {
+		if !lending && (broken || len(r.Unreadable) > 0) {
+			if survivors, err = withStretches(survivors, stores); err != nil {
+				return nil, err
+			}
+			lending = true
+		}
 		r = Forecast(survivors, r.Unreadable)
-		err = r.carryOut(survivors, stores)
+		err = r.carryOut(survivors, carrier{stores, survivors})
 	}
 	return r, err
 }
@@ -191,7 +199,7 @@ func assign(sources []*Source, survivors []*Survivor) (requests []*Request) {
 				file, size = &Request{Store: s.Store, Incarnation: survivor.Incarnation}, 0
 				requests = append(requests, file)
 			}
-			file.Parts, size = append(file.Parts, &Part{Source: s}), size+s.LiveBytes
+			file.Parts, size = append(file.Parts, &Part{Source: s}), size+s.LiveBytes+s.lentBytes()
 		}
 	}
 	return requests

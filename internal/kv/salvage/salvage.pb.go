@@ -108,8 +108,12 @@ type Survivor struct {
 	TrustedAlone []*wire.Reach `protobuf:"bytes,13,rep,name=trusted_alone,json=trustedAlone,proto3" json:"trusted_alone,omitempty"`
 	// Its copy of the settings and policies.
 	System []*seampb.SystemRecord `protobuf:"bytes,14,rep,name=system,proto3" json:"system,omitempty"`
-	// It applies entries that are lent to it. The program of ef3e152a would pass over them in silence.
-	Borrows       bool `protobuf:"varint,15,opt,name=borrows,proto3" json:"borrows,omitempty"`
+	// It lends its logs, and applies what is lent to it. The program of ef3e152a would pass over that in silence.
+	Borrows bool `protobuf:"varint,15,opt,name=borrows,proto3" json:"borrows,omitempty"`
+	// Why it cannot open, if it is only what can still be read of a store. It may then lack anything that it had logged.
+	Broken string `protobuf:"bytes,16,opt,name=broken,proto3" json:"broken,omitempty"`
+	// What its log's files hold. These are asked for only once a salvage has met damage.
+	Stretches     []*Stretch `protobuf:"bytes,17,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +253,20 @@ func (x *Survivor) GetBorrows() bool {
 	return false
 }
 
+func (x *Survivor) GetBroken() string {
+	if x != nil {
+		return x.Broken
+	}
+	return ""
+}
+
+func (x *Survivor) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
 // Replica is one that has data.
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -265,8 +283,8 @@ type Replica struct {
 	// It is still in doubt from an earlier salvage or an upgrade. A salvage lost no write up to intact, which is 0 for an upgrade.
 	InDoubt bool  `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	Intact  int64 `protobuf:"fixed64,9,opt,name=intact,proto3" json:"intact,omitempty"`
-	// The end of another replica's log, which the plan has lent it.
-	Borrowed      []*Entry `protobuf:"bytes,10,rep,name=borrowed,proto3" json:"borrowed,omitempty"`
+	// Set by the plan, if it takes more than its own log to reach usable.
+	Recipe        *Recipe `protobuf:"bytes,11,opt,name=recipe,proto3" json:"recipe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,9 +382,314 @@ func (x *Replica) GetIntact() int64 {
 	return 0
 }
 
-func (x *Replica) GetBorrowed() []*Entry {
+func (x *Replica) GetRecipe() *Recipe {
 	if x != nil {
-		return x.Borrowed
+		return x.Recipe
+	}
+	return nil
+}
+
+// Stretch is consecutive entries that a range's log has held together.
+type Stretch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	// The first, the last, and each that has a change or begins a term. They lack their writes.
+	Outline []*Entry `protobuf:"bytes,2,rep,name=outline,proto3" json:"outline,omitempty"`
+	// The term of the entry before the first, or 0 if that is not known.
+	TermBefore    uint64 `protobuf:"varint,3,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
+	Committed     uint64 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Bytes         int64  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stretch) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Stretch) GetOutline() []*Entry {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
+func (x *Stretch) GetTermBefore() uint64 {
+	if x != nil {
+		return x.TermBefore
+	}
+	return 0
+}
+
+func (x *Stretch) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *Stretch) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Loan is the end of a stretch on some store.
+type Loan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Range uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	First uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last  *wire.Position         `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
+	// Those of the whole stretch.
+	Bytes         int64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Loan) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Loan) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Loan) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Loan) GetLast() *wire.Position {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Loan) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Recipe says how a store works out a replica's data.
+type Recipe struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Range   uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Each takes the place of the log from its first entry on.
+	Loans []*Loan `protobuf:"bytes,3,rep,name=loans,proto3" json:"loans,omitempty"`
+	// If the store has no such replica: the range whose split makes it, and the index of that.
+	Parent  uint64 `protobuf:"varint,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	SplitAt uint64 `protobuf:"varint,5,opt,name=split_at,json=splitAt,proto3" json:"split_at,omitempty"`
+	// If the log needs keys that cannot be read: those, which count as absent, and the last entry before it does.
+	Holes         []*Hole `protobuf:"bytes,6,rep,name=holes,proto3" json:"holes,omitempty"`
+	Exact         uint64  `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recipe) Reset() {
+	*x = Recipe{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recipe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recipe) ProtoMessage() {}
+
+func (x *Recipe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recipe.ProtoReflect.Descriptor instead.
+func (*Recipe) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Recipe) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Recipe) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Recipe) GetLoans() []*Loan {
+	if x != nil {
+		return x.Loans
+	}
+	return nil
+}
+
+func (x *Recipe) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Recipe) GetSplitAt() uint64 {
+	if x != nil {
+		return x.SplitAt
+	}
+	return 0
+}
+
+func (x *Recipe) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
+func (x *Recipe) GetExact() uint64 {
+	if x != nil {
+		return x.Exact
+	}
+	return 0
+}
+
+type Hole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hole) Reset() {
+	*x = Hole{}
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hole) ProtoMessage() {}
+
+func (x *Hole) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hole.ProtoReflect.Descriptor instead.
+func (*Hole) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Hole) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Hole) GetEnd() []byte {
+	if x != nil {
+		return x.End
 	}
 	return nil
 }
@@ -384,7 +707,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +719,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[2]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +732,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{2}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -452,7 +775,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +787,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[3]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +800,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{3}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stage) GetIndex() uint64 {
@@ -521,19 +844,18 @@ type Source struct {
 	LiveBytes int64 `protobuf:"varint,10,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	InDoubt   bool  `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	Intact    int64 `protobuf:"fixed64,12,opt,name=intact,proto3" json:"intact,omitempty"`
-	// Of an unreadable one: the fault is in applying its log. Another replica may be able to apply what it lends,
-	// of which the first is only a position.
-	Tail  bool     `protobuf:"varint,13,opt,name=tail,proto3" json:"tail,omitempty"`
-	Lends []*Entry `protobuf:"bytes,14,rep,name=lends,proto3" json:"lends,omitempty"`
-	// As in the Replica.
-	Borrowed      []*Entry `protobuf:"bytes,15,rep,name=borrowed,proto3" json:"borrowed,omitempty"`
+	// Of an unreadable one: the range's log cannot be applied beyond through. If it has holes, those may be why.
+	Tail  bool    `protobuf:"varint,13,opt,name=tail,proto3" json:"tail,omitempty"`
+	Holes []*Hole `protobuf:"bytes,16,rep,name=holes,proto3" json:"holes,omitempty"`
+	// For its range, and the ranges that this splits from or absorbs, unless they need only their own logs.
+	Recipes       []*Recipe `protobuf:"bytes,17,rep,name=recipes,proto3" json:"recipes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +867,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[4]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +880,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{4}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Source) GetStart() []byte {
@@ -652,16 +974,16 @@ func (x *Source) GetTail() bool {
 	return false
 }
 
-func (x *Source) GetLends() []*Entry {
+func (x *Source) GetHoles() []*Hole {
 	if x != nil {
-		return x.Lends
+		return x.Holes
 	}
 	return nil
 }
 
-func (x *Source) GetBorrowed() []*Entry {
+func (x *Source) GetRecipes() []*Recipe {
 	if x != nil {
-		return x.Borrowed
+		return x.Recipes
 	}
 	return nil
 }
@@ -680,7 +1002,7 @@ type Sessions struct {
 
 func (x *Sessions) Reset() {
 	*x = Sessions{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +1014,7 @@ func (x *Sessions) String() string {
 func (*Sessions) ProtoMessage() {}
 
 func (x *Sessions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[5]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +1027,7 @@ func (x *Sessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sessions.ProtoReflect.Descriptor instead.
 func (*Sessions) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{5}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sessions) GetHeld() []*Held {
@@ -748,7 +1070,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +1082,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[6]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1095,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{6}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Held) GetSession() *seampb.Session {
@@ -809,7 +1131,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[7]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1143,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[7]
+	mi := &file_internal_kv_salvage_salvage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1156,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{7}
+	return file_internal_kv_salvage_salvage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetStep() *seampb.SessionStep {
@@ -855,7 +1177,7 @@ var File_internal_kv_salvage_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x1cinternal/kv/wire/state.proto\"\x92\x05\n" +
+	"!internal/kv/salvage/salvage.proto\x12\x0fseam.salvage.v1\x1a\x13api/seampb/kv.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x1cinternal/kv/wire/state.proto\"\xe2\x05\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -873,10 +1195,12 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\atrusted\x18\f \x03(\v2\x13.seam.wire.v1.ReachR\atrusted\x128\n" +
 	"\rtrusted_alone\x18\r \x03(\v2\x13.seam.wire.v1.ReachR\ftrustedAlone\x12-\n" +
 	"\x06system\x18\x0e \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x18\n" +
-	"\aborrows\x18\x0f \x01(\bR\aborrows\x1a:\n" +
+	"\aborrows\x18\x0f \x01(\bR\aborrows\x12\x16\n" +
+	"\x06broken\x18\x10 \x01(\tR\x06broken\x126\n" +
+	"\tstretches\x18\x11 \x03(\v2\x18.seam.salvage.v1.StretchR\tstretches\x1a:\n" +
 	"\fRemovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x06stages\x18\x02 \x03(\v2\x16.seam.salvage.v1.StageR\x06stages\x12\x1c\n" +
@@ -887,9 +1211,33 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12\x19\n" +
 	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x16\n" +
-	"\x06intact\x18\t \x01(\x10R\x06intact\x122\n" +
-	"\bborrowed\x18\n" +
-	" \x03(\v2\x16.seam.salvage.v1.EntryR\bborrowed\"w\n" +
+	"\x06intact\x18\t \x01(\x10R\x06intact\x12/\n" +
+	"\x06recipe\x18\v \x01(\v2\x17.seam.salvage.v1.RecipeR\x06recipeJ\x04\b\n" +
+	"\x10\v\"\xa6\x01\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x120\n" +
+	"\aoutline\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aoutline\x12\x1f\n" +
+	"\vterm_before\x18\x03 \x01(\x04R\n" +
+	"termBefore\x12\x1c\n" +
+	"\tcommitted\x18\x04 \x01(\x04R\tcommitted\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\x8a\x01\n" +
+	"\x04Loan\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12*\n" +
+	"\x04last\x18\x04 \x01(\v2\x16.seam.wire.v1.PositionR\x04last\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xdb\x01\n" +
+	"\x06Recipe\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12+\n" +
+	"\x05loans\x18\x03 \x03(\v2\x15.seam.salvage.v1.LoanR\x05loans\x12\x16\n" +
+	"\x06parent\x18\x04 \x01(\x04R\x06parent\x12\x19\n" +
+	"\bsplit_at\x18\x05 \x01(\x04R\asplitAt\x12+\n" +
+	"\x05holes\x18\x06 \x03(\v2\x15.seam.salvage.v1.HoleR\x05holes\x12\x14\n" +
+	"\x05exact\x18\a \x01(\x04R\x05exact\".\n" +
+	"\x04Hole\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"w\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -898,7 +1246,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xc4\x03\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xce\x03\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -914,9 +1262,9 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	" \x01(\x03R\tliveBytes\x12\x19\n" +
 	"\bin_doubt\x18\v \x01(\bR\ainDoubt\x12\x16\n" +
 	"\x06intact\x18\f \x01(\x10R\x06intact\x12\x12\n" +
-	"\x04tail\x18\r \x01(\bR\x04tail\x12,\n" +
-	"\x05lends\x18\x0e \x03(\v2\x16.seam.salvage.v1.EntryR\x05lends\x122\n" +
-	"\bborrowed\x18\x0f \x03(\v2\x16.seam.salvage.v1.EntryR\bborrowed\"\xad\x01\n" +
+	"\x04tail\x18\r \x01(\bR\x04tail\x12+\n" +
+	"\x05holes\x18\x10 \x03(\v2\x15.seam.salvage.v1.HoleR\x05holes\x121\n" +
+	"\arecipes\x18\x11 \x03(\v2\x17.seam.salvage.v1.RecipeR\arecipesJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
@@ -949,54 +1297,63 @@ func file_internal_kv_salvage_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_kv_salvage_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_kv_salvage_salvage_proto_goTypes = []any{
 	(Support)(0),                // 0: seam.salvage.v1.Support
 	(*Survivor)(nil),            // 1: seam.salvage.v1.Survivor
 	(*Replica)(nil),             // 2: seam.salvage.v1.Replica
-	(*Entry)(nil),               // 3: seam.salvage.v1.Entry
-	(*Stage)(nil),               // 4: seam.salvage.v1.Stage
-	(*Source)(nil),              // 5: seam.salvage.v1.Source
-	(*Sessions)(nil),            // 6: seam.salvage.v1.Sessions
-	(*Held)(nil),                // 7: seam.salvage.v1.Held
-	(*Batch)(nil),               // 8: seam.salvage.v1.Batch
-	nil,                         // 9: seam.salvage.v1.Survivor.RemovedEntry
-	(*seampb.Descriptor)(nil),   // 10: seam.v1.Descriptor
-	(*wire.Reach)(nil),          // 11: seam.wire.v1.Reach
-	(*seampb.SystemRecord)(nil), // 12: seam.v1.SystemRecord
-	(*wire.Position)(nil),       // 13: seam.wire.v1.Position
-	(*wire.Change)(nil),         // 14: seam.wire.v1.Change
-	(*wire.RangeState)(nil),     // 15: seam.wire.v1.RangeState
-	(*seampb.SessionStep)(nil),  // 16: seam.v1.SessionStep
-	(*seampb.Session)(nil),      // 17: seam.v1.Session
+	(*Stretch)(nil),             // 3: seam.salvage.v1.Stretch
+	(*Loan)(nil),                // 4: seam.salvage.v1.Loan
+	(*Recipe)(nil),              // 5: seam.salvage.v1.Recipe
+	(*Hole)(nil),                // 6: seam.salvage.v1.Hole
+	(*Entry)(nil),               // 7: seam.salvage.v1.Entry
+	(*Stage)(nil),               // 8: seam.salvage.v1.Stage
+	(*Source)(nil),              // 9: seam.salvage.v1.Source
+	(*Sessions)(nil),            // 10: seam.salvage.v1.Sessions
+	(*Held)(nil),                // 11: seam.salvage.v1.Held
+	(*Batch)(nil),               // 12: seam.salvage.v1.Batch
+	nil,                         // 13: seam.salvage.v1.Survivor.RemovedEntry
+	(*seampb.Descriptor)(nil),   // 14: seam.v1.Descriptor
+	(*wire.Reach)(nil),          // 15: seam.wire.v1.Reach
+	(*seampb.SystemRecord)(nil), // 16: seam.v1.SystemRecord
+	(*wire.Position)(nil),       // 17: seam.wire.v1.Position
+	(*wire.Change)(nil),         // 18: seam.wire.v1.Change
+	(*wire.RangeState)(nil),     // 19: seam.wire.v1.RangeState
+	(*seampb.SessionStep)(nil),  // 20: seam.v1.SessionStep
+	(*seampb.Session)(nil),      // 21: seam.v1.Session
 }
 var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	2,  // 0: seam.salvage.v1.Survivor.replicas:type_name -> seam.salvage.v1.Replica
-	9,  // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
-	10, // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
-	11, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
-	11, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
-	11, // 5: seam.salvage.v1.Survivor.trusted:type_name -> seam.wire.v1.Reach
-	11, // 6: seam.salvage.v1.Survivor.trusted_alone:type_name -> seam.wire.v1.Reach
-	12, // 7: seam.salvage.v1.Survivor.system:type_name -> seam.v1.SystemRecord
-	4,  // 8: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
-	13, // 9: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
-	3,  // 10: seam.salvage.v1.Replica.borrowed:type_name -> seam.salvage.v1.Entry
-	14, // 11: seam.salvage.v1.Entry.change:type_name -> seam.wire.v1.Change
-	15, // 12: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
-	0,  // 13: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
-	3,  // 14: seam.salvage.v1.Source.lends:type_name -> seam.salvage.v1.Entry
-	3,  // 15: seam.salvage.v1.Source.borrowed:type_name -> seam.salvage.v1.Entry
-	7,  // 16: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
-	8,  // 17: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
-	16, // 18: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
-	17, // 19: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
-	16, // 20: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 1: seam.salvage.v1.Survivor.removed:type_name -> seam.salvage.v1.Survivor.RemovedEntry
+	14, // 2: seam.salvage.v1.Survivor.known:type_name -> seam.v1.Descriptor
+	15, // 3: seam.salvage.v1.Survivor.past:type_name -> seam.wire.v1.Reach
+	15, // 4: seam.salvage.v1.Survivor.heard:type_name -> seam.wire.v1.Reach
+	15, // 5: seam.salvage.v1.Survivor.trusted:type_name -> seam.wire.v1.Reach
+	15, // 6: seam.salvage.v1.Survivor.trusted_alone:type_name -> seam.wire.v1.Reach
+	16, // 7: seam.salvage.v1.Survivor.system:type_name -> seam.v1.SystemRecord
+	3,  // 8: seam.salvage.v1.Survivor.stretches:type_name -> seam.salvage.v1.Stretch
+	8,  // 9: seam.salvage.v1.Replica.stages:type_name -> seam.salvage.v1.Stage
+	17, // 10: seam.salvage.v1.Replica.last:type_name -> seam.wire.v1.Position
+	5,  // 11: seam.salvage.v1.Replica.recipe:type_name -> seam.salvage.v1.Recipe
+	7,  // 12: seam.salvage.v1.Stretch.outline:type_name -> seam.salvage.v1.Entry
+	17, // 13: seam.salvage.v1.Loan.last:type_name -> seam.wire.v1.Position
+	4,  // 14: seam.salvage.v1.Recipe.loans:type_name -> seam.salvage.v1.Loan
+	6,  // 15: seam.salvage.v1.Recipe.holes:type_name -> seam.salvage.v1.Hole
+	18, // 16: seam.salvage.v1.Entry.change:type_name -> seam.wire.v1.Change
+	19, // 17: seam.salvage.v1.Stage.state:type_name -> seam.wire.v1.RangeState
+	0,  // 18: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
+	6,  // 19: seam.salvage.v1.Source.holes:type_name -> seam.salvage.v1.Hole
+	5,  // 20: seam.salvage.v1.Source.recipes:type_name -> seam.salvage.v1.Recipe
+	11, // 21: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	12, // 22: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	20, // 23: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	21, // 24: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	20, // 25: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }
@@ -1010,7 +1367,7 @@ func file_internal_kv_salvage_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_salvage_proto_rawDesc), len(file_internal_kv_salvage_salvage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -572,7 +572,12 @@ type Request struct {
 	// Examine: look for the writes of these batches.
 	Sought []*seampb.SessionStep `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty"`
 	// Export: the destination.
-	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	// The entries of the parts' loans.
+	Lent []*Lent `protobuf:"bytes,6,rep,name=lent,proto3" json:"lent,omitempty"`
+	// Examine, in place of parts: describe the log's stretches, or send the first entries of a loan.
+	Outline       bool  `protobuf:"varint,7,opt,name=outline,proto3" json:"outline,omitempty"`
+	Wanted        *Loan `protobuf:"bytes,8,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +647,79 @@ func (x *Request) GetTo() string {
 	return ""
 }
 
+func (x *Request) GetLent() []*Lent {
+	if x != nil {
+		return x.Lent
+	}
+	return nil
+}
+
+func (x *Request) GetOutline() bool {
+	if x != nil {
+		return x.Outline
+	}
+	return false
+}
+
+func (x *Request) GetWanted() *Loan {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+type Lent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Loan          *Loan                  `protobuf:"bytes,1,opt,name=loan,proto3" json:"loan,omitempty"`
+	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lent) Reset() {
+	*x = Lent{}
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lent) ProtoMessage() {}
+
+func (x *Lent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lent.ProtoReflect.Descriptor instead.
+func (*Lent) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Lent) GetLoan() *Loan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+func (x *Lent) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // Part is a source, and how its locks are to end.
 type Part struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -659,7 +737,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +749,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +762,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Part) GetSource() *Source {
@@ -729,14 +807,16 @@ type Response struct {
 	// Export: its name.
 	File string `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// In place of either: the damaged parts of a source, with the error as their reason.
-	Unreadable    []*Source `protobuf:"bytes,3,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable    []*Source  `protobuf:"bytes,3,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Stretches     []*Stretch `protobuf:"bytes,4,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	Entries       []*Entry   `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +828,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +841,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetSessions() []*Sessions {
@@ -785,6 +865,20 @@ func (x *Response) GetUnreadable() []*Source {
 	return nil
 }
 
+func (x *Response) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+func (x *Response) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type FinishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -797,7 +891,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +903,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +916,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishRequest) GetTo() string {
@@ -857,7 +951,7 @@ type EnrollRequest_Disk struct {
 
 func (x *EnrollRequest_Disk) Reset() {
 	*x = EnrollRequest_Disk{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[14]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +963,7 @@ func (x *EnrollRequest_Disk) String() string {
 func (*EnrollRequest_Disk) ProtoMessage() {}
 
 func (x *EnrollRequest_Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[14]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,25 +1045,33 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"EndRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\"\r\n" +
-	"\vEndResponse\"\xac\x01\n" +
+	"\vEndResponse\"\xa0\x02\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
 	"\x05parts\x18\x03 \x03(\v2\x15.seam.salvage.v1.PartR\x05parts\x12,\n" +
 	"\x06sought\x18\x04 \x03(\v2\x14.seam.v1.SessionStepR\x06sought\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"\xb1\x01\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x12)\n" +
+	"\x04lent\x18\x06 \x03(\v2\x15.seam.salvage.v1.LentR\x04lent\x12\x18\n" +
+	"\aoutline\x18\a \x01(\bR\aoutline\x12-\n" +
+	"\x06wanted\x18\b \x01(\v2\x15.seam.salvage.v1.LoanR\x06wanted\"c\n" +
+	"\x04Lent\x12)\n" +
+	"\x04loan\x18\x01 \x01(\v2\x15.seam.salvage.v1.LoanR\x04loan\x120\n" +
+	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xb1\x01\n" +
 	"\x04Part\x12/\n" +
 	"\x06source\x18\x01 \x01(\v2\x17.seam.salvage.v1.SourceR\x06source\x12.\n" +
 	"\aunlocks\x18\x02 \x03(\v2\x14.seam.v1.SessionStepR\aunlocks\x12\x18\n" +
 	"\aunknown\x18\x03 \x03(\fR\aunknown\x12\x18\n" +
 	"\adropped\x18\x04 \x01(\fR\adropped\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x10R\x05until\"\x8e\x01\n" +
+	"\x05until\x18\x05 \x01(\x10R\x05until\"\xf8\x01\n" +
 	"\bResponse\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.seam.salvage.v1.SessionsR\bsessions\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
 	"\n" +
 	"unreadable\x18\x03 \x03(\v2\x17.seam.salvage.v1.SourceR\n" +
-	"unreadable\"k\n" +
+	"unreadable\x126\n" +
+	"\tstretches\x18\x04 \x03(\v2\x18.seam.salvage.v1.StretchR\tstretches\x120\n" +
+	"\aentries\x18\x05 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"k\n" +
 	"\rFinishRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12\x14\n" +
@@ -996,7 +1098,7 @@ func file_internal_kv_salvage_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(ProbeRequest_Step)(0),     // 0: seam.salvage.v1.ProbeRequest.Step
 	(*Piece)(nil),              // 1: seam.salvage.v1.Piece
@@ -1009,49 +1111,59 @@ var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(*EndRequest)(nil),         // 8: seam.salvage.v1.EndRequest
 	(*EndResponse)(nil),        // 9: seam.salvage.v1.EndResponse
 	(*Request)(nil),            // 10: seam.salvage.v1.Request
-	(*Part)(nil),               // 11: seam.salvage.v1.Part
-	(*Response)(nil),           // 12: seam.salvage.v1.Response
-	(*FinishRequest)(nil),      // 13: seam.salvage.v1.FinishRequest
-	nil,                        // 14: seam.salvage.v1.Description.MembersEntry
-	(*EnrollRequest_Disk)(nil), // 15: seam.salvage.v1.EnrollRequest.Disk
-	(*Survivor)(nil),           // 16: seam.salvage.v1.Survivor
-	(*backup.Manifest)(nil),    // 17: seam.backup.v1.Manifest
-	(*seampb.SessionStep)(nil), // 18: seam.v1.SessionStep
-	(*Source)(nil),             // 19: seam.salvage.v1.Source
-	(*Sessions)(nil),           // 20: seam.salvage.v1.Sessions
+	(*Lent)(nil),               // 11: seam.salvage.v1.Lent
+	(*Part)(nil),               // 12: seam.salvage.v1.Part
+	(*Response)(nil),           // 13: seam.salvage.v1.Response
+	(*FinishRequest)(nil),      // 14: seam.salvage.v1.FinishRequest
+	nil,                        // 15: seam.salvage.v1.Description.MembersEntry
+	(*EnrollRequest_Disk)(nil), // 16: seam.salvage.v1.EnrollRequest.Disk
+	(*Survivor)(nil),           // 17: seam.salvage.v1.Survivor
+	(*backup.Manifest)(nil),    // 18: seam.backup.v1.Manifest
+	(*seampb.SessionStep)(nil), // 19: seam.v1.SessionStep
+	(*Loan)(nil),               // 20: seam.salvage.v1.Loan
+	(*Entry)(nil),              // 21: seam.salvage.v1.Entry
+	(*Source)(nil),             // 22: seam.salvage.v1.Source
+	(*Sessions)(nil),           // 23: seam.salvage.v1.Sessions
+	(*Stretch)(nil),            // 24: seam.salvage.v1.Stretch
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
-	16, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
-	14, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
+	17, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
+	15, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
 	0,  // 2: seam.salvage.v1.ProbeRequest.step:type_name -> seam.salvage.v1.ProbeRequest.Step
-	17, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
-	15, // 4: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
-	11, // 5: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
-	18, // 6: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
-	19, // 7: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
-	18, // 8: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
-	20, // 9: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
-	19, // 10: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	17, // 11: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	2,  // 12: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 13: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 14: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
-	8,  // 15: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 16: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 17: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 18: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 19: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 20: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 21: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
-	9,  // 22: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	12, // 23: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	12, // 24: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	12, // 25: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
+	16, // 4: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
+	12, // 5: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
+	19, // 6: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
+	11, // 7: seam.salvage.v1.Request.lent:type_name -> seam.salvage.v1.Lent
+	20, // 8: seam.salvage.v1.Request.wanted:type_name -> seam.salvage.v1.Loan
+	20, // 9: seam.salvage.v1.Lent.loan:type_name -> seam.salvage.v1.Loan
+	21, // 10: seam.salvage.v1.Lent.entries:type_name -> seam.salvage.v1.Entry
+	22, // 11: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
+	19, // 12: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
+	23, // 13: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
+	22, // 14: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	24, // 15: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
+	21, // 16: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
+	18, // 17: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	2,  // 18: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 19: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 20: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 21: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 22: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 23: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 24: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 25: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 26: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 27: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 28: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	13, // 29: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	13, // 30: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	13, // 31: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }
@@ -1066,7 +1178,7 @@ func file_internal_kv_salvage_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_service_proto_rawDesc), len(file_internal_kv_salvage_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,8 +16,12 @@ type candidate struct {
 	known uint64
 	// wrong is set if a consistency check has gone against its data (R22).
 	wrong bool
+	// inexact is set if its log needs keys that its store cannot read.
+	inexact bool
 	verdict
 }
+
+const whyInexact = "its last writes were applied without some keys that cannot be read"
 
 type verdict struct {
 	support Support
@@ -56,10 +60,10 @@ func compareLogs(a, b *wire.Position) int {
 // judge says whether a candidate has all that its range ever committed. The rivals are all the range's replicas.
 func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 	// A voter agrees if it would vote for the candidate. One that never had its replica has promised nothing,
-	// but one that has removed it may have helped to commit anything.
+	// but one that has removed it may have helped to commit anything, and so may a store that cannot open.
 	agrees := func(m *seampb.Member) bool {
 		s := p.stores[m.Store]
-		return s != nil && s.Removed[c.final().Range.Id] < m.Replica && !p.forgot(s, c.records(m)) &&
+		return s != nil && s.Broken == "" && s.Removed[c.final().Range.Id] < m.Replica && !p.forgot(s, c.records(m)) &&
 			!slices.ContainsFunc(rivals, func(r *candidate) bool { return r.on == s && compareLogs(r.Last, c.position(c.Usable)) > 0 })
 	}
 	inFull := func(m *seampb.Member) bool {
@@ -74,6 +78,10 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 		return verdict{Support_MINORITY, "its best replica has missed a split, a merge or a move"}
 	case !c.hasMajority(agrees):
 		return verdict{Support_MINORITY, "most of its voters are missing, damaged, or on old copies of their disks"}
+	case c.on.Broken != "":
+		return verdict{Support_MINORITY, "its best replica is on a store that cannot open"}
+	case c.inexact:
+		return verdict{Support_MINORITY, whyInexact}
 	case p.outdated:
 		return verdict{Support_UNRECORDED, "old copies of disks were taken for sound"}
 	case state.Disputed || len(state.Differing) > 0:
@@ -87,6 +95,9 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 // complete returns the time up to which a candidate has every write. A replica can vouch for that only if it has
 // right data, and is merely behind. One that has gone on from an old copy lacks writes from before its newest.
 func (p *planner) complete(c *candidate) int64 {
+	if parent := p.replicaOn(c.on, c.Recipe.GetParent()); parent != nil && p.complete(parent) == 0 {
+		return 0
+	}
 	state := c.final()
 	missed := func(m *seampb.Member) bool {
 		return slices.ContainsFunc(p.replicas[state.Range.Id], func(r *candidate) bool {

@@ -37,14 +37,6 @@ func (r *Replica) Follow(state rangestate.State, applied rangestate.Position, ta
 	r.Committed = max(min(r.Committed, r.Usable), applied.Index)
 }
 
-// Log returns the entries that are to be applied, given those that the replica has yet to apply.
-func (s *Source) Log(own []raftgroup.Entry) []raftgroup.Entry {
-	if len(s.Borrowed) > 0 {
-		own = slices.DeleteFunc(own, func(e raftgroup.Entry) bool { return e.Index >= s.Borrowed[0].Index })
-	}
-	return slices.DeleteFunc(append(own, logged(s.Borrowed)...), func(e raftgroup.Entry) bool { return e.Index > s.Through })
-}
-
 func logged(entries []*Entry) (log []raftgroup.Entry) {
 	for _, e := range entries {
 		log = append(log, raftgroup.Entry{Position: rangestate.Position{Index: e.Index, Term: e.Term}, Change: e.Change, Writes: e.Writes})

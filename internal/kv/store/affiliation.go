@@ -41,6 +41,14 @@ type Affiliation struct {
 // checkAffiliation comes before anything is loaded: a store's descriptors are proof
 // (R7), but only among those that share its cluster and its history.
 func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) error {
+	err := affiliated(identity, want)
+	if err == nil {
+		s.env.Directory.Confine(identity.Cluster)
+	}
+	return err
+}
+
+func affiliated(identity *wire.Identity, want Affiliation) error {
 	switch {
 	case identity.Cluster == "":
 	case want.Cluster == "":
@@ -52,7 +60,6 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 	case !slices.Equal(identity.Lineage, want.Lineage[:min(len(identity.Lineage), len(want.Lineage))]):
 		return fmt.Errorf("%w: it has been through a recovery that the folder around it has not", ErrOrphaned)
 	}
-	s.env.Directory.Confine(identity.Cluster)
 	return nil
 }
 
@@ -61,7 +68,7 @@ func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) erro
 func (s *Store) Affiliate(a Affiliation) error {
 	s.world.Lock()
 	defer s.world.Unlock()
-	identity, err := s.readIdentity()
+	identity, err := readIdentity(s.env.Engine)
 	switch {
 	case err != nil, a.Cluster == identity.Cluster && a.History == identity.History && slices.Equal(a.Lineage, identity.Lineage):
 		return err

@@ -10,8 +10,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/salvage"
@@ -26,9 +24,12 @@ import (
 // Its hearsay follows, which is otherwise only in memory, and may be the one sign that a range has lost writes.
 var endedKey = []byte("ended")
 
-func (s *Store) readEnded() error {
+func (s *Store) readEnded(cfg Config, identity *wire.Identity) error {
+	s.hearsayAtEnd, s.endedLog = new(salvage.Survivor), &stoppedLog{disk: cfg.FS.Unwrap(), dir: cfg.Dir, store: identity.Store}
+	if RemainsEnded(cfg.FS, cfg.Dir) { // and it has been mended since
+		s.endedIn = identity.Incarnation
+	}
 	return s.env.Engine.ScanMeta(endedKey, func(_, value []byte) error {
-		s.hearsayAtEnd = new(salvage.Survivor)
 		if len(value) < 8 || proto.Unmarshal(value[8:], s.hearsayAtEnd) != nil {
 			return fmt.Errorf("%w: the record of its end", ErrUndecodable)
 		}
@@ -149,36 +150,31 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 // Salvage answers a request by reading an ended store.
 func (s *Store) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage.Response, error)) (resp *salvage.Response, err error) {
 	if !s.Ended() || req.Store != s.env.Store || req.Incarnation != s.endedIn {
-		return nil, errors.New("the node does not run the ended store that the plan was made from")
+		return nil, errNotPlanned
 	}
 	err = s.whileOpen(func() (err error) {
-		resp, err = read(salvage.Disk{Engine: s.env.Engine, Replay: s.replay, Log: s.logOf, IsDamage: isDamage})
+		resp, err = read(salvageDisk(s.env.Engine, s.endedLog, replay{load: s.draft, rebuilt: s.env.Rebuilt, lent: req.Lent}))
 		return err
 	})
 	return resp, err
 }
 
-func (s *Store) replay(b *mvcc.Batch, source *salvage.Source, visit salvage.Visitor) (*eval.State, error) {
-	r := s.index.get(source.GetRange())
-	if r == nil || !r.View().State.HasData() {
-		return nil, fmt.Errorf("the store has no replica of range %d", source.GetRange())
-	}
-	s.world.Lock()
-	tail, err := r.Raft().Unapplied()
-	s.world.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	return r.Replay(b, source.Log(tail), visit)
+var errNotPlanned = errors.New("the node does not run the ended store that the plan was made from")
+
+func salvageDisk(engine *mvcc.Engine, log *stoppedLog, p replay) salvage.Disk {
+	return salvage.Disk{Engine: engine, Replay: p.run, Stretches: log.outline, Entries: log.entries, IsDamage: isDamage}
 }
 
-// logOf follows a replay, which has found the replica.
-func (s *Store) logOf(source *salvage.Source, mostApplied int) (applied, tail []raftgroup.Entry) {
+func (s *Store) draft(rangeID uint64) *draft {
+	r := s.index.get(rangeID)
+	if r == nil || !r.View().State.HasData() {
+		return nil
+	}
 	s.world.Lock()
 	defer s.world.Unlock()
-	raft := s.index.get(source.Range).Raft()
-	tail, _ = raft.Unapplied() // as much as can be read
-	return raft.Retained(mostApplied), tail
+	d := &draft{Machine: r.CloneMachine(), applied: r.Raft().Applied().Index}
+	d.tail, d.unread = r.Raft().Unapplied()
+	return d
 }
 
 func isDamage(err error) bool {

@@ -17,9 +17,9 @@ const format = 15
 var identityKey = []byte("identity")
 
 // readIdentity returns an empty identity for a new store.
-func (s *Store) readIdentity() (*wire.Identity, error) {
+func readIdentity(engine *mvcc.Engine) (*wire.Identity, error) {
 	identity := &wire.Identity{}
-	return identity, s.env.Engine.ScanMeta(identityKey, func(_, value []byte) error {
+	return identity, engine.ScanMeta(identityKey, func(_, value []byte) error {
 		switch err := identity.UnmarshalVT(value); {
 		case err != nil, identity.Store == 0:
 			return fmt.Errorf("%w: its identity is unreadable", ErrCorrupt)

@@ -51,6 +51,7 @@ type Store struct {
 	// endedIn is the incarnation that the store had ended in when it was opened, or 0.
 	endedIn      uint64
 	hearsayAtEnd *salvage.Survivor
+	endedLog     *stoppedLog
 
 	// world is held shared by a worker in a round, and exclusively by one that
 	// runs steps involving several replicas. Those steps never wait for a sync.
@@ -161,6 +162,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, CalledBack: s.endWrites, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile),
+		Expected: func() bool { names, _ := cfg.FS.List(cfg.FS.PathJoin(cfg.Dir, StateFolder)); return len(names) > 0 },
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.
 	if err == nil || errors.Is(err, syscall.ENOSPC) {
@@ -178,19 +180,20 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 		// A smaller store would free too little to matter, and may be one of many on its disk.
 		BallastFrom: min(cfg.DiskBytes/16, 4*reserve),
-		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Uncached: cfg.Uncached,
+		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Seed: s.env.Boot, Uncached: cfg.Uncached,
+		CheckStamp: func(synced uint64) error { return checkLogEnd(s.env.Log.Sequence(), synced) },
 	})
 	if err != nil {
 		return err
 	}
-	identity, err := s.readIdentity()
+	identity, err := readIdentity(s.env.Engine)
 	if err == nil {
 		err = s.checkAffiliation(identity, cfg.Affiliation)
 	}
 	if err != nil {
 		return err
 	}
-	if err := s.readEnded(); err != nil {
+	if err := s.readEnded(cfg, identity); err != nil {
 		return err
 	}
 	if err := s.checkHalves(identity.Store); err != nil {
@@ -287,7 +290,7 @@ func (s *Store) Bootstrap() error {
 	if s.index.len() > 0 {
 		return errors.New("the store already has replicas")
 	}
-	identity, err := s.readIdentity()
+	identity, err := readIdentity(s.env.Engine)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,13 +37,13 @@ func (s *Store) stamp() raftlog.Stamp {
 	return raftlog.Stamp{Store: s.env.Store, Step: s.env.Engine.Durable()}
 }
 
-// checkHalves finishes the proof. The engine has checked itself against the log's note.
+// checkHalves finishes the proof. The engine has checked both notes as it opened, before it could store a
+// lower one. A store that was refused is opened again at each start, and must be refused again.
 func (s *Store) checkHalves(id uint64) error {
-	log := s.env.Log
-	if owner := log.RecoveredStamp().Store; owner != 0 && owner != id {
+	if owner := s.env.Log.RecoveredStamp().Store; owner != 0 && owner != id {
 		return fmt.Errorf("%w: its log is store %d's, and its state is store %d's", ErrCorrupt, owner, id)
 	}
-	return checkLogEnd(log.Sequence(), s.env.Engine.RecoveredStamp())
+	return nil
 }
 
 func checkLogEnd(sequence, synced uint64) error {
@@ -156,7 +155,7 @@ func (w watchedFS) List(dir string) ([]string, error) {
 }
 
 func (w watchedFS) check(name string, err error) {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+	if OfTheMedium(err) {
 		w.fail(&ReadError{Path: name, Err: err})
 	}
 }

@@ -64,8 +64,10 @@ func TestHalvesOfAStoreVouchForEachOther(t *testing.T) {
 	} {
 		disk := copyOf(t, test.log, "store/log")
 		graft(t, disk, test.state, "store/state")
-		if err := c.tryToOpen(disk); !errors.Is(err, test.want) {
-			t.Errorf("%s: got %v", name, err)
+		for try := range 3 { // one that is refused must not erase the proof
+			if err := c.tryToOpen(disk); !errors.Is(err, test.want) {
+				t.Errorf("%s, try %d: got %v", name, try, err)
+			}
 		}
 	}
 	disk := copyOf(t, old, "store/log")

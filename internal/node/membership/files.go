@@ -115,6 +115,17 @@ func (s *Saved) Peers() (addrs []string) {
 	return addrs
 }
 
+// Addresses is Peers, by store.
+func (s *Saved) Addresses() map[uint64]string {
+	addrs := map[uint64]string{}
+	for _, r := range s.records.Records {
+		if r.Facts != nil && !r.gone() {
+			addrs[r.Store] = r.Facts.Addr
+		}
+	}
+	return addrs
+}
+
 func (s *Saved) record(store uint64) *Record {
 	for _, r := range s.records.Records {
 		if r.Store == store {

@@ -174,7 +174,7 @@ func (s *Salvage) findHeld(ctx context.Context, asked []string) error {
 	return nil
 }
 
-// Missing says why each node that was asked, and is no survivor, takes no part. It also names the stores that the survivors have set aside.
+// Missing says why each node that was asked, and is no survivor, takes no part. It also names the stores that cannot open or were set aside.
 func (s *Salvage) Missing() []string {
 	reasons := []string{}
 	for _, addr := range slices.Sorted(maps.Keys(s.silent)) {
@@ -184,6 +184,9 @@ func (s *Salvage) Missing() []string {
 		}
 	}
 	for _, v := range s.Survivors {
+		if v.Broken != "" {
+			reasons = append(reasons, fmt.Sprintf("%s: the store cannot open, so it has no vote, and gives only what can be read of it: %s", s.reachedAt[v.Store], v.Broken))
+		}
 		for _, path := range s.answers[v.Store].Aside {
 			reasons = append(reasons, fmt.Sprintf(`%s: the store in %s was set aside, and may have writes that a doubtful span lacks: see "A store is damaged" in docs/runbooks.md`, s.reachedAt[v.Store], path))
 		}

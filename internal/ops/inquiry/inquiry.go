@@ -48,6 +48,17 @@ func (t *Tiling) Gaps(spans ...keys.Span) (gaps []keys.Span) {
 	return gaps
 }
 
+// Pieces cuts some spans into their gaps, and the part in each range.
+func (t *Tiling) Pieces(spans ...keys.Span) []keys.Span {
+	pieces := t.Gaps(spans...)
+	for _, span := range spans {
+		for _, route := range t.table.Span(span, 0) {
+			pieces = append(pieces, route.Range.Span().Intersect(span))
+		}
+	}
+	return pieces
+}
+
 // Stores returns those that the ranges name.
 func (t *Tiling) Stores() (stores []uint64) {
 	for _, route := range t.table.Span(keys.Span{}, 0) {

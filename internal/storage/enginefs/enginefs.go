@@ -1,7 +1,7 @@
 // Package enginefs is the file system that Pebble is given. It makes Pebble safe on
 // a disk that fails or fills, and cheaper on one that works. From the top down:
 //
-//   - FS puts off deleting files until the engine is known to be whole.
+//   - FS puts off deleting files until the engine is known to be whole, and gives each run names of its own.
 //   - manifestFS keeps each manifest twice.
 //   - maskedFS ties the bytes of logs and manifests to their places.
 //   - logFS writes over one old write-ahead log, and keeps no others.
@@ -32,6 +32,9 @@ type FS struct {
 	Backoff Backoff
 	dir     string
 	logs    *logFS
+	// leap and shown are set while the engine opens (names.go).
+	leap  uint64
+	shown string
 
 	// A table that a damaged manifest no longer names may be the last copy of some key.
 	// So until AllowDeleting, files are only listed as doomed.
@@ -57,6 +60,9 @@ func Sealed(disk vfs.FS, key Key, failure *Failure) vfs.FS {
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *FS) Remove(name string) error {
+	if fs.PathBase(name) == fs.shown {
+		return nil
+	}
 	fs.mu.Lock()
 	deleting := fs.deleting
 	if !deleting {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,7 @@ type Batch struct {
 	grown    int64
 	nonces   map[string]*nonceIndex
 	last     lastSeen
+	holes    []keys.Span
 	finder
 	stored, encoded []byte // scratch
 }
@@ -179,6 +181,9 @@ func (b *Batch) newest(key []byte, at int64) (Version, error) {
 	} else {
 		v, err = b.committed(b.e, hash, key, at)
 	}
+	if err != nil && b.inHole(key) {
+		v, err = Version{}, nil
+	}
 	if err == nil && at == never {
 		b.last = lastSeen{true, append(b.last.key[:0], key...), v.Timestamp, !own && v.Timestamp == 0}
 	}
@@ -215,7 +220,7 @@ type LiveKey struct {
 // false, if anything is stored under more than limit keys, live or not. It does not
 // even look where a span was deleted before: Pebble would step over all that was collected there.
 func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
-	if tombstones.covers(span.Start) {
+	if tombstones.covers(span.Start) || slices.ContainsFunc(b.holes, span.Overlaps) {
 		return nil, false, nil
 	}
 	it, err := b.iterate(storedSpan(span))

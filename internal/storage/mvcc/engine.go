@@ -57,6 +57,10 @@ type Options struct {
 	Vouched uint64
 	// Stamp gives a number to store with each step, by which the engine vouches in turn.
 	Stamp func() uint64
+	// CheckStamp, if it is set, may refuse the RecoveredStamp before Open has stored another.
+	CheckStamp func(uint64) error
+	// Seed, unless it is 0, must be fresh randomness at each Open. It picks the names of the files.
+	Seed uint64
 	// Uncached lets a simulation say, in place of the kernel, that reading a key would wait for the disk.
 	Uncached func(key []byte) bool
 

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"math/big"
+	"slices"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -31,6 +32,13 @@ func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.
 		}
 		holes = append(holes, keys.Span{Start: last, End: from})
 	}
+}
+
+// GoRound has a batch that will never be committed take what it cannot read of a hole for absent.
+func (b *Batch) GoRound(hole keys.Span) { b.holes = append(b.holes, hole) }
+
+func (b *Batch) inHole(key []byte) bool {
+	return slices.ContainsFunc(b.holes, func(hole keys.Span) bool { return hole.Contains(key) })
 }
 
 // readFrom reads the entries of a span's first key, or of all. It returns the last key that it came to, or else the span's start.

@@ -17,7 +17,7 @@ type nonceIndex struct {
 // has a nonce, or 0.
 func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (found int64, err error) {
 	newest, err := b.newest(key, never)
-	if err != nil || newest.Timestamp <= after {
+	if err != nil || newest.Timestamp <= after || b.inHole(key) {
 		return 0, err
 	}
 	if x := b.nonces[string(key)]; x != nil {

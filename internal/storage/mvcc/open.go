@@ -37,19 +37,19 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	// Logs are replayed with the memtables that they were written for, since a batch that bypasses one must not follow an ingest.
 	earlier := opts
 	if earlier.packTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.packTableBytes > opts.withDefaults().packTableBytes {
-		e, err := openMending(disk, dir, key, earlier)
+		e, err := openMending(disk, dir, key, earlier, openOnce)
 		if err != nil {
 			return nil, err
 		} else if err := e.Close(); err != nil {
 			return nil, openError(dir, err)
 		}
 	}
-	return openMending(disk, dir, key, opts)
+	return openMending(disk, dir, key, opts, openOnce)
 }
 
-func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engine, error) {
+func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options, open func(vfs.FS, string, enginefs.Key, Options) (*Engine, error)) (*Engine, error) {
 	for mended := map[string]bool{}; ; {
-		e, err := openOnce(disk, dir, key, opts)
+		e, err := open(disk, dir, key, opts)
 		bad, ok := errors.AsType[*enginefs.BadTable](err)
 		if !ok || opts.Damaged == nil || mended[bad.Path] {
 			return e, err
@@ -73,6 +73,8 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
 	e.dropLeftovers()
+	e.tuning.ErrorIfNotExists = opts.Vouched > 0 // a new manifest would hide the one that has lost its marker
+	e.fs.Leap(opts.Seed)
 	e.recallBallast()
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
 		e.db, err = e.openPebble()
@@ -89,6 +91,9 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	var slips []uint64
 	if err == nil {
 		slips, err = e.checkReceipts()
+	}
+	if err == nil && opts.CheckStamp != nil {
+		err = opts.CheckStamp(e.RecoveredStamp())
 	}
 	if err == nil {
 		err = e.withdrawSlips(slips)

@@ -74,5 +74,8 @@ func (b *Batch) Record(key []byte, id RecordID, after int64) (data []byte, ok bo
 	if !settled {
 		ts, err = b.lookUp(b.e, hash)
 	}
+	if err != nil && b.inHole(key) {
+		return nil, false, nil
+	}
 	return b.Found, ts > max(after, 0), err
 }

@@ -12,9 +12,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
-// A table's seal ties it to its engine and its name. But a copy of the engine has the same key
-// and gives out the same names, and so may the engine itself after a crash. Pebble compares each
-// file's size with the manifest, which leaves the twins: such files of one size.
+// A table's seal ties it to its engine and its name, and no two runs give out the same names. But those of earlier releases
+// did, and so does a run that is cloned with its memory. Pebble compares each file's size with the manifest, which leaves the twins: such files of one size.
 
 // checkTwins returns ErrDamaged if a file may hold another table than the manifest says.
 func (e *Engine) checkTwins() error {

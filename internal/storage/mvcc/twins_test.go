@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// sameNames has two copies name their tables alike, as those of earlier releases did.
+const sameNames = 1
+
 // largeValues returns a disk whose tables hold a value each, of these keys. If cut, each
 // also held a second key, until an install took that away.
 func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
@@ -22,7 +25,7 @@ func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
 
 func addLargeValues(t *testing.T, disk *vfs.MemFS, keys string, cut bool) *vfs.MemFS {
 	value := make([]byte, 300<<10)
-	e := must(Open(disk, "db", Options{}))
+	e := must(Open(disk, "db", Options{Seed: sameNames}))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	for i, key := range []byte(keys) {
 		b := e.NewBatch()
@@ -122,7 +125,7 @@ func TestTableInAnothersPlaceIsFound(t *testing.T) {
 func addBlocks(t *testing.T, disk *vfs.MemFS, keys string) (path string) {
 	value := make([]byte, 100<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	e := must(Open(disk, "db", Options{MemTableBytes: 1 << 20}))
+	e := must(Open(disk, "db", Options{MemTableBytes: 1 << 20, Seed: sameNames}))
 	b := e.NewBatch()
 	for _, key := range []byte(keys) {
 		b.Put([]byte{key}, Version{Timestamp: 1, Created: 1, Count: 1, Value: value})
@@ -173,4 +176,20 @@ func TestTableOfACopyIsFoundThoughItsFirstBlockIsBad(t *testing.T) {
 	if _, err := Open(own, "db", Options{Damaged: func(error) {}}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestTableOfACopyIsFoundThoughItBeginsAlike(t *testing.T) {
+	noise := make([]byte, 2<<10)
+	must(rand.NewChaCha8([32]byte{}).Read(noise))
+	own := vfs.NewCrashableMem()
+	check(t, must(Open(own, "db", Options{})).Close())
+	other := own.CrashClone(vfs.CrashCloneCfg{})
+	for disk, balance := range map[*vfs.MemFS]string{own: "100", other: "999"} {
+		e := must(Open(disk, "db", Options{}))
+		b := e.NewBatch()
+		check(t, b.Put([]byte("a"), Version{Timestamp: 1, Created: 1, Count: 1, Value: noise}))
+		check(t, b.Put([]byte("b"), Version{Timestamp: 1, Created: 1, Count: 1, Value: []byte(balance)}))
+		check(t, errors.Join(b.Commit(), flush(e), e.Sync(), e.Close()))
+	}
+	swapLargestTable(t, own, other)
 }

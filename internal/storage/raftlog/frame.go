@@ -70,9 +70,8 @@ func (h header) payload(b []byte) ([]byte, bool) {
 	return b[:h.length], true
 }
 
-// hasLaterHeader reports whether b holds a header of this segment anywhere but
-// at its front.
-func hasLaterHeader(b []byte, segment uint64) bool {
+// laterHeader returns b from the next header of this segment on, not counting one at its front, or nil.
+func laterHeader(b []byte, segment uint64) []byte {
 	tag := binary.LittleEndian.AppendUint64(nil, segment)
 	for len(b) > headerBytes {
 		i := bytes.Index(b[1:], tag)
@@ -81,8 +80,8 @@ func hasLaterHeader(b []byte, segment uint64) bool {
 		}
 		b = b[1+i:]
 		if _, ok := parseHeader(b, segment); ok {
-			return true
+			return b
 		}
 	}
-	return false
+	return nil
 }

@@ -49,6 +49,8 @@ type Options struct {
 	// Seed should be random. It picks a new log's first segment number, which
 	// keeps users from storing a value that looks like one of its frames.
 	Seed uint64
+	// Expected, if it is set, reports whether a folder with no log has lost one.
+	Expected func() bool
 	// Synced runs after each sync, before that sync's callbacks.
 	Synced func(seq uint64)
 	// CalledBack runs after the callbacks of each flush that had any.

@@ -26,6 +26,9 @@ type recovery struct {
 func (l *Log) recover() error {
 	numbers, err := l.listSegments()
 	if err == nil && len(numbers) == 0 {
+		if l.opts.Expected != nil && l.opts.Expected() { // files that were put back would lose to a new log
+			return corrupt("it has no segments")
+		}
 		// The high bit is clear so that numbers never wrap around.
 		numbers = []uint64{l.opts.Seed>>2 | 1<<62}
 		err = l.create(numbers[0])
@@ -145,7 +148,7 @@ func (rec *recovery) read(s *segment) error {
 	if last != nil {
 		rec.last = append(rec.last[:0], last...)
 	}
-	if hasLaterHeader(rest, s.number) {
+	if laterHeader(rest, s.number) != nil {
 		rec.damaged = s
 	}
 	return nil

@@ -14,6 +14,8 @@ type replay struct {
 	ranges map[uint64]*history
 	start  uint64
 	stamp  Stamp
+	// forgetting, if it is set, is called before a reset or a drop takes a range's entries.
+	forgetting func(id uint64)
 }
 
 // history is what the records so far say about one range.
@@ -41,18 +43,19 @@ func (p *replay) apply(records []byte, position uint64) error {
 		at := end - uint64(len(d.rest))
 		switch kind := d.uvarint(); kind {
 		case kindState, kindReset:
-			h := p.history(d.uvarint())
-			h.state, h.statePosition = d.state(), at
+			id := d.uvarint()
 			if kind == kindReset {
-				h.entries = nil
+				p.forget(id)
 			}
+			h := p.history(id)
+			h.state, h.statePosition = d.state(), at
 		case kindCommit:
 			h := p.history(d.uvarint())
 			h.meta.Commit = d.uvarint()
 		case kindAppend, kindMove:
 			p.history(d.uvarint()).add(&d, end, kind == kindMove)
 		case kindDrop:
-			delete(p.ranges, d.uvarint())
+			p.forget(d.uvarint())
 		case kindStart:
 			p.start = d.uvarint()
 		case kindStamp:
@@ -67,6 +70,13 @@ func (p *replay) apply(records []byte, position uint64) error {
 		}
 	}
 	return nil
+}
+
+func (p *replay) forget(id uint64) {
+	if p.forgetting != nil {
+		p.forgetting(id)
+	}
+	delete(p.ranges, id)
 }
 
 func (p *replay) history(id uint64) *history {

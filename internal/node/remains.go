@@ -1,0 +1,144 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/ops/inquiry"
+)
+
+// A store that cannot open waits at the same gate as any other (spare.go). Its word on which keys it
+// holds is worthless, so every range is asked. Meanwhile the node runs no store, and a salvage reads the remains.
+
+// errHeld puts that wait off until the node has started.
+var errHeld = errors.New("it is kept until its ranges can do without it")
+
+// broken is a store that waits so.
+type broken struct {
+	n     *Node
+	saved *membership.Saved
+	cause error
+	boot  uint64
+
+	// mu is held shared while the remains are in use. They are opened when a salvage first asks.
+	mu       sync.RWMutex
+	released bool
+	opening  sync.Mutex
+	remains  *store.Remains
+}
+
+// awaitSpared returns nil once a store that will not run again may be set aside.
+func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
+	if _, unbound := errors.AsType[*store.UnboundError](cause); membership.Fences(cause) && !unbound {
+		return nil // it was held while it ran, or has no part in this cluster's history
+	}
+	b, cluster := &broken{n: n, saved: saved, cause: cause, boot: rand.Uint64()}, saved.Identity().GetCluster()
+	if cluster == "" {
+		cluster = b.ownCluster()
+	}
+	if cluster == "" && len(saved.Peers()) < 2 { // nothing shows that it ever joined one
+		return nil
+	} else if !n.supervised {
+		return fmt.Errorf("%w; %w", cause, errHeld)
+	}
+	n.broken.Store(b)
+	defer n.broken.Store(nil)
+	peers := slices.DeleteFunc(slices.Concat(saved.Peers(), n.company()), func(addr string) bool { return addr == n.addr })
+	pending := []keys.Span{{}}
+	for warned := false; len(pending) > 0 && n.ctx.Err() == nil; {
+		var why error
+		if pending, why = n.unspared(peers, cluster, saved.Store(), pending); why == nil || !sleep.For(n.ctx, spareEvery) {
+			break
+		} else if !warned {
+			n.cfg.Logger.Error(heldWarning, "cause", cause, "why", why)
+			warned = true
+		}
+		peers = append(peers[1:], peers[0]) // the first may know of no range
+	}
+	if !b.release(false) {
+		<-n.ctx.Done()
+		b.release(true)
+	}
+	return n.ctx.Err()
+}
+
+// unspared returns the parts of some spans that may need a store. It takes no more writes, so a range that has once done without it always can.
+func (n *Node) unspared(peers []string, cluster string, store uint64, spans []keys.Span) (pending []keys.Span, why error) {
+	ranges := n.operator(peers...).Within(cluster)
+	defer ranges.Close()
+	tiling, err := ranges.Confirm(n.ctx, spans...)
+	if err != nil {
+		return spans, err
+	}
+	for _, piece := range tiling.Pieces(spans...) {
+		if err := inquiry.MayGiveUp(store, []keys.Span{piece}, tiling, func(uint64) bool { return false }); err != nil {
+			pending, why = append(pending, piece), cmp.Or(why, err)
+		}
+	}
+	return pending, why
+}
+
+// release closes the remains. Those that a salvage has ended stay until the node closes.
+func (b *broken) release(closing bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.released = closing || !store.RemainsEnded(b.n.cfg.FS, b.n.path(storeFolder)); b.released && b.remains != nil {
+		_ = b.remains.Close() // they were only read
+	}
+	return b.released
+}
+
+func (b *broken) open() (*store.Remains, error) {
+	cfg := store.Config{FS: b.n.cfg.FS, Dir: b.n.path(storeFolder), Settings: b.n.cfg.Settings, Affiliation: b.saved.Affiliation()}
+	return store.OpenRemains(cfg, b.saved.Store(), b.cause)
+}
+
+// ownCluster returns the one that the store names, if that can be read.
+func (b *broken) ownCluster() string {
+	remains, err := b.open()
+	if err != nil {
+		return ""
+	}
+	defer remains.Close()
+	return remains.Cluster
+}
+
+// use calls fn with the remains.
+func (b *broken) use(fn func(*store.Remains) error) (err error) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.released {
+		return errNoStore
+	}
+	b.opening.Lock()
+	if b.remains == nil {
+		b.remains, err = b.open()
+	}
+	if b.opening.Unlock(); err != nil {
+		return fmt.Errorf("its store cannot open (%v), or be read: %w", b.cause, err)
+	}
+	return fn(b.remains)
+}
+
+func (b *broken) describe() (d *salvage.Description, _ error) {
+	err := b.use(func(r *store.Remains) error {
+		d = &salvage.Description{Cluster: r.Cluster, Boot: b.boot, Survivor: r.Survivor(), Members: b.saved.Addresses(), Barred: true}
+		if d.Cluster == "" || d.Survivor.Store == 0 {
+			return status.Errorf(codes.FailedPrecondition, "its store cannot open, and nothing shows whose it is: %v", b.cause)
+		}
+		return nil
+	})
+	return d, err
+}

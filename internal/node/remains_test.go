@@ -1,0 +1,224 @@
+//go:build system
+
+package node_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+// wreck is a cluster whose third node has missed all of the statements.
+type wreck struct {
+	*testcluster.Cluster
+	t       *testing.T
+	kv      *client.Client
+	written map[string][]byte
+}
+
+func newWreck(t *testing.T) *wreck {
+	c := testcluster.Start(t, testcluster.Config{Settings: func(s *settings.Settings) { s.RangeMergeAfter, s.NodeDeadAfter = time.Hour, time.Hour }})
+	return &wreck{Cluster: c, t: t, kv: connect(t, c.Endpoints()[:2], nil), written: map[string][]byte{}}
+}
+
+func (w *wreck) write(from, to, round, size int) {
+	w.t.Helper()
+	for i := from; i < to; i++ {
+		_, err := w.kv.Put(w.t.Context(), statementKey(i), blobOf(i, round, size))
+		must(w.t, err)
+		w.written[string(statementKey(i))] = blobOf(i, round, size)
+	}
+}
+
+// salvage returns the keys that do not have their last values.
+func (w *wreck) salvage(nodes ...int) (result *salvage.Result, lost []string) {
+	t := w.t
+	t.Helper()
+	ctx, dir := t.Context(), t.TempDir()
+	var addrs []string
+	for _, i := range nodes {
+		addrs = append(addrs, w.Node(i).Addr())
+	}
+	operator := admin.New(addrs, nil)
+	defer operator.Close()
+	run, err := operator.FindSurvivors(ctx, dir)
+	must(t, err)
+	if len(run.Survivors) != len(nodes) {
+		t.Fatalf("%d stores take part: %v", len(run.Survivors), run.Missing())
+	}
+	must(t, run.End(ctx))
+	result, err = run.Export(ctx, func(string, int, int) {})
+	must(t, err)
+	must(t, run.Finish(ctx, result, []byte("{}")))
+	t.Log(result.Sources, result.Unreadable)
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	manifest, err := backup.ReadManifest(ctx, bucket)
+	must(t, err)
+	right := map[string]bool{}
+	for _, span := range manifest.Spans {
+		must(t, backup.ReadSpan(ctx, bucket, span, func(c *backup.Chunk) error {
+			for _, v := range c.Versions {
+				right[string(v.Key)] = bytes.Equal(v.Value, w.written[string(v.Key)])
+			}
+			return nil
+		}))
+	}
+	for key := range w.written {
+		if !right[key] {
+			lost = append(lost, key)
+		}
+	}
+	slices.Sort(lost)
+	return result, lost
+}
+
+func filesOf(dir, pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(dir, "store", pattern))
+	return paths
+}
+
+func flipLogged(t *testing.T, dir string, key int) {
+	for _, path := range filesOf(dir, "log/*.log") {
+		content, err := os.ReadFile(path)
+		must(t, err)
+		if at := bytes.Index(content, blobOf(key, 1, 1<<10)); at >= 0 {
+			flipBitAt(t, path, at)
+			return
+		}
+	}
+	t.Fatal("the log lacks the value")
+}
+
+func TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole(t *testing.T) {
+	losing := func(patterns ...string) func(*testing.T, string, int) {
+		return func(t *testing.T, dir string, node int) {
+			for _, path := range filesOf(dir, patterns[node%len(patterns)]) {
+				must(t, os.RemoveAll(path))
+			}
+		}
+	}
+	for name, harm := range map[string]func(t *testing.T, dir string, node int){
+		"a bit of each log":  func(t *testing.T, dir string, node int) { flipLogged(t, dir, 10+20*node) },
+		"the logs":           losing("log"),
+		"the engines":        losing("state"),
+		"their logs":         losing("state/*.log"),
+		"a key and a marker": losing("state/KEY", "state/marker.manifest.*"),
+		"the cluster's name": losing("../CLUSTER"),
+		"the engines, and a bit of each log": func(t *testing.T, dir string, node int) {
+			losing("state")(t, dir, node)
+			flipLogged(t, dir, 10+20*node)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWreck(t)
+			w.Stop(2)
+			w.write(0, 20, 1, 1<<10)
+			must(t, w.kv.Split(t.Context(), statementKey(15)))
+			w.write(20, 40, 1, 1<<10)
+			for i := range 2 {
+				w.Stop(i)
+				harm(t, w.Dir(i), i)
+			}
+			for i := range 3 {
+				w.Restart(i)
+			}
+			result, lost := w.salvage(0, 1, 2)
+			if len(lost) > 0 || slices.ContainsFunc(result.Sources, func(s *salvage.Source) bool { return !s.Doubtful() }) {
+				t.Errorf("it lost %v, or vouches for a span", lost)
+			}
+		})
+	}
+}
+
+func TestStoresWhoseLogsArePutBackGoOn(t *testing.T) {
+	t.Parallel()
+	w := newWreck(t)
+	w.Stop(2)
+	w.write(0, 10, 1, 1<<10)
+	for _, move := range [][2]string{{"store/log", "away"}, {"away", "store/log"}} {
+		for i := range 2 {
+			w.Stop(i)
+			must(t, os.RemoveAll(filepath.Join(w.Dir(i), move[1])))
+			must(t, os.Rename(filepath.Join(w.Dir(i), move[0]), filepath.Join(w.Dir(i), move[1])))
+		}
+		w.Restart(0)
+		w.Restart(1)
+	}
+	checkStatements(t, w.kv, 10, 1<<10)
+}
+
+// The first node's log needs a bad page, the second is lost, and the third is behind.
+func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
+	const size, large = 16 << 10, 1 << 20
+	split := func(w *wreck, key int) { must(w.t, w.kv.Split(w.t.Context(), statementKey(key))) }
+	for name, c := range map[string]struct {
+		applied, unapplied func(*wreck)
+		alone              bool
+	}{
+		"a long tail": {unapplied: func(w *wreck) { w.write(100, 140, 1, large) }},
+		"far behind":  {applied: func(w *wreck) { w.write(100, 140, 1, large) }},
+		"two splits":  {applied: func(w *wreck) { split(w, 2); split(w, 5) }},
+		"a merge": {applied: func(w *wreck) {
+			split(w, 5)
+			w.write(30, 35, 3, size)
+			_, err := w.kv.Merge(w.t.Context(), statementKey(0))
+			must(w.t, err)
+		}},
+		"no other replica": {alone: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWreck(t)
+			w.write(0, 40, 1, size)
+			w.Stop(2)
+			if c.applied != nil {
+				c.applied(w)
+			}
+			w.awaitApplied(0)
+			w.Restart(0)
+			w.Stop(0)
+			flipBitOf(t, w.Dir(0), blobOf(10, 1, size))
+			w.Restart(0)
+			eventually(t, "the second node to lead", func() bool { return w.kv.TransferLeader(briefly(t), statementKey(10), w.Node(1).StoreID()) == nil })
+			w.write(10, 11, 2, size)
+			w.write(20, 50, 2, size)
+			if c.unapplied != nil {
+				c.unapplied(w)
+			}
+			w.Stop(1)
+			if c.alone {
+				if _, lost := w.salvage(0); len(lost) == 0 || lost[0] < string(statementKey(7)) || lost[len(lost)-1] > string(statementKey(13)) {
+					t.Errorf("it lost %v", lost)
+				}
+				return
+			}
+			w.salvage(0) // so that it has ended, and the third cannot catch up by itself
+			w.Restart(2)
+			if result, lost := w.salvage(2, 0); len(lost) > 0 || slices.ContainsFunc(result.Sources, (*salvage.Source).Doubtful) {
+				t.Errorf("it lost %v, or doubts a span", lost)
+			}
+		})
+	}
+}
+
+// awaitApplied waits until a node has applied all that was written.
+func (w *wreck) awaitApplied(node int) {
+	for _, key := range []int{0, 10} {
+		eventually(w.t, "a node to catch up", func() bool {
+			_, err := w.kv.Get(briefly(w.t), statementKey(key), client.At(w.kv.Now()), client.OnNode(w.Node(node).Addr()))
+			return err == nil
+		})
+	}
+}

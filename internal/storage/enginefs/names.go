@@ -1,0 +1,35 @@
+package enginefs
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// A seal ties a table to its name, but a copy of the folder would go on to give out the same names. So each run
+// begins its numbers at a random distance beyond all that the folder has. Pebble is shown a file with that number.
+const (
+	// From firstNumber on, all names have one length, for some 25 million runs.
+	firstNumber = 1e17
+	longestLeap = 1 << 36
+)
+
+// Leap picks this run's numbers, before Pebble opens. If seed is 0, any will do.
+func (fs *FS) Leap(seed uint64) { fs.leap = 1 + scramble(cmp.Or(seed, unique()), 1)%longestLeap }
+
+// List has that file the first time, when Pebble is opening.
+func (fs *FS) List(dir string) ([]string, error) {
+	names, err := fs.FS.List(dir)
+	if fs.leap == 0 || fs.shown != "" {
+		return names, err
+	}
+	var last uint64 = firstNumber
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimSuffix(name, ".sst"), ".log"), 10, 63); err == nil {
+			last = max(last, number)
+		}
+	}
+	fs.shown = fmt.Sprintf("temporary.%d.dbtmp", last+fs.leap)
+	return append(names, fs.shown), err
+}

@@ -1,0 +1,99 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
+	"github.com/seamkv/seam/internal/storage/pointread"
+)
+
+// OpenRemains opens a damaged engine for batches that are never committed. It has some earlier state of the engine, and perhaps later Installs.
+// The reads that need a lost table fail. No file changes, unless its parity mends it. End it with CloseRemains.
+func OpenRemains(disk vfs.FS, dir string, opts Options) (*Engine, error) {
+	key, err := enginefs.ReadKey(disk, dir)
+	if err != nil {
+		return nil, openError(dir, err)
+	}
+	opts.Damaged, opts.packTableBytes = func(error) {}, enginefs.LoggedMemTableBytes(disk, dir)
+	e, err := openMending(disk, dir, key, opts, func(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engine, error) {
+		view := &enginefs.Remains{FS: disk, Key: key}
+		for {
+			lost := len(view.Lost)
+			if e, err := openView(view, dir, opts); len(view.Lost) == lost {
+				return e, err
+			}
+		}
+	})
+	if errors.Is(err, fs.ErrNotExist) { // a table that it cannot do without
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return e, err
+}
+
+// openView fails if it finds more tables that are lost, and adds them to the view's.
+func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err error) {
+	e := newEngine(new(*view), dir, view.Key, opts)
+	defer e.tuning.Cache.Unref()
+	e.failure.Survive(opts.Damaged)
+	e.tuning.ReadOnly, e.tuning.DisableConsistencyCheck = true, true
+	if e.db, err = e.openPebble(); err != nil {
+		return nil, openError(dir, err)
+	}
+	for _, level := range e.db.DebugCurrentVersion().Levels {
+		for t := range level.All() {
+			name := t.TableBacking.DiskFileNum.String() + ".sst"
+			if _, err := view.Stat(view.PathJoin(dir, name)); err != nil && !slices.Contains(view.Lost, name) {
+				view.Lost = append(view.Lost, name)
+			}
+		}
+	}
+	levels, err := e.db.SSTables() // which fails if any is missing
+	for _, t := range slices.Concat(levels...) {
+		if name := view.PathBase(e.pathOf(t)); !slices.Contains(view.Lost, name) && e.isLost(t) {
+			view.Lost, err = append(view.Lost, name), ErrDamaged
+		}
+	}
+	if err == nil {
+		err = e.readOwnRecords()
+	}
+	if err == nil {
+		err = e.checkIngests(nil)
+	}
+	if err != nil {
+		return nil, openError(dir, errors.Join(err, e.CloseRemains()))
+	}
+	var first *buffer
+	if _, err = e.checkReceipts(); err == nil {
+		first, err = e.replayPacks(e.receipts.unflushed)
+	}
+	if err != nil && e.receipts.ingests == 0 { // nothing vouches for the tables
+		return nil, openError(dir, errors.Join(err, e.CloseRemains()))
+	} else if err != nil { // without the packs, the tables are as a crash just after their flush would have left them
+		first = newBuffer(e.opts.bufferBytes(), 0)
+		first.publish()
+	}
+	e.cache = pointread.NewCache(e.opts.versionCacheBytes())
+	e.behind.byKey = map[string]*Track{}
+	e.behind.list.Store(&[]*buffer{first})
+	e.tables.Refresh(e.db)
+	return e, nil
+}
+
+// isLost reports whether a table's file is cut short, or may be a twin.
+func (e *Engine) isLost(t pebble.SSTableInfo) bool {
+	own, _ := e.isOwn(t)
+	info, err := e.fs.Stat(e.pathOf(t))
+	return !own || err != nil || !t.Virtual && uint64(info.Size()) != t.Size
+}
+
+// CloseRemains closes what OpenRemains returned.
+func (e *Engine) CloseRemains() error {
+	e.tables.Close()
+	return e.closePebble()
+}

@@ -1,0 +1,52 @@
+package mvcc
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestRemainsHaveAnEarlierStateOrNone(t *testing.T) {
+	t.Parallel()
+	const installed = "n5=v "
+	whole, want, vouched := history(t, true, flush)
+	eachDamage(t, whole, func(disk vfs.FS, how string) {
+		if _, opens := recovered(t, disk, how, vouched); opens {
+			return
+		}
+		e, err := OpenRemains(disk, "db", Options{})
+		if err != nil {
+			if !errors.Is(err, ErrDamaged) || strings.Contains(how, ".log") || strings.HasPrefix(how, "marker") {
+				t.Errorf("%s: %v", how, err)
+			}
+			return
+		}
+		if got := metadata(t, e, "n"); !strings.HasPrefix(want, strings.TrimSuffix(got, installed)) || strings.Contains(how, ".log") && !strings.Contains(got, installed) {
+			t.Errorf("%s: it holds %s", how, got)
+		}
+		check(t, e.CloseRemains())
+	})
+}
+
+func TestLostTableCostsRemainsOnlyItsKeys(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	path := addBlocks(t, sound, "abcdefgh")
+	for how, harm := range map[string]func(vfs.FS){
+		"missing": func(disk vfs.FS) { check(t, disk.Remove(path)) },
+		"short":   func(disk vfs.FS) { rewrite(t, disk, path, func(b []byte) []byte { return b[:len(b)/2] }) },
+	} {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		harm(disk)
+		e := must(OpenRemains(disk, "db", Options{}))
+		holes := must(e.Holes(everything, pebble.IsCorruptionError))
+		if _, err := e.Get([]byte("a"), never, Tombstones{}); !pebble.IsCorruptionError(err) || len(holes) != 1 || holes[0].Contains([]byte("h")) {
+			t.Errorf("%s: the holes are %v, and a read there gave %v", how, holes, err)
+		}
+		equal(t, must(e.Get([]byte("h"), never, Tombstones{})) != nil, true)
+		check(t, e.CloseRemains())
+	}
+}
