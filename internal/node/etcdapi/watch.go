@@ -178,20 +178,22 @@ func (st *watchStream) create(r *pb.WatchCreateRequest) (err error) {
 	if err := certs.GrantIn(st.ctx).Allows(w.span, false); err != nil {
 		return errors.New("seam: " + err.Error())
 	}
+	var floor int64
 	if r.StartRevision == 0 {
-		if w.cursor, w.proven, err = st.s.startOf(st.ctx, w.span); err != nil {
+		if floor, err = w.startNow(); err != nil {
 			return errors.New("seam: " + err.Error())
 		}
 	}
-	err = st.add(w)
+	err = st.add(w, floor)
 	for began := time.Now(); errors.Is(err, errNoRoomForWatch) && !st.crowded && time.Since(began) < roomWithin && sleep.For(st.ctx, retryAfter); {
-		err = st.add(w)
+		err = st.add(w, floor)
 	}
 	st.crowded = errors.Is(err, errNoRoomForWatch)
 	return err
 }
 
-func (st *watchStream) add(w *watch) error {
+// add confirms a watch, and cancels it at once if it starts before floor or a compaction.
+func (st *watchStream) add(w *watch, floor int64) error {
 	s := st.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -214,7 +216,7 @@ func (st *watchStream) add(w *watch) error {
 	// Some clients resume after this revision, so it is the cursor, where etcd gives its latest.
 	w.told = w.cursor
 	st.post(&pb.WatchResponse{Header: s.node.header(w.told), WatchId: w.id, Created: true})
-	if floor := s.node.History.Compacted(); !w.proven && w.cursor+1 < floor {
+	if floor = max(floor, s.node.History.Compacted()); !w.proven && w.cursor+1 < floor {
 		w.compacted(floor)
 	} else {
 		s.join(w)

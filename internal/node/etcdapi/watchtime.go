@@ -15,41 +15,48 @@ import (
 )
 
 const (
-	// askWithin outlasts an election, and is more than the clocks of two nodes that are sure of the time differ by.
+	// askWithin outlasts an election.
 	askWithin = 5 * time.Second
+	// startWithin is how long a watch whose ranges are silent may hold up its stream's requests.
+	startWithin = 3 * askWithin
+	// noStart confirms a watch that has no start. One that resumes at it, or just after, is compacted.
+	noStart = -2
 	// presentsAtOnce bounds the feeds that are open only to learn the time, which take far more memory than watches.
 	presentsAtOnce = 32
 )
 
 // present returns a timestamp that parts the writes to a span that have been acknowledged from those that have yet to be sent.
-func (s *Watches) present(ctx context.Context, span keys.Span) (at int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
-	defer cancel()
-	for s.presents.Acquire(ctx, 1) == nil {
-		for batch, failure := range s.cluster.Watch(ctx, span.Start, span.End, client.WatchOptions{}) {
+// It tries until a deadline. A try that has waited long for its place still has a second, since those ahead may be of other ranges.
+func (s *Watches) present(ctx context.Context, span keys.Span, within time.Duration) (at int64, err error) {
+	for deadline := time.Now().Add(within); time.Now().Before(deadline) && s.presents.Acquire(ctx, 1) == nil; sleep.For(ctx, retryAfter) {
+		try, cancel := context.WithTimeout(ctx, max(time.Until(deadline), time.Second))
+		for batch, failure := range s.cluster.Watch(try, span.Start, span.End, client.WatchOptions{}) {
 			at, err = batch.Checkpoint, failure
 			break
 		}
+		late := try.Err() != nil
+		cancel()
 		s.presents.Release(1)
-		if err == nil || ctx.Err() == nil && !client.IsRetryable(err) && !errors.Is(err, client.ErrFuture) {
+		if err == nil || !late && !client.IsRetryable(err) && !errors.Is(err, client.ErrFuture) {
 			return at, err
 		}
-		sleep.For(ctx, retryAfter)
 	}
 	return 0, client.ErrUnavailable
 }
 
-// startOf returns the cursor of a watch that names no start. If its ranges do not say in time, it starts when it was
-// asked for, by the cluster's clock. That is askWithin before its confirmation, and so before any write that follows that.
-func (s *Watches) startOf(ctx context.Context, span keys.Span) (cursor int64, proven bool, err error) {
-	for asked := time.Now(); ctx.Err() == nil; {
-		if cursor, err = s.present(ctx, span); !errors.Is(err, client.ErrUnavailable) {
-			return cursor, true, err
+// startNow sets the cursor of a watch that names no start. Only its ranges know where their next writes will commit,
+// so no clock can stand in for them. If they stay silent it has noStart, and instead is a revision to name in its place.
+func (w *watch) startNow() (instead int64, err error) {
+	for s, ctx := w.stream.s, w.stream.ctx; ctx.Err() == nil; {
+		if w.cursor, err = s.present(ctx, w.span, startWithin); !errors.Is(err, client.ErrUnavailable) {
+			w.proven = true
+			return 0, err
 		} else if now := s.node.SureTime(); now != 0 {
-			return seampb.Round(now - int64(time.Since(asked))), false, nil
+			w.cursor = noStart
+			return seampb.Round(now), nil
 		}
 	}
-	return 0, false, ctx.Err()
+	return 0, w.stream.ctx.Err()
 }
 
 // askProgress has progress sent once it covers every write that has been acknowledged, however long that takes to learn.
@@ -99,7 +106,7 @@ func (st *watchStream) target() (target int64, _ error) {
 	}
 	st.s.mu.Unlock()
 	for _, span := range spans {
-		at, err := st.s.present(st.ctx, span)
+		at, err := st.s.present(st.ctx, span, askWithin)
 		if err != nil {
 			return 0, err
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/seamkv/seam/internal/client"
 )
 
 // The start may come from a node whose clock is ahead of this one's.
@@ -59,14 +61,68 @@ func TestWatchOfALostRangeHoldsUpNoOtherAndMissesNothing(t *testing.T) {
 			t.Fatalf("a node that is unsure of the time said %v", resp)
 		}
 		f.unsure.Store(false)
-		if resp := s.next(); !resp.Created || resp.Canceled {
-			t.Fatalf("got %v", resp)
+		created := s.within(startWithin + time.Second)
+		if ended := s.next(); !created.GetCreated() || created.Canceled || ended.WatchId != created.WatchId || ended.CompactRevision == 0 {
+			t.Fatalf("got %v, and then %v", created, ended)
 		}
-		elsewhere := f.write(1, "z")
 		s.create(watchOf("a", "", 0))
 		s.expect(1, f.write(1, "a"), 1)
 		f.lost.Store("")
-		s.expect(0, elsewhere, 1)
+		// A client that lost its stream between the two resumes at one of these.
+		for _, start := range []int64{created.Header.Revision, created.Header.Revision + 1} {
+			if resp := s.create(watchOf("z", "", start)); !resp.Canceled || !strings.Contains(resp.CancelReason, "compacted") {
+				t.Errorf("a watch that resumed at %d got %v", start, resp)
+			}
+		}
+	})
+}
+
+func TestNewWatchWaitsOutAShortSilence(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s := f.dial()
+		f.overloaded.Store(true)
+		s.requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watchOf("z", "", 0)}}
+		if resp := s.within(2 * askWithin); resp != nil {
+			t.Fatalf("got %v before its range had answered", resp)
+		}
+		f.overloaded.Store(false)
+		s.next()
+		s.expect(0, f.write(1, "z"), 1)
+	})
+}
+
+func TestWatchOfAHealthyRangeStartsBehindManyOfALostOne(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		f.lost.Store("z")
+		var s *fakeStream
+		for _, key := range strings.Repeat("z", 3*presentsAtOnce) + "a" {
+			s = f.dial()
+			s.requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watchOf(string(key), "", 0)}}
+			synctest.Wait()
+		}
+		s.within(4 * askWithin)
+		s.expect(0, f.write(1, "a"), 1)
+	})
+}
+
+// The range serves out of this node's reach, on machines whose time is a minute behind.
+func TestWatchOfASilentRangeGetsEveryWriteAfterItsConfirmation(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s := f.dial()
+		f.lost.Store("z")
+		s.requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watchOf("z", "", 0)}}
+		if resp := s.within(4 * askWithin); resp == nil || resp.Canceled {
+			return // it has promised nothing
+		}
+		written := f.Now() - int64(time.Minute)
+		f.mu.Lock()
+		f.changes = append(f.changes, client.Change{Item: client.Item{Key: []byte("z"), Modified: written}})
+		f.mu.Unlock()
+		f.lost.Store("")
+		later := f.write(1, "z")
+		if resp := s.next(); !resp.Canceled && resp.Header.Revision != written {
+			t.Errorf("of the writes at %d and %d, the watch first got %v", written, later, resp)
+		}
 	})
 }
 
