@@ -746,7 +746,7 @@ const (
 	RequestDeclined = impl.RequestDeclined
 	// RequestPartial means that a span delete has deleted only a part of its span so far. A repeat finishes it.
 	RequestPartial = impl.RequestPartial
-	// RequestUnknown means that the ID's record may have been forgotten or lost.
+	// RequestUnknown means that the ID's record may have been forgotten or lost, or does not say enough.
 	RequestUnknown = impl.RequestUnknown
 )
 
@@ -762,7 +762,7 @@ type RequestStatus = impl.RequestStatus
 // RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
 //
 // The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
-// such ID, but the history shows that a transaction with it wrote the key, the question is [ErrInvalid].
+// such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
 func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
 	return (*impl.Client)(c).RequestStatus(ctx, key, id)
 }

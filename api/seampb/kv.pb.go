@@ -1989,7 +1989,9 @@ type RequestStatus struct {
 	// When it was applied or declined. Before version.Strict, it is 0 for a write that its key's value did not allow.
 	Timestamp int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// With PARTIAL: where the next piece starts.
-	Resume        []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Of a transaction: the KeyHash of each key that it names. If there are none, they are not known.
+	Keys          []uint32 `protobuf:"fixed32,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2043,13 @@ func (x *RequestStatus) GetTimestamp() int64 {
 func (x *RequestStatus) GetResume() []byte {
 	if x != nil {
 		return x.Resume
+	}
+	return nil
+}
+
+func (x *RequestStatus) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -3470,11 +3479,12 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
-	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\xc3\x01\n" +
+	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\xd7\x01\n" +
 	"\rRequestStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\"H\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\aR\x04keys\"H\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ABSENT\x10\x00\x12\v\n" +

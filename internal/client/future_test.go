@@ -68,3 +68,21 @@ func TestQuestionThatIsLateOnceIsAskedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestIDIsNotAbsentAtAKeyWhileATransactionMayHaveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for code, want := range map[seampb.Error_Code]RequestState{seampb.Error_UNAVAILABLE: RequestUnknown, seampb.Error_REFUSED: RequestAbsent} {
+			f := newFake(t, 1)
+			c := f.warm(Config{})
+			f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+				if len(req.Write.RequestId) == 0 {
+					return failure(code)
+				}
+				return &seampb.Response{Request: &seampb.RequestStatus{State: RequestAbsent}}
+			})
+			if got, err := c.RequestStatus(testContext(t), key, RequestID("rent")); got.State != want || IsRetryable(err) != (want == RequestUnknown) {
+				t.Errorf("where the ID's own range says %v, got %v, %v", code, got, err)
+			}
+		}
+	})
+}

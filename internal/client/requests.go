@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -26,7 +26,7 @@ const (
 	RequestDeclined = seampb.RequestStatus_DECLINED
 	// RequestPartial means that a span delete has deleted only a part of its span so far. A repeat finishes it.
 	RequestPartial = seampb.RequestStatus_PARTIAL
-	// RequestUnknown means that the ID's record may have been forgotten or lost.
+	// RequestUnknown means that the ID's record may have been forgotten or lost, or does not say enough.
 	RequestUnknown = seampb.RequestStatus_UNKNOWN
 )
 
@@ -40,7 +40,7 @@ type RequestStatus struct {
 // RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
 //
 // The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
-// such ID, but the history shows that a transaction with it wrote the key, the question is [ErrInvalid].
+// such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
 func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
 	if err := id.checkQuestion(); err != nil {
 		return RequestStatus{State: RequestUnknown}, err
@@ -48,26 +48,27 @@ func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) 
 		return c.follow(ctx, []byte(id.requestID), WriteOption{date: id.date})
 	}
 	status, err := c.follow(ctx, key, id)
-	if err == nil && status.State == RequestAbsent && c.writtenByTransaction(ctx, key, id.requestID) {
-		return RequestStatus{State: RequestUnknown}, invalid("no write to the key has this request ID, but a transaction has: ask about that without a key")
+	if err != nil || status.State != RequestAbsent {
+		return status, err
 	}
+	status.State, err = c.stateAmongTransactions(ctx, key, id)
 	return status, err
 }
 
-// writtenByTransaction finds a caller that means a transfer and names one of its accounts, and would take "absent"
-// for "not paid". The question as it was asked has its answer, so this does not wait long for another range.
-func (c *Client) writtenByTransaction(ctx context.Context, key []byte, id string) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	other, _ := c.askStatus(ctx, []byte(id), WriteOption{})
-	if other.GetState() != RequestApplied {
-		return false
+// stateAmongTransactions is for a caller that means a transfer and names one of its accounts, and would take "absent" for "not paid".
+// A fee may share its transfer's ID, so the ID is still absent at a key that the transaction is known not to name.
+func (c *Client) stateAmongTransactions(ctx context.Context, key []byte, id WriteOption) (RequestState, error) {
+	switch other, err := c.askStatus(ctx, []byte(id.requestID), WriteOption{date: id.date}); {
+	case errors.Is(err, ErrRefused): // the caller's certificate can make no transaction with this ID
+	case err != nil:
+		return RequestUnknown, err
+	case other.State == RequestAbsent:
+	case len(other.Keys) == 0:
+		return RequestUnknown, nil
+	case slices.Contains(other.Keys, seampb.KeyHash(key)):
+		return RequestUnknown, invalid("no write to the key has this request ID, but a transaction has: ask about that without a key")
 	}
-	got, err := c.Get(ctx, key, AtConfirmed(other.Timestamp))
-	if errors.Is(err, ErrTooOld) {
-		got, err = c.Get(ctx, key)
-	}
-	return err == nil && got.Modified == other.Timestamp
+	return RequestAbsent, nil
 }
 
 // KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for

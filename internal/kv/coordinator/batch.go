@@ -277,6 +277,7 @@ func (l *slot) write(kind seampb.Step_Kind, value []byte) {
 // record keeps the outcome under the request ID, even if it is a decline (R32).
 func (t *Transaction) record(b *batch) {
 	l, call, from := t.uses[t.plan.Name].slot, t.plan.Txn, len(b.room)
+	t.run.Outcome.Keys = t.plan.KeyHashes()
 	b.room = steps.AppendRecord(b.room, t.plan.Fingerprint, &t.run.Outcome)
 	change := steps.Change{Kind: steps.Record, Timestamp: l.last, Value: b.room[from:], Date: call.Date}
 	if call.Generated {

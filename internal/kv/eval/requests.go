@@ -212,7 +212,9 @@ func statusOfTransaction(record []byte) (*seampb.RequestStatus, error) {
 	if err := openRecord(record, &o); err != nil {
 		return nil, err
 	}
-	return decided(o.Declined() == nil && (o.FirstFailed(1) == nil || o.NestedHeld), o.Timestamp), nil
+	status := decided(o.Declined() == nil && (o.FirstFailed(1) == nil || o.NestedHeld), o.Timestamp)
+	status.Keys = o.Keys
+	return status, nil
 }
 
 func decided(applied bool, ts int64) *seampb.RequestStatus {

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package clienttest
 
 import (
@@ -9,14 +7,11 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func TestOldTransferIsNotCalledAbsentAtOneOfItsAccounts(t *testing.T) {
-	if knownbug.Shows(t, "old-transfer-is-absent") { // every time
-		return
-	}
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.HistoryKeep = time.Second }})
 	c, ctx, payer, id := clientOf(t, cluster.Endpoints()...), t.Context(), []byte("a"), client.RequestID("pay")
 	paid := must(c.Commit(ctx, client.NewTxn().Transfer(payer, []byte("z"), 5), id))
@@ -26,5 +21,27 @@ func TestOldTransferIsNotCalledAbsentAtOneOfItsAccounts(t *testing.T) {
 	}
 	if got, err := c.RequestStatus(ctx, payer, id); err == nil && got.State == client.RequestAbsent {
 		t.Error("a transfer that was paid is absent")
+	}
+	if got := must(c.RequestStatus(ctx, []byte("fees"), id)); got.State != client.RequestAbsent {
+		t.Errorf("its fee, which is yet to be paid under the same ID, has the status %v", got)
+	}
+}
+
+func TestTransactionThatLeavesNoVersionIsNotCalledAbsentAtItsKey(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	for name, txn := range map[string]*client.Txn{
+		"delete":   client.NewTxn().Delete(key("b")),
+		"span":     client.NewTxn().DeleteSpan(key("a"), key("c")),
+		"declined": client.NewTxn().Transfer(key("b"), key("z"), 5, client.Floor(0)),
+	} {
+		ctx, id := t.Context(), client.RequestID(string(key(name)))
+		must(c.Put(ctx, key("b"), []byte("1")))
+		if _, err := c.Commit(ctx, txn, id); (err != nil) != (name == "declined") {
+			t.Fatal(name, err)
+		}
+		if got, err := c.RequestStatus(ctx, key("b"), id); err == nil && got.State == client.RequestAbsent {
+			t.Errorf("the transaction %q is absent", name)
+		}
 	}
 }
