@@ -286,6 +286,8 @@ func IsRetryable(err error) bool {
 //		Deleted bool
 //		// Previous is what the key held until then, if it had a value and [WatchOptions] asked for it.
 //		Previous *Item
+//
+//		place uint32
 //	}
 type Change = impl.Change
 

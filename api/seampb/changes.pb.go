@@ -158,8 +158,10 @@ type Changes struct {
 	// is a deletion of each key that had a value.
 	Versions []*Item `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// If they were asked for, one for each of the versions, with no key. Its version is 0 if the key had no value.
-	Previous []*Item          `protobuf:"bytes,11,rep,name=previous,proto3" json:"previous,omitempty"`
-	Records  []*RequestRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Previous []*Item `protobuf:"bytes,11,rep,name=previous,proto3" json:"previous,omitempty"`
+	// For each of the versions, which step of an ordered Txn made it, counted from 1. Zeros at the end are left out.
+	Places  []uint32         `protobuf:"varint,13,rep,packed,name=places,proto3" json:"places,omitempty"`
+	Records []*RequestRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// Unless this is the span's last page, the next begins at this key, with this progress.
 	More     bool      `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	Next     []byte    `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
@@ -219,6 +221,13 @@ func (x *Changes) GetVersions() []*Item {
 func (x *Changes) GetPrevious() []*Item {
 	if x != nil {
 		return x.Previous
+	}
+	return nil
+}
+
+func (x *Changes) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
 	}
 	return nil
 }
@@ -383,10 +392,11 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\bR\bprevious\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xcd\x03\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xe5\x03\n" +
 	"\aChanges\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x12)\n" +
-	"\bprevious\x18\v \x03(\v2\r.seam.v1.ItemR\bprevious\x120\n" +
+	"\bprevious\x18\v \x03(\v2\r.seam.v1.ItemR\bprevious\x12\x16\n" +
+	"\x06places\x18\r \x03(\rR\x06places\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12-\n" +

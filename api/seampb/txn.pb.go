@@ -229,7 +229,9 @@ type Txn struct {
 	// Random, and the same in all the attempts of one call, so that none is told that it was replayed. It may be 0.
 	Call uint64 `protobuf:"fixed64,102,opt,name=call,proto3" json:"call,omitempty"`
 	// Nothing may be omitted from the result, as if it had a request ID. If it reads too much, it is declined.
-	Whole         bool `protobuf:"varint,150,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,150,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Its changes keep the order of its steps: see Changes.places. It counts from cluster version 3 on.
+	Ordered       bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Txn) GetCall() uint64 {
 func (x *Txn) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Txn) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
 	}
 	return false
 }
@@ -895,7 +904,7 @@ var File_api_seampb_txn_proto protoreflect.FileDescriptor
 
 const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xa1\x02\n" +
+	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xbb\x02\n" +
 	"\x03Txn\x12&\n" +
 	"\x06checks\x18\x01 \x03(\v2\x0e.seam.v1.CheckR\x06checks\x12!\n" +
 	"\x04then\x18\x02 \x03(\v2\r.seam.v1.StepR\x04then\x12+\n" +
@@ -907,7 +916,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x03age\x18\x06 \x01(\x03R\x03age\x12\x1c\n" +
 	"\tgenerated\x18e \x01(\bR\tgenerated\x12\x12\n" +
 	"\x04call\x18f \x01(\x06R\x04call\x12\x15\n" +
-	"\x05whole\x18\x96\x01 \x01(\bR\x05whole\"j\n" +
+	"\x05whole\x18\x96\x01 \x01(\bR\x05whole\x12\x18\n" +
+	"\aordered\x18\a \x01(\bR\aordered\"j\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +

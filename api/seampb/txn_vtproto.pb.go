@@ -31,6 +31,7 @@ func (m *Txn) CloneVT() *Txn {
 	r.Generated = m.Generated
 	r.Call = m.Call
 	r.Whole = m.Whole
+	r.Ordered = m.Ordered
 	if rhs := m.Checks; rhs != nil {
 		tmpContainer := make([]*Check, len(rhs))
 		for k, v := range rhs {
@@ -327,6 +328,9 @@ func (this *Txn) EqualVT(that *Txn) bool {
 		return false
 	}
 	if this.Age != that.Age {
+		return false
+	}
+	if this.Ordered != that.Ordered {
 		return false
 	}
 	if this.Asked != that.Asked {
@@ -676,6 +680,16 @@ func (m *Txn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa1
+	}
+	if m.Ordered {
+		i--
+		if m.Ordered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Age != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Age))
@@ -1269,6 +1283,9 @@ func (m *Txn) SizeVT() (n int) {
 	if m.Age != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Age))
 	}
+	if m.Ordered {
+		n += 2
+	}
 	if m.Asked != 0 {
 		n += 10
 	}
@@ -1674,6 +1691,26 @@ func (m *Txn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ordered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ordered = bool(v != 0)
 		case 100:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
@@ -3224,6 +3261,26 @@ func (m *Txn) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ordered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ordered = bool(v != 0)
 		case 100:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)

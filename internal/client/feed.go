@@ -41,7 +41,12 @@ type Change struct {
 	Deleted bool
 	// Previous is what the key held until then, if it had a value and [WatchOptions] asked for it.
 	Previous *Item
+
+	place uint32
 }
+
+// PlaceOf returns which step of an ordered transaction made a change, counted from 1, or 0.
+func PlaceOf(c Change) uint32 { return c.place }
 
 // ChangeBatch is the next part of a feed.
 type ChangeBatch struct {
@@ -209,7 +214,7 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 func changesOf(list []feed.Change) []Change {
 	changes := make([]Change, len(list))
 	for i, c := range list {
-		if changes[i] = (Change{Item: itemOf(c.Item.Key, c.Item), Deleted: c.Item.Deleted()}); c.Previous != nil {
+		if changes[i] = (Change{Item: itemOf(c.Item.Key, c.Item), Deleted: c.Item.Deleted(), place: c.Place}); c.Previous != nil {
 			changes[i].Previous = new(itemOf(c.Item.Key, c.Previous))
 		}
 	}

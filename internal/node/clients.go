@@ -9,9 +9,11 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/publicapi"
@@ -76,6 +78,7 @@ func (n *Node) makeClient() (err error) {
 	}
 	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now,
 		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
+		Versions: storeenv.Versions{Newest: n.cfg.versions().Newest, Cluster: n.clusterVersion},
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil
@@ -128,4 +131,11 @@ func (n *Node) addresses() (list []*seampb.Address) {
 		}
 	}
 	return list
+}
+
+func (n *Node) clusterVersion() version.Version {
+	if in := n.instance.Load(); in != nil {
+		return in.version()
+	}
+	return 0
 }

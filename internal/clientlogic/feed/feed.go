@@ -27,7 +27,11 @@ const (
 )
 
 // Change is a version of a key. Previous is nil unless it was asked for, and the key had a value.
-type Change struct{ Item, Previous *seampb.Item }
+type Change struct {
+	Item, Previous *seampb.Item
+	// Place is as in seampb.Changes.
+	Place uint32
+}
 
 func (c Change) size() int64 {
 	size := itemBytes + len(c.Item.Key) + len(c.Item.Value)
@@ -37,7 +41,7 @@ func (c Change) size() int64 {
 	return int64(size)
 }
 
-func (c Change) clone() Change { return Change{c.Item.CloneVT(), c.Previous.CloneVT()} }
+func (c Change) clone() Change { return Change{c.Item.CloneVT(), c.Previous.CloneVT(), c.Place} }
 
 // Cursor is how far a feed has got.
 type Cursor struct {
@@ -123,6 +127,9 @@ func (r *Round) Take(read *seampb.Read, page *seampb.Changes) *seampb.Read {
 		change := Change{Item: item}
 		if i < len(page.Previous) && !page.Previous[i].Deleted() {
 			change.Previous = page.Previous[i]
+		}
+		if i < len(page.Places) {
+			change.Place = page.Places[i]
 		}
 		if r.shortened {
 			change = change.clone()

@@ -75,6 +75,9 @@ const (
 	Generated
 )
 
+// placed is added to the kind of a change whose Place follows.
+const placed = 0x40
+
 // A Change is one thing that a part does. A span's are all deletes, and a key gets one version at a timestamp.
 type Change struct {
 	Kind Kind
@@ -88,11 +91,18 @@ type Change struct {
 	Writes int64
 	// Date is that of a record's request ID, or 0.
 	Date int64
+	// Place is that of its step in an ordered transaction, or 0. It needs version.Strict.
+	Place uint16
 }
 
 // AppendChange adds one to a list.
 func AppendChange(list []byte, c Change) []byte {
-	list = appendBytes(appendExtent(appendTime(append(list, byte(c.Kind)), c.Timestamp), c.Extent), c.Value)
+	if c.Place == 0 {
+		list = append(list, byte(c.Kind))
+	} else {
+		list = binary.AppendUvarint(append(list, byte(c.Kind|placed)), uint64(c.Place))
+	}
+	list = appendBytes(appendExtent(appendTime(list, c.Timestamp), c.Extent), c.Value)
 	if c.Kind == Put {
 		return binary.AppendUvarint(list, uint64(c.Writes))
 	}
@@ -100,7 +110,10 @@ func AppendChange(list []byte, c Change) []byte {
 }
 
 func (r *reader) change(c *Change, of *Extent) {
-	c.Kind, c.Timestamp, c.Writes, c.Date = Kind(r.number()), r.time(), 0, 0
+	if c.Kind, c.Place = Kind(r.number()), 0; c.Kind&placed != 0 {
+		c.Kind, c.Place = c.Kind&^placed, uint16(r.number())
+	}
+	c.Timestamp, c.Writes, c.Date = r.time(), 0, 0
 	if r.extent(&c.Extent); !of.IsSpan() {
 		c.Key, c.End = of.Key, nil
 	}

@@ -31,9 +31,11 @@ func (p *Plan) Result(outcome *seampb.Outcome, replayed bool) *seampb.TxnResult 
 
 // Changed reports whether an outcome has the transaction write a key.
 func (p *Plan) Changed(outcome *seampb.Outcome, key []byte) bool {
-	return outcome.Declined() == nil && slices.ContainsFunc(p.steps, func(s step) bool {
-		return s.leg != noLeg && s.Kind != seampb.Step_READ && p.Legs[s.leg].Covers(key) && outcome.Takes(s.guard)
-	})
+	return outcome.Declined() == nil && slices.ContainsFunc(p.steps, func(s step) bool { return p.changes(s, outcome, key) })
+}
+
+func (p *Plan) changes(s step, outcome *seampb.Outcome, key []byte) bool {
+	return s.leg != noLeg && s.Kind != seampb.Step_READ && p.Legs[s.leg].Covers(key) && outcome.Takes(s.guard)
 }
 
 func (r *reader) branch(t *seampb.Txn) *seampb.Branch {

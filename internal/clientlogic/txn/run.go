@@ -270,6 +270,15 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 	return s.Kind, slices.Clip((*room)[from:])
 }
 
+// Place counts from 1 to the first step that changes a key, or a piece of a span that begins there. It is 0 unless the transaction is ordered.
+func (r *Run) Place(key []byte, piece bool) uint16 {
+	p := r.plan
+	if !p.Txn.Ordered {
+		return 0
+	}
+	return uint16(1 + slices.IndexFunc(p.steps, func(s step) bool { return p.changes(s, &r.Outcome, key) && (!piece || s.End != nil) }))
+}
+
 func (r *Run) fill(h *seampb.Placeholder) int64 {
 	if h.Kind == seampb.Placeholder_COMMIT_TIME {
 		return r.Outcome.Timestamp

@@ -240,7 +240,7 @@ func (b *batch) use(l *slot, ts int64, shared bool) {
 // flush makes a version of the writes at the slot's last timestamp.
 func (l *slot) flush() {
 	if l.unwritten > 0 {
-		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Put, Timestamp: l.last, Value: l.cell.Value, Writes: l.unwritten})
+		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Put, Timestamp: l.last, Value: l.cell.Value, Writes: l.unwritten, Place: l.place})
 		l.unwritten = 0
 	}
 }
@@ -249,28 +249,29 @@ func (t *Transaction) write(b *batch) {
 	for i := range t.uses {
 		kind, value := t.run.Change(i, &b.room)
 		if l := t.uses[i].slot; l != nil {
-			l.write(kind, value)
+			l.write(kind, value, t.run.Place(l.Key, false))
 			continue
 		}
 		for l := range t.slots {
 			if kind == seampb.Step_DELETE && t.plan.Legs[i].Covers(l.Key) {
-				l.write(kind, nil)
+				l.write(kind, nil, t.run.Place(l.Key, l.IsSpan()))
 			}
 		}
 	}
 }
 
 // write changes the slot at its last timestamp.
-func (l *slot) write(kind seampb.Step_Kind, value []byte) {
+func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint16) {
 	switch {
 	case kind == seampb.Step_READ:
 	case kind != seampb.Step_DELETE:
 		l.cell.Write(kind, value, l.last)
 		l.unwritten++
+		l.place = place
 	case l.IsSpan() && len(l.changes) == 0:
-		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Extent: l.Extent})
+		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Extent: l.Extent, Place: place})
 	case l.cell.Live():
-		l.cell, l.changes = txn.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last})
+		l.cell, l.changes = txn.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Place: place})
 	}
 }
 

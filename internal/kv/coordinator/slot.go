@@ -62,7 +62,9 @@ type lock struct {
 	shared bool
 	// unwritten counts the writes at last that are in the cell, and not yet in changes.
 	unwritten int64
-	changes   []byte
+	// place is that of the last of those writes.
+	place   uint16
+	changes []byte
 	// recorded is set if changes has a record.
 	recorded bool
 }

@@ -56,6 +56,9 @@ type changesPage struct {
 func (p *changesPage) Full() bool { return p.room <= 0 }
 
 func (p *changesPage) Version(key []byte, v mvcc.Version) {
+	if place := v.Place(); place != 0 && p.period.Since != 0 {
+		p.Places = append(append(p.Places, make([]uint32, len(p.Versions)-len(p.Places))...), uint32(place))
+	}
 	p.Versions = append(p.Versions, p.kept.clone(&seampb.Item{Key: key, Value: v.Value, Modified: v.Timestamp, Created: v.Created, Version: v.Count}))
 	p.room -= len(key) + len(v.Value) + itemOverhead
 	if p.earlier != nil {

@@ -76,15 +76,16 @@ func (a *attempt) applyChange(c *steps.Change) error {
 		a.s.putRecord(a.b, mvcc.Record{Key: c.Key, ID: recordIDOf(c.Kind), Timestamp: max(a.stamp(c.Date), c.Timestamp), Data: c.Value})
 		return nil
 	case c.IsSpan():
-		return a.deleteKeys(c.Span(), c.Timestamp)
+		return a.deleteKeys(c.Span(), c.Timestamp, c.Place)
 	}
+	a.nonce = mvcc.NonceOfPlace(c.Place)
 	switch present, err := a.b.Present(c.Key, a.s.Tombstones); {
 	case err != nil:
 		return err
 	case c.Kind == steps.Put:
 		return a.put(c.Key, present, c.Value, c.Writes, c.Timestamp)
 	case present.Live():
-		return a.delete(c.Key, mvcc.LiveSize(c.Key, present.Value), 0, c.Timestamp)
+		return a.delete(c.Key, mvcc.LiveSize(c.Key, present.Value), a.nonce, c.Timestamp)
 	}
 	return nil
 }

@@ -154,25 +154,25 @@ func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) err
 func (a *attempt) deleteSpan(out *seampb.Response) error {
 	asked := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}
 	out.Timestamp, out.Resume = a.s.Closed, resumeAfter(a.bounds, asked)
-	return a.deleteKeys(asked.Intersect(a.bounds), a.s.Closed)
+	return a.deleteKeys(asked.Intersect(a.bounds), a.s.Closed, 0)
 }
 
 // deleteKeys deletes a few keys one by one, and more with a tombstone. Replicas
 // may choose differently, as garbage counts too, and no read can tell. That is
 // also why the response cannot say how many keys there were.
-func (a *attempt) deleteKeys(span keys.Span, ts int64) error {
+func (a *attempt) deleteKeys(span keys.Span, ts int64, place uint16) error {
 	live, few, err := a.b.LiveKeys(span, a.s.Tombstones, maxPointDeletes)
 	if err != nil {
 		return err
 	}
 	if few {
 		for _, k := range live {
-			if err := a.delete(k.Key, k.Size, 0, ts); err != nil {
+			if err := a.delete(k.Key, k.Size, mvcc.NonceOfPlace(place), ts); err != nil {
 				return err
 			}
 		}
 	} else {
-		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.Add(span, ts), true
+		a.s.Tombstones, a.s.SizeStale = a.s.Tombstones.AddPlaced(span, ts, place), true
 		a.s.addGarbage(0, ts)
 		if ts <= a.s.GCThreshold {
 			a.s.LateTombstones++

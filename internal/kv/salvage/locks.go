@@ -64,7 +64,7 @@ func hasAnyWrite(b *mvcc.Batch, span keys.Span, parts []byte) (has bool, err err
 			case c.Kind == steps.Put:
 				var v mvcc.Version
 				v, err = b.Get(c.Key, c.Timestamp, mvcc.Tombstones{})
-				has = v.Timestamp == c.Timestamp && v.Nonce == 0 && bytes.Equal(v.Value, c.Value)
+				has = v.Timestamp == c.Timestamp && v.Nonce == mvcc.NonceOfPlace(c.Place) && bytes.Equal(v.Value, c.Value)
 			case c.Kind == steps.Record:
 				var record []byte
 				record, has, err = b.Record(c.Key, eval.TransactionRecordID, 0)

@@ -184,7 +184,7 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch, turn *tim
 	if now := s.node.SureTime(); now != 0 && r.cursor-now > int64(time.Minute) {
 		return client.ErrFuture
 	}
-	var events []*mvccpb.Event
+	var events []event
 	var held int64
 	defer func() { s.unfinished.Add(-held) }()
 	options := client.WatchOptions{After: r.cursor, Previous: r.previous}
@@ -195,7 +195,7 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch, turn *tim
 		var size int64
 		for _, change := range batch.Changes {
 			events = append(events, eventOf(change))
-			size += footprintOf(events[len(events)-1])
+			size += footprintOf(events[len(events)-1].Event)
 		}
 		if held += size; turn != nil {
 			turn.Reset(turnLasts)
@@ -225,10 +225,11 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch, turn *tim
 }
 
 // deliver also hands the watches to another reader, if one is just behind, or if the range that they shared has split.
-func (s *Watches) deliver(r *reader, events []*mvccpb.Event, checkpoint int64) {
+func (s *Watches) deliver(r *reader, events []event, checkpoint int64) {
+	slices.SortFunc(events, compareEvents)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var byKey []*mvccpb.Event
+	var byKey []event
 	r.cursor = checkpoint
 	other, d := s.readerNear(r.topic, checkpoint, r), s.cluster.CachedRange([]byte(r.start), nil)
 	split := d != nil && keys.CompareEnds(d.End, []byte(r.end)) < 0
@@ -236,7 +237,7 @@ func (s *Watches) deliver(r *reader, events []*mvccpb.Event, checkpoint int64) {
 		own := events
 		if len(events) > 0 && !r.isFor(w) {
 			if byKey == nil {
-				byKey = slices.SortedFunc(slices.Values(events), func(a, b *mvccpb.Event) int { return bytes.Compare(a.Kv.Key, b.Kv.Key) })
+				byKey = slices.SortedFunc(slices.Values(events), func(a, b event) int { return bytes.Compare(a.Kv.Key, b.Kv.Key) })
 			}
 			own = within(byKey, w.span)
 		}
@@ -255,21 +256,31 @@ func (t topic) isFor(w *watch) bool {
 	return t.start == string(w.span.Start) && t.end == string(w.span.End)
 }
 
-// within takes events in key order, and returns those of a span, by revision and key.
-func within(events []*mvccpb.Event, span keys.Span) []*mvccpb.Event {
+// within takes events in key order, and returns those of a span, in a watch's order.
+func within(events []event, span keys.Span) []event {
 	events = events[sort.Search(len(events), func(i int) bool { return bytes.Compare(events[i].Kv.Key, span.Start) >= 0 }):]
 	events = slices.Clone(events[:sort.Search(len(events), func(i int) bool { return !span.Contains(events[i].Kv.Key) })])
-	slices.SortStableFunc(events, func(a, b *mvccpb.Event) int { return cmp.Compare(a.Kv.ModRevision, b.Kv.ModRevision) })
+	slices.SortFunc(events, compareEvents)
 	return events
 }
 
+// An event has the place of its operation in a Txn.
+type event struct {
+	*mvccpb.Event
+	place uint32
+}
+
+func compareEvents(a, b event) int {
+	return cmp.Or(cmp.Compare(a.Kv.ModRevision, b.Kv.ModRevision), cmp.Compare(a.place, b.place), bytes.Compare(a.Kv.Key, b.Kv.Key))
+}
+
 // eventOf copies the keys and values, or an event in an outbox would keep a whole page of the feed alive.
-func eventOf(change client.Change) *mvccpb.Event {
+func eventOf(change client.Change) event {
 	copied := func(item client.Item) *mvccpb.KeyValue {
 		item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 		return keyValueOf(item)
 	}
-	event := &mvccpb.Event{Kv: copied(change.Item)}
+	event := event{&mvccpb.Event{Kv: copied(change.Item)}, client.PlaceOf(change)}
 	if change.Deleted {
 		event.Type = mvccpb.DELETE
 	}

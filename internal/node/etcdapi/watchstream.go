@@ -84,7 +84,7 @@ func (st *watchStream) rouse() {
 
 // offer gives a watch all the events of its span from its cursor, or before, through a checkpoint.
 // It takes whole revisions until the outbox is full. It runs under mu.
-func (w *watch) offer(events []*mvccpb.Event, checkpoint int64) {
+func (w *watch) offer(events []event, checkpoint int64) {
 	if checkpoint < w.cursor {
 		return
 	}
@@ -92,7 +92,7 @@ func (w *watch) offer(events []*mvccpb.Event, checkpoint int64) {
 	for len(events) > 0 {
 		revision, o := events[0].Kv.ModRevision, outgoing{watch: w}
 		for ; len(events) > 0 && events[0].Kv.ModRevision == revision; events = events[1:] {
-			if e := events[0]; revision > w.cursor && w.wants(e) {
+			if e := events[0].Event; revision > w.cursor && w.wants(e) {
 				o.events, o.bytes = append(o.events, e), o.bytes+footprintOf(e)
 			}
 		}

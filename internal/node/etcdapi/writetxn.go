@@ -32,6 +32,7 @@ func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest, held 
 	}
 	tr := translation{past: t.past}
 	request := tr.txn(r)
+	request.Ordered = true
 	if !namesAKey(request) { // it still needs a revision
 		request.Checks = append(request.Checks, &seampb.Check{Key: t.key, Condition: always})
 	}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/kv/coordinator"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // longestTurn bounds the time that a caller may ask for.
@@ -33,6 +35,7 @@ type Config struct {
 	// Addresses lists the stores, and AddressOf gives that of one, or "".
 	Addresses func() []*seampb.Address
 	AddressOf func(store uint64) string
+	Versions  storeenv.Versions
 }
 
 // Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
@@ -89,6 +92,9 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		return
 	}
 	k := &call{s: s, ctx: ctx, respond: respond}
+	if t := req.Txn.Txn; t.GetOrdered() { // an earlier build could not read its parts
+		t.Ordered = s.cfg.Versions.MayWrite(version.Strict)
+	}
 	if err := k.Plan(req.Txn.Txn); err != nil {
 		why := strings.TrimPrefix(err.Error(), txn.ErrInvalid.Error()+": ")
 		respond(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}})

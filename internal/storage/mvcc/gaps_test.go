@@ -141,7 +141,7 @@ func TestTombstonesMatchAList(t *testing.T) {
 		} else if rnd.IntN(20) == 0 {
 			s.End = nil
 		}
-		set, list = set.Add(s, ts), append(list, tombstone{s, ts})
+		set, list = set.Add(s, ts), append(list, tombstone{span: s, timestamp: ts})
 		if cut := key(); ts%50 == 0 {
 			set = set.Clip(keys.Span{Start: cut}).Join(set.Clip(keys.Span{End: cut})).DropThrough(ts / 2)
 			list = slices.DeleteFunc(list, func(x tombstone) bool { return x.timestamp <= ts/2 })

@@ -14,6 +14,8 @@ import (
 
 const (
 	tombstonesFormat = 1
+	// placedFormat has a place after each. It is written only if one has a place.
+	placedFormat = 2
 
 	// never is later than every timestamp.
 	never = math.MaxInt64
@@ -37,6 +39,7 @@ func (t Tombstones) Same(o Tombstones) bool { return slices.Equal(t.trees, o.tre
 type tombstone struct {
 	span      keys.Span
 	timestamp int64
+	place     uint16
 }
 
 type tombstoneSummary struct {
@@ -53,6 +56,7 @@ type tombstoneNode struct {
 	tombstoneSummary
 	// cover is the union of the leaves' spans, in order. A leaf's is its own span.
 	cover []coverage
+	place uint16 // of a leaf
 }
 
 // coverage is the keys from the start of one span to the end of another.
@@ -61,7 +65,7 @@ type coverage struct{ first, last *keys.Span }
 func newLeaf(t tombstone) *tombstoneNode {
 	const framing = 1 + 2*binary.MaxVarintLen32 + binary.MaxVarintLen64
 	size := int64(len(t.span.Start) + len(t.span.End) + framing)
-	return &tombstoneNode{tombstoneSummary: tombstoneSummary{t.timestamp, t.timestamp, size, 1}, cover: []coverage{{&t.span, &t.span}}}
+	return &tombstoneNode{tombstoneSummary: tombstoneSummary{t.timestamp, t.timestamp, size, 1}, cover: []coverage{{&t.span, &t.span}}, place: t.place}
 }
 
 func newParent(left, right *tombstoneNode) *tombstoneNode {
@@ -77,7 +81,7 @@ func newParent(left, right *tombstoneNode) *tombstoneNode {
 			cover[n].last = a[0].last
 		}
 	}
-	return &tombstoneNode{left, right, left.plus(right.tombstoneSummary), cover}
+	return &tombstoneNode{left, right, left.plus(right.tombstoneSummary), cover, 0}
 }
 
 func (n *tombstoneNode) covers(key []byte) bool {
@@ -110,7 +114,7 @@ func (t Tombstones) between(after, through int64) (list []tombstone) {
 		switch {
 		case n.newest <= after || n.oldest > through:
 		case n.left == nil:
-			list = append(list, tombstone{*n.cover[0].first, n.newest})
+			list = append(list, tombstone{*n.cover[0].first, n.newest, n.place})
 		default:
 			visit(n.left)
 			visit(n.right)
@@ -158,10 +162,13 @@ func (t Tombstones) Oldest() int64 { return t.oldest }
 func (t Tombstones) Newest() int64 { return t.newest }
 
 // Add returns t with a span, which it copies, deleted at ts.
-func (t Tombstones) Add(span keys.Span, ts int64) Tombstones {
+func (t Tombstones) Add(span keys.Span, ts int64) Tombstones { return t.AddPlaced(span, ts, 0) }
+
+// AddPlaced is Add for deletions that have a Version.Place.
+func (t Tombstones) AddPlaced(span keys.Span, ts int64, place uint16) Tombstones {
 	if !span.Empty() {
 		t.trees = slices.Clone(t.trees)
-		t.push(newLeaf(tombstone{cloneSpan(span), ts}))
+		t.push(newLeaf(tombstone{cloneSpan(span), ts, place}))
 	}
 	return t
 }
@@ -257,15 +264,21 @@ func (t Tombstones) Encode() []byte {
 	if t.count == 0 {
 		return nil
 	}
-	data := []byte{tombstonesFormat}
-	for _, x := range t.all() {
-		data = x.appendTo(data)
-	}
-	return data
+	return encodeTombstones(t.all()...)
 }
 
-func (x tombstone) appendTo(data []byte) []byte {
-	return binary.AppendUvarint(appendBytes(appendBytes(data, x.span.Start), x.span.End), uint64(x.timestamp))
+func encodeTombstones(list ...tombstone) []byte {
+	data := []byte{tombstonesFormat}
+	if slices.ContainsFunc(list, func(x tombstone) bool { return x.place != 0 }) {
+		data[0] = placedFormat
+	}
+	for _, x := range list {
+		data = binary.AppendUvarint(appendBytes(appendBytes(data, x.span.Start), x.span.End), uint64(x.timestamp))
+		if data[0] == placedFormat {
+			data = binary.AppendUvarint(data, uint64(x.place))
+		}
+	}
+	return data
 }
 
 // EncodeEach encodes by itself each tombstone that is later than after, and no later
@@ -273,7 +286,7 @@ func (x tombstone) appendTo(data []byte) []byte {
 func (t Tombstones) EncodeEach(after, through int64, fn func(name, data []byte)) {
 	for _, x := range t.between(after, through) {
 		name := binary.BigEndian.AppendUint64(nil, uint64(x.timestamp))
-		fn(append(appendBytes(name, x.span.Start), x.span.End...), x.appendTo([]byte{tombstonesFormat}))
+		fn(append(appendBytes(name, x.span.Start), x.span.End...), encodeTombstones(x))
 	}
 }
 
@@ -282,12 +295,15 @@ func DecodeTombstones(data []byte) (Tombstones, error) {
 	if len(data) == 0 {
 		return Tombstones{}, nil
 	}
-	if data[0] != tombstonesFormat {
+	if data[0] != tombstonesFormat && data[0] != placedFormat {
 		return Tombstones{}, fmt.Errorf("%w: tombstones in format %d", ErrCorrupt, data[0])
 	}
 	var list []tombstone
 	for d := (decoder{rest: bytes.Clone(data[1:])}); d.more(); {
 		ts := tombstone{span: keys.Span{Start: d.bytes(), End: d.bytes()}, timestamp: d.number()}
+		if data[0] == placedFormat {
+			ts.place = uint16(d.number())
+		}
 		if d.failed || ts.span.Empty() || ts.timestamp == 0 {
 			return Tombstones{}, fmt.Errorf("%w: tombstone %d", ErrCorrupt, len(list))
 		}

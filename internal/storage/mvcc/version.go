@@ -16,9 +16,28 @@ type Version struct {
 	Created int64
 	// Count is the number of versions since then.
 	Count int64
-	// Nonce identifies the write, or is 0.
+	// Nonce identifies the write, or is 0, or is a NonceOfPlace.
 	Nonce uint64
 	Value []byte
+}
+
+// placeMark begins the nonce that stands for a place. A random one is as unlikely to equal that as any other.
+const placeMark = 0x9e3779b97f4a << 16
+
+// NonceOfPlace is the nonce of what a step of an ordered transaction writes. A transaction has no other use for one.
+func NonceOfPlace(place uint16) uint64 {
+	if place == 0 {
+		return 0
+	}
+	return placeMark | uint64(place)
+}
+
+// Place reverses NonceOfPlace, and is 0 for any other nonce.
+func (v Version) Place() uint16 {
+	if place := uint16(v.Nonce); v.Nonce == NonceOfPlace(place) {
+		return place
+	}
+	return 0
 }
 
 // Live reports whether the key has a value.

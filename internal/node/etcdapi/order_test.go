@@ -1,0 +1,59 @@
+package etcdapi_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+func TestTxnsEventsComeInTheOrderOfItsOperations(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), t.Context()
+	split(t, cluster, "o/m05", "o/y")
+	c := dial(t, cluster.Endpoints()...)
+	// Of these, one range deletes its few one by one, and the other writes a tombstone.
+	var span []string
+	fill := []clientv3.Op{clientv3.OpPut("o/d", "")}
+	for i := range 80 {
+		span = append(span, fmt.Sprintf("o/m%02d", i))
+		fill = append(fill, clientv3.OpPut(span[i], ""))
+	}
+	_, err := c.Txn(ctx).Then(fill...).Commit()
+	check(t, err)
+	never := []clientv3.Cmp{clientv3.Compare(clientv3.Version("o/a"), ">", 0)}
+	txn, err := c.Txn(ctx).Then(
+		clientv3.OpPut("o/z", ""),
+		clientv3.OpTxn(never, []clientv3.Op{clientv3.OpDelete("o/d")}, []clientv3.Op{clientv3.OpPut("o/x", "")}),
+		clientv3.OpDelete("o/m00"), clientv3.OpDelete("o/m70", clientv3.WithRange("o/n")), clientv3.OpPut("o/w", ""),
+		clientv3.OpDelete("o/m", clientv3.WithPrefix()), clientv3.OpDelete("o/m03"), clientv3.OpDelete("o/d"), clientv3.OpPut("o/a", ""),
+	).Commit()
+	check(t, err)
+	resp := <-c.Watch(ctx, "o/", clientv3.WithPrefix(), clientv3.WithRev(txn.Header.Revision))
+	check(t, resp.Err())
+	var got []string
+	for _, e := range resp.Events {
+		got = append(got, string(e.Kv.Key))
+	}
+	if want := slices.Concat([]string{"o/z", "o/x", "o/m00"}, span[70:], []string{"o/w"}, span[1:70], []string{"o/d", "o/a"}); !slices.Equal(got, want) {
+		t.Errorf("the events are of %v, want %v", got, want)
+	}
+}
+
+// A node of the last release could not read a change that has a place.
+func TestTxnKeepsNoOrderUntilTheUpgrade(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.Settings.NodeMaxVersion = int64(version.Salvage) }})
+	c, ctx := dial(t, cluster.Endpoints()...), t.Context()
+	txn, err := c.Txn(ctx).Then(clientv3.OpPut("o/z", ""), clientv3.OpPut("o/a", "")).Commit()
+	check(t, err)
+	got := <-c.Watch(ctx, "o/", clientv3.WithPrefix(), clientv3.WithRev(txn.Header.Revision))
+	if check(t, got.Err()); string(got.Events[0].Kv.Key) != "o/a" {
+		t.Errorf("the events are %v", got.Events)
+	}
+}
