@@ -22,6 +22,8 @@ const (
 // A Draft is the memory of a response that is being made, and could be made again.
 type Draft struct {
 	account *Account
+	// stream is set if it is sent in parts, and so keeps its room for as long as its caller takes to read.
+	stream bool
 
 	mu sync.Mutex
 	// charged is no less than the peak of used, and falls only when the draft is given up or sent.
@@ -34,13 +36,15 @@ type Draft struct {
 	// These are under line.mu. rank is its place, which it keeps if it must wait again.
 	rank  uint64
 	first chan struct{}
+	// stalls is the pool's count when it joined the line.
+	stalls uint64
 }
 
 type line struct {
 	mu sync.Mutex
 	// Both are in the order of their ranks.
 	waiting, admitted []*Draft
-	// Each certificate's ranks count on from that of the last to be admitted, so they take turns.
+	// Each certificate's ranks count on from that of the last to be admitted, so they take turns. Its streams count apart from its other reads.
 	rank  uint64
 	ranks map[string]uint64
 	// passing is the room that is being handed over.
@@ -64,8 +68,16 @@ func DraftOf(ctx context.Context) *Draft {
 
 // Compose calls read, which must change nothing, and again in its turn whenever that fails for want of room.
 // The caller must Release the draft, or HandOver its room.
-func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error) (d *Draft, err error) {
-	d = &Draft{account: AccountOf(ctx)}
+func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error) (*Draft, error) {
+	return compose(ctx, &Draft{account: AccountOf(ctx)}, sleep, read)
+}
+
+// ComposeStream is Compose for a response that is sent in parts.
+func ComposeStream(ctx context.Context, sleep Sleep, read func(context.Context) error) (*Draft, error) {
+	return compose(ctx, &Draft{account: AccountOf(ctx), stream: true}, sleep, read)
+}
+
+func compose(ctx context.Context, d *Draft, sleep Sleep, read func(context.Context) error) (_ *Draft, err error) {
 	if d.account == nil {
 		return d, read(ctx)
 	}
@@ -209,6 +221,9 @@ func (l *line) enter(d *Draft) {
 		l.ranks, l.still = map[string]uint64{}, 0
 	}
 	if certificate := certificateOf(d.account.client); d.rank == 0 {
+		if d.stalls = d.account.pool.stalls.Load(); d.stream {
+			certificate += " streams"
+		}
 		d.rank, d.first = max(l.rank, l.ranks[certificate])+1, make(chan struct{}, 1)
 		l.ranks[certificate] = d.rank
 	}
@@ -242,7 +257,9 @@ func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
 	if l.waiting[0] != d || len(l.admitted) == atOnce || used+need > most {
 		l.still += lookEvery
 		p.short.Store(true)
-		return false, l.still > giveUpAfter
+		// A stream shows that it is stalled only seconds after it has room. If the line stands
+		// again after some were dropped, to try all the rest would keep the pool full for minutes.
+		return false, l.still > giveUpAfter || d.stream && l.still > patience/4 && p.stalls.Load() > d.stalls+1
 	}
 	d.account.add(need)
 	d.charged, l.admitted, l.rank, l.still = need, join(l.admitted, d), max(l.rank, d.rank), 0

@@ -37,7 +37,9 @@ type Pool struct {
 	refused     atomic.Bool
 	// short is set if someone has been refused, or has waited, since the last Review.
 	short atomic.Bool
-	line  line
+	// stalls counts the connections that were dropped for making no progress.
+	stalls atomic.Uint64
+	line   line
 
 	mu      sync.Mutex
 	clients map[string]map[*Account]bool
@@ -224,6 +226,7 @@ func (p *Pool) Review(now time.Time) {
 			case stuck && p.Used() > p.limit && a.Held()-a.unusedBytes.Load() > p.limit/int64(p.open),
 				stuck && short && now.Sub(a.stuckAt) >= 2*patience && p.Used() > p.limit/4 && a.unreserved() > allowance/2:
 				p.shed(a)
+				p.stalls.Add(1)
 			}
 		}
 	}

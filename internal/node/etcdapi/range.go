@@ -106,7 +106,7 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 	if err := checkRange(r); err != nil {
 		return err
 	}
-	draft, err := memory.Compose(stream.Context(), sleep.For, func(ctx context.Context) error {
+	draft, err := memory.ComposeStream(stream.Context(), sleep.For, func(ctx context.Context) error {
 		return s.stream(ctx, r, s.consistency(nil, r), func(resp *pb.RangeResponse) error {
 			memory.DraftOf(ctx).Finalize()
 			return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})

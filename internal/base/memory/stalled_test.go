@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package memory
 
 import (
@@ -9,19 +7,19 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 func TestLargeReadIsServedBehindStalledStreams(t *testing.T) {
-	if knownbug.Shows(t, "stalled-range-streams") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(64<<20, 1000)
 		read := func(bytes int64, stalls bool) error {
 			ctx, drop := context.WithCancel(t.Context())
 			defer drop()
-			d, err := Compose(WithAccount(ctx, p.Open("a", false, drop, time.Now())), sleep.For, func(ctx context.Context) error {
+			compose := Compose
+			if stalls {
+				compose = ComposeStream
+			}
+			d, err := compose(WithAccount(ctx, p.Open("a", false, drop, time.Now())), sleep.For, func(ctx context.Context) error {
 				if !DraftOf(ctx).Grow(bytes) {
 					return context.DeadlineExceeded
 				} else if stalls {
@@ -45,6 +43,11 @@ func TestLargeReadIsServedBehindStalledStreams(t *testing.T) {
 		began := time.Now()
 		if err := read(5<<20, false); err != nil || time.Since(began) > 12*time.Second {
 			t.Errorf("after %v the read got %v", time.Since(began), err)
+		}
+		for feed := p.Open("a", false, func() {}, time.Now()); !feed.TakeSpare(2 << 20); time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 12*time.Second {
+				t.Fatalf("the streams still hold %d bytes, and leave a feed none to spare", p.Used())
+			}
 		}
 	})
 }
