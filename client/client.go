@@ -77,7 +77,7 @@ const (
 //		// the nodes have zones. No gain was measured, and no journal entry discusses it.
 //		Zone string
 //		// Timeout is how long a request is retried if its context has no deadline.
-//		// The default is 15 seconds.
+//		// The default is 15 seconds. The requests of one scan or batch of reads share it, and [Client.Pages] has it anew for each page.
 //		Timeout time.Duration
 //		// OverloadTimeout, if set, is how long a request is retried while it is being
 //		// refused for overload, whatever its deadline.

@@ -25,7 +25,7 @@ func (c *Client) BatchGet(ctx context.Context, keys [][]byte, options ...ReadOpt
 
 // BatchGetWithin is BatchGet that also returns the timestamp. admit may refuse each item as it arrives, on any goroutine.
 func (c *Client) BatchGetWithin(ctx context.Context, list [][]byte, admit func(Item) error, options ...ReadOption) (_ []Result, at int64, err error) {
-	o := readOptionsOf(options)
+	ctx, o := sharingTimeout(ctx), readOptionsOf(options)
 	if err := o.check(aBatchGet); err != nil {
 		return nil, 0, err
 	} else if o.mode == seampb.Read_AT {

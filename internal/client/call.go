@@ -43,7 +43,10 @@ type callState struct {
 	began time.Duration
 	// asked is earlier than began for a call that is a later part of what its caller asked for.
 	asked time.Duration
-	done  func(Result, error) // nil if a caller is blocked
+	// retryTime is nil unless the call is one of several that share a timeout.
+	retryTime *retryTime
+
+	done func(Result, error) // nil if a caller is blocked
 	// step takes the place of done for a transaction, or for a step of one.
 	step func(*seampb.Response, error)
 	// heard has the incarnations that the step names, if it names any.
@@ -110,6 +113,7 @@ func (c *Client) newCall(ctx context.Context) *call { return c.takeCall().begin(
 func (k *call) begin(c *Client, ctx context.Context) *call {
 	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
 	k.asked, k.req.Admin = k.began, isAdmin(ctx)
+	k.inheritRetries()
 	return k
 }
 
@@ -227,6 +231,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	if abandoned {
 		return
 	}
+	k.bequeathRetries(resp != nil)
 	if resp.GetChanged() && k.req.Read.GetIfUnchanged() {
 		resp, err = nil, ErrProvisional
 	}

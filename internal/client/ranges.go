@@ -61,6 +61,7 @@ func (c *Client) Split(ctx context.Context, key []byte) error {
 // Merge makes the range that holds key absorb its right neighbor, and returns
 // the merged range.
 func (c *Client) Merge(ctx context.Context, key []byte) (Range, error) {
+	ctx = sharingTimeout(ctx)
 	left, err := c.askRange(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_DESCRIBE, Key: key})
 	if err != nil {
 		return Range{}, err
@@ -93,6 +94,7 @@ func (c *Client) Ranges(ctx context.Context, start, end []byte) ([]Range, error)
 	if err != nil || span.Empty() {
 		return nil, err
 	}
+	ctx = sharingTimeout(ctx)
 	newest, infos := directory.New(), make(map[*seampb.Route]*seampb.ReplicaInfo)
 	w := walk{c: c, width: maxWidth}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {

@@ -42,6 +42,7 @@ type RequestStatus struct {
 // The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
 // such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
 func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
+	ctx = sharingTimeout(ctx)
 	if err := id.checkQuestion(); err != nil {
 		return RequestStatus{State: RequestUnknown}, err
 	} else if len(key) == 0 {
@@ -74,6 +75,7 @@ func (c *Client) stateAmongTransactions(ctx context.Context, key []byte, id Writ
 // KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for
 // no transaction, and an empty key is the start of a span that was deleted [FromStart].
 func (c *Client) KeyRequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
+	ctx = sharingTimeout(ctx)
 	if err := id.checkQuestion(); err != nil {
 		return RequestStatus{State: RequestUnknown}, err
 	}

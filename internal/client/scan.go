@@ -84,6 +84,7 @@ func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOp
 // yielded. It is [ErrTooOld] if the loop outlasts the kept history.
 func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
+		ctx := sharingTimeout(ctx)
 		s, o, err := c.newScan(ctx, aScan, start, end, options)
 		if err != nil {
 			yield(Page{}, err)
@@ -93,6 +94,7 @@ func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOp
 		yielded := 0
 		s.Begin = func() {}
 		s.Take = func(resp *seampb.Response) bool {
+			retryTimeOf(ctx).spent.Store(0) // each page has a timeout of its own
 			items := resp.Items
 			if s.Want > 0 {
 				items = items[:min(len(items), s.Want-yielded)]
@@ -142,7 +144,7 @@ func (c *Client) newScan(ctx context.Context, kind *callKind, start, end []byte,
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
 	s := &scan.Scan{
-		Cluster: scanner{c: c, ctx: ctx, target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
+		Cluster: scanner{c: c, ctx: sharingTimeout(ctx), target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
 		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging,
 	}
 	if o.keysOnly {
@@ -178,7 +180,7 @@ func (c *Client) instant(ctx context.Context, spans []Span, covering bool) (int6
 			checked = append(checked, span)
 		}
 	}
-	via := scanner{c: c, ctx: ctx, target: target{leader: true}, covering: covering}
+	via := scanner{c: c, ctx: sharingTimeout(ctx), target: target{leader: true}, covering: covering}
 	if len(checked) == 0 { // the timestamp must still be a real one
 		key := []byte{0}
 		if len(spans) > 0 {

@@ -172,6 +172,7 @@ func (c *Client) Settle(ctx context.Context) error { return nil }
 // Locks lists what transactions have locked in a span, as the leaders of its ranges see it. It
 // gives at most 1,024 locks of each range.
 func (c *Client) Locks(ctx context.Context, start, end []byte) (locks []*seampb.Lock, err error) {
+	ctx = sharingTimeout(ctx)
 	span, err := spanOf(start, end)
 	for more := err == nil && !span.Empty(); more; {
 		k := c.newCall(ctx)

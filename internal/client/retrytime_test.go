@@ -1,0 +1,48 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// Each first waits for the marks.
+func TestCoveringScanHasOneTimeoutForAllItsSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, call := range map[string]func(*Client) error{
+			"Scan":    func(c *Client) error { _, err := c.Scan(t.Context(), nil, nil, Covering()); return err },
+			"Instant": func(c *Client) error { _, err := c.CoveringInstant(t.Context(), Span{}); return err },
+		} {
+			if by := overrun(t, call); by > 2*maxBackoff {
+				t.Errorf("%s ended %v after its timeout", name, by)
+			}
+		}
+	})
+}
+
+func TestOnlyRetriesUseUpTheTimeoutOfACallOnManyRanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for retried, want := range map[bool]error{false: nil, true: ErrUnavailable} {
+			f := newFake(t, 1)
+			c := f.warm(Config{Timeout: time.Second})
+			ranges, began := byte(0), time.Now()
+			f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+				if !retried {
+					time.Sleep(20 * time.Millisecond)
+				} else if time.Since(began) < time.Duration(ranges+1)*300*time.Millisecond {
+					return failure(seampb.Error_UNAVAILABLE)
+				}
+				if ranges++; ranges == 200 {
+					return new(seampb.Response)
+				}
+				return &seampb.Response{Resume: []byte{ranges}}
+			})
+			if _, err := c.Locks(t.Context(), nil, nil); !errors.Is(err, want) || retried && time.Since(began) > time.Second+2*maxBackoff {
+				t.Errorf("with retries %v, it ended after %v with %v", retried, time.Since(began), err)
+			}
+		}
+	})
+}
