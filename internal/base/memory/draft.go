@@ -36,8 +36,6 @@ type Draft struct {
 	// These are under line.mu. rank is its place, which it keeps if it must wait again.
 	rank  uint64
 	first chan struct{}
-	// stalls is the pool's count when it joined the line.
-	stalls uint64
 }
 
 type line struct {
@@ -53,6 +51,8 @@ type line struct {
 	usual int64
 	// still is how long the first has slept since one was admitted.
 	still time.Duration
+	// stalls is the pool's count when the line was last empty.
+	stalls uint64
 }
 
 // Sleep waits, and reports false if its context ends first.
@@ -218,10 +218,10 @@ func (l *line) enter(d *Draft) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
-		l.ranks, l.still = map[string]uint64{}, 0
+		l.ranks, l.still, l.stalls = map[string]uint64{}, 0, d.account.pool.stalls.Load()
 	}
 	if certificate := certificateOf(d.account.client); d.rank == 0 {
-		if d.stalls = d.account.pool.stalls.Load(); d.stream {
+		if d.stream {
 			certificate += " streams"
 		}
 		d.rank, d.first = max(l.rank, l.ranks[certificate])+1, make(chan struct{}, 1)
@@ -250,6 +250,11 @@ func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
 	defer l.mu.Unlock()
 	defer l.wakeFirst()
 	p := d.account.pool
+	// A stream shows that it is stalled only seconds after it has room. If the line stands
+	// although some have been dropped, to try all the rest would keep the pool full for minutes.
+	if d.stream && l.still > patience/4 && p.stalls.Load() > l.stalls+1 {
+		return false, true
+	}
 	used, most := p.Used()+l.passing, p.limit*3/4
 	if need = min(max(need, l.usual), p.limit); len(l.admitted) == 0 && (used <= p.limit/4 || l.still > patience/4) {
 		most = p.Largest()
@@ -257,9 +262,7 @@ func (l *line) admit(d *Draft, need int64) (admitted, hopeless bool) {
 	if l.waiting[0] != d || len(l.admitted) == atOnce || used+need > most {
 		l.still += lookEvery
 		p.short.Store(true)
-		// A stream shows that it is stalled only seconds after it has room. If the line stands
-		// again after some were dropped, to try all the rest would keep the pool full for minutes.
-		return false, l.still > giveUpAfter || d.stream && l.still > patience/4 && p.stalls.Load() > d.stalls+1
+		return false, l.still > giveUpAfter
 	}
 	d.account.add(need)
 	d.charged, l.admitted, l.rank, l.still = need, join(l.admitted, d), max(l.rank, d.rank), 0
