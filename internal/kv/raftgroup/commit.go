@@ -16,6 +16,18 @@ func (g *Group) commit(index uint64) {
 		if index > g.stable {
 			g.host.AwaitLog()
 		}
+		if !g.commitOwed {
+			g.commitOwed = true
+			g.host.LogCommitLater(g)
+		}
+	}
+}
+
+// LogCommit logs the commit index, unless an entry has carried it. A replica that restarts
+// with no majority has nobody else to tell it that its last entries may be read.
+func (g *Group) LogCommit() {
+	if g.commitOwed = false; g.run != nil {
+		g.host.LogBatch().SetCommit(g.log, g.meta.Commit)
 	}
 }
 

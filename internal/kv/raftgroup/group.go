@@ -33,6 +33,8 @@ type Host interface {
 	// AwaitLog asks for those calls as soon as they can be made. Otherwise they may wait for the next round.
 	AwaitLog()
 	LogBatch() *raftlog.Batch
+	// LogCommitLater asks for one call of LogCommit, before long.
+	LogCommitLater(*Group)
 
 	// ReplayAllowance is how many more entries the round may read for followers that
 	// are behind. AwaitReplay asks for ResumeReplay, in a round that has some left.
@@ -118,6 +120,8 @@ type steady struct {
 
 	log  *raftlog.Range
 	meta raftlog.Meta
+	// commitOwed is set while the host owes a call of LogCommit.
+	commitOwed bool
 	// lastTerm and lastIndex are where the log ends, for operators' commands.
 	lastTerm, lastIndex atomic.Uint64
 	// changes are the structural entries in the log that are not yet applied.

@@ -69,6 +69,7 @@ type worker struct {
 	replays         []*raftgroup.Group
 	replayAllowance int
 	turns           turns
+	commits         commits
 
 	applier  applier
 	scratch  apply.Scratch
@@ -172,6 +173,7 @@ func (w *worker) takeInputs() time.Duration {
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
+	w.commits.logIfDue(w.now)
 
 	clear(in.posts)
 	clear(in.durable)
@@ -220,6 +222,9 @@ func (w *worker) nextRound() time.Duration {
 	}
 	if w.turns.waiting {
 		next = min(next, w.turns.nextAt)
+	}
+	if len(w.commits.groups) > 0 {
+		next = min(next, w.commits.due)
 	}
 	if len(w.timers) > 0 {
 		next = min(next, w.timers[0].at)
