@@ -68,9 +68,6 @@ that was never set cannot erase everything.`,
 	}))
 }
 
-// mostRangesAtOnce is how many ranges one transaction is asked to lock.
-const mostRangesAtOnce = 1000
-
 // deleteSpan gives the whole span one timestamp if it can, so that one state has all that was deleted. A request ID
 // belongs to the span's start, and names its pieces.
 func deleteSpan(ctx context.Context, c *client.Client, span keys.Span, id client.WriteOption, named bool, gone func(client.Piece)) (first, last int64, _ error) {
@@ -79,7 +76,7 @@ func deleteSpan(ctx context.Context, c *client.Client, span keys.Span, id client
 		if err != nil {
 			return 0, 0, err
 		}
-		if len(ranges) <= mostRangesAtOnce {
+		if len(ranges) <= client.MostRangesToLock {
 			r, err := c.Commit(ctx, client.NewTxn().DeleteSpan(span.Start, span.End, client.FromStart(), client.ToEnd()))
 			if err == nil {
 				gone(client.Piece{Start: span.Start, End: span.End, Timestamp: r.Timestamp})

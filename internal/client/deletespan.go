@@ -69,6 +69,19 @@ func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...W
 	return 0, err
 }
 
+// MostRangesToLock is how many ranges a transaction is asked to lock for a span delete that could go range by range.
+const MostRangesToLock = 1000
+
+// TooWideToLock reports whether a span seems to lie in more ranges than that.
+func (c *Client) TooWideToLock(ctx context.Context, start, end []byte) bool {
+	span := keys.Span{Start: start, End: end}
+	if span.Empty() {
+		return false
+	}
+	c.checkRoutes(ctx, span, walkRoutes, false)
+	return len(c.routes.Span(span, MostRangesToLock+1)) > MostRangesToLock
+}
+
 // checkBounds refuses to delete a span with an open side that was not asked for.
 func (o *WriteOption) checkBounds(start, end []byte) error {
 	if len(start) == 0 && !o.given.has(optFromStart) || len(end) == 0 && !o.given.has(optToEnd) {

@@ -1,6 +1,6 @@
-# A Txn's events come in the order of their keys
+# A Txn's events came in the order of their keys
 
-The independent test of the clients found it. It is open.
+The independent test of the clients found it.
 
 ## How it showed
 
@@ -8,9 +8,17 @@ A `Txn` put `o/z` and then `o/a`. A watch of etcd gave `o/z` first, and one of S
 
 ## The cause
 
-A watch reads versions, and a version does not say which step of its transaction wrote it.
+A watch reads versions, and a version did not say which step of its transaction wrote it.
 
-## Why it is not fixed
+## The fix
 
-The order would have to be stored in every version, and carried through locks, snapshots and backups. The versions that exist have none. The watch cannot work it out: the request is gone, and unrelated writes may share the revision.
-A put is its key's only write in a `Txn`, so the state after a whole response is the same in either order. [The guide](../../docs/etcd.md#watches) now names the difference.
+The etcd API marks its transactions as *ordered*. The coordinator gives each change the place of the first step that makes it. A range keeps that in the version's nonce, for which a transaction had no use, or in the
+tombstone of a large span. A page of changes lists the places, and a watch sorts each revision by them. Seam's own feed keeps the order of keys, as it promises. A backup needs no places, since no watch starts before a restore.
+
+## What it cost
+
+Changes and tombstones have a new form, which needs cluster version 3. What was written before `seam upgrade` has no places, and still comes in the order of its keys.
+
+## The tests
+
+`TestTxnsEventsComeInTheOrderOfItsOperations`, `TestTxnKeepsNoOrderUntilTheUpgrade` and `TestTombstoneKeepsItsPlace`.

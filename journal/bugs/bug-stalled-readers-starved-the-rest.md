@@ -8,8 +8,7 @@
 
 **The fix.** Once someone has been refused or has waited, and the pool is over half full, connections that hold over 512 KiB and have made no progress for 4 s are dropped, until it is a quarter full. A gRPC watch waits up to 8 s for that.
 
-That does not mend stalled calls of `RangeStream`. Each waits in line for several pages of room, and shows that it is stalled only once it has them. A large read of the same certificate
-waits behind them all, and was not served in 12 s behind 150. Smaller pages for streams should cure that, and have not been tried.
+Stalled calls of `RangeStream` needed [a fix of their own](bug-stalled-range-streams.md).
 
 **The cost.** A reader that pauses for 4 s on a node that is short of memory must connect again.
 

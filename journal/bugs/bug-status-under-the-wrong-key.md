@@ -12,16 +12,23 @@ A transaction's record lies under its ID, and a single write's under its key. Th
 
 ## The fix
 
-If the key has no such ID, the client looks for a transaction with it, and refuses the question if the key has a version of that transaction's timestamp. Once that version has been collected, the answer is `ABSENT` again.
-That is open, as `old-transfer-is-absent`, and `TestOldTransferIsNotCalledAbsentAtOneOfItsAccounts` shows it. A fix needs the transaction's record to name its keys.
-A first fix refused for any transaction of that ID. But a transfer and its fee may rightly share one, and the fee's question was then refused. It gives that look two seconds, since the question as it was asked has its answer.
+If the key has no such ID, the client looks for a transaction with it. A transaction's record has a hash of each key that it names, and the question is refused if the key is among them.
+A transfer and its fee may rightly share an ID, so the ID is still absent at any other key. If the record lists no keys, because it is older than this fix or its transaction names a span, the answer is "unknown".
+If the record's range does not answer, the question fails.
 
-The other way round cannot be done: an add's ID is unique only for its key, so without the key there are as many answers as keys, in every range. `ABSENT` without a key is defined as "no transaction".
+A first fix refused for any transaction of that ID, and so refused the fee's question. A second looked in the key's history for a version of the transaction's timestamp. That said "absent" again once the
+version had been collected (`old-transfer-is-absent`), for a key that the transaction had deleted, and whenever the look took over 2 s. The independent test of the clients showed the deleted key.
+
+## A single write, without its key
+
+A second reader confirmed that this has no fix. Both releases define a question with no key as one about a transaction. Take a cluster with an add under the ID x, and no transaction.
+One program asks about its transfer x, whose fee the add was, and must be told "absent". Another means the add, and has left out its key. They send the same bytes to the same state, so they get the same answer.
+To answer "unknown" to both would take "absent" from every program that asks as the guide says. To do so only if some key has the ID would mean searching all the records of every range.
 
 ## What it cost
 
-An absent ID takes a second question.
+An absent ID takes a second question, and needs the range in which a key spelled like the ID would lie. `KeyRequestStatus` does not. A transaction's record takes four more bytes for each key.
 
-## The test
+## The tests
 
-`TestTransferIsNotCalledAbsentAtOneOfItsAccounts`.
+`TestTransferIsNotCalledAbsentAtOneOfItsAccounts`, `TestOldTransferIsNotCalledAbsentAtOneOfItsAccounts`, `TestTransactionThatLeavesNoVersionIsNotCalledAbsentAtItsKey` and `TestIDIsNotAbsentAtAKeyWhileATransactionMayHaveIt`.

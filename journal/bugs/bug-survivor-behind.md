@@ -2,8 +2,13 @@
 
 **How it showed.** A tester of the core gave the lead, from reading. Three real processes each answered a read at a write's timestamp, and were killed. Each was then started alone, and said that it "has not reached the timestamp" (P19). No answer was wrong.
 
-**The cause,** by the code, is that a commit index is logged only with the next entry or vote. The replica has the entry, but no longer knows that it was committed, and nobody is left to say so.
+**The cause.** A commit index was logged only with the next entry or vote. On a quiet range the replica had the entry, but no longer knew that it was committed, however long ago that was, and nobody was left to say so.
 
-**It is open,** and no fix was tried. Logging the commit index by itself would narrow the gap, for more writes to the log. It would not close it: a write is acknowledged by two replicas, so the third may never have had it.
+**The fix.** Within a second of a commit, a worker logs the indexes that no entry has carried meanwhile, in one write.
 
-**The test** is `TestLoneSurvivorReadsUpToTheLastWriteAfterARestart` in `cmd/seam`, which is expected to fail.
+**What no fix can give** is the writes of the last moments. Two replicas acknowledge a write, so the third may never have had it. And a follower that has it may never hear that it was committed: its disk is then the same as if the leader had
+died before its own sync, when the entry could yet be replaced. It must refuse in both cases.
+
+**The cost.** Each worker makes at most one more write to the log in a second.
+
+**The test** is the script `bug_survivor_behind`. On real processes, the first case passes if the nodes are killed two seconds after the write.

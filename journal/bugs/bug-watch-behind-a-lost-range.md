@@ -6,12 +6,10 @@
 
 **The cause.** etcd's client sends a stream's next request to create only once the last is answered, even if its caller has gone. A watch with no start was confirmed only when its ranges had said what the present was.
 
-**The fix.** If they have not said so in 5 s, the watch starts at the cluster's time when it was asked for, and is confirmed. Its node must be sure of that time. A write that follows the confirmation is then
-5 s later than the start, which is more than sure clocks differ by. Refusing the watch would have ended it for good in etcd's client, and ending the stream would have put it at the head of the queue again.
+**The fix.** If they have not said so in 15 s, the watch is confirmed and at once cancelled as "compacted", after which a program reads its keys and watches again.
+Any other refusal would have ended it for good in most programs, and ending the stream would have put it at the head of the queue again.
+A first fix started it by the clock, and [could miss a write](bug-watch-starts-by-the-clock.md).
 
-**The cost.** Each such watch holds up its stream's requests for 5 s. It may get a write that was acknowledged just before it was asked for, as a watch on a follower of etcd may.
-Its start rests on the clock: it could miss a write if the range is served out of this node's reach, by two machines whose time is over 5 s behind.
-That is open, as `watch-starts-by-the-clock`. Afterwards, nothing tells such a write from one that came before the watch, so an earlier start would give events that were not asked for.
-`TestWatchOfASilentRangeGetsEveryWriteAfterItsConfirmation` shows it on a fake feed.
+**The cost.** Each such watch holds up its stream's requests for 15 s.
 
 **The test.** `TestWatchOfALostRangeHoldsUpNoOtherAndMissesNothing`.

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,3 +19,8 @@ type allHistory struct{ History }
 
 func (allHistory) Compacted() int64    { return 0 }
 func (allHistory) Kept() time.Duration { return 2 * time.Minute }
+
+// DeleteByRange is DeleteRange as it goes on too many ranges.
+func DeleteByRange(ctx context.Context, kv pb.KVServer, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	return kv.(*kvServer).deleteByRange(ctx, r)
+}

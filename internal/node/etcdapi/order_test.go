@@ -57,3 +57,20 @@ func TestTxnKeepsNoOrderUntilTheUpgrade(t *testing.T) {
 		t.Errorf("the events are %v", got.Events)
 	}
 }
+
+func TestDeleteOfSeveralRangesIsOneRevision(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), t.Context()
+	split(t, cluster, "o/m")
+	c := dial(t, cluster.Endpoints()...)
+	for range 5 {
+		_, err := c.Txn(ctx).Then(clientv3.OpPut("o/a", ""), clientv3.OpPut("o/z", "")).Commit()
+		check(t, err)
+		gone, err := c.Delete(ctx, "o/", clientv3.WithPrefix())
+		check(t, err)
+		before, err := c.Get(ctx, "o/", clientv3.WithPrefix(), clientv3.WithRev(gone.Header.Revision-1))
+		if check(t, err); gone.Deleted != 2 || len(before.Kvs) != 2 {
+			t.Fatalf("it deleted %d keys, and the revision before has %v", gone.Deleted, before.Kvs)
+		}
+	}
+}

@@ -134,7 +134,7 @@ func TestWriteThatMayHaveAppliedEndsInACodeThatNoLibraryRepeats(t *testing.T) {
 	kv, ctx := etcdapi.NewKV(c), t.Context()
 	span := &pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}
 	_, put := kv.Put(ctx, &pb.PutRequest{Key: []byte("unanswered")})
-	_, deleted := kv.DeleteRange(ctx, span)
+	_, deleted := etcdapi.DeleteByRange(ctx, kv, span)
 	_, committed := kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: span}}}})
 	for says, err := range map[string]error{"outcome unknown": put, "may be deleted": deleted, "was committed": committed} {
 		if status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), says) {

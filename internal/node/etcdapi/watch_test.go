@@ -67,7 +67,7 @@ func TestWatch(t *testing.T) {
 
 	txn, err := c.Txn(ctx).Then(clientv3.OpPut("k/9", "z"), clientv3.OpPut("k/2", "y"), clientv3.OpPut("k/1", "b"), clientv3.OpPut("other", "")).Commit()
 	check(t, err)
-	expectEvents(t, all, txn.Header.Revision, "PUT k/1=b v2 was a, PUT k/2=y v1, PUT k/9=z v1")
+	expectEvents(t, all, txn.Header.Revision, "PUT k/9=z v1, PUT k/2=y v1, PUT k/1=b v2 was a")
 	gone, err := c.Delete(ctx, "k/", clientv3.WithRange("k/5"))
 	check(t, err)
 	expectEvents(t, all, gone.Header.Revision, "DELETE k/1= v0 was b, DELETE k/2= v0 was y")

@@ -7,6 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/client"
 )
@@ -103,17 +105,23 @@ func deletionOfOne(r *pb.DeleteRangeRequest, kv *mvccpb.KeyValue, header *pb.Res
 	return resp
 }
 
-// deleteSpan deletes a span. A range does not visit the keys that it deletes, so
-// they are found afterwards, in the history: no other write of the range has a
-// piece's timestamp, so the state just before it is exactly what was deleted.
+// deleteSpan deletes a span by a transaction, so that no read finds half of it gone.
 func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	if r.PrevKv { // as a transaction, so that no piece goes unreturned because another has failed
-		resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}}})
-		if err != nil {
-			return nil, err
-		}
-		return resp.Responses[0].GetResponseDeleteRange(), nil
+	if !r.PrevKv && s.c.TooWideToLock(ctx, r.Key, endOf(r.Key, r.RangeEnd)) {
+		return s.deleteByRange(ctx, r)
 	}
+	resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}}})
+	if !r.PrevKv && status.Code(err) == codes.InvalidArgument { // as it is if its ranges' bounds do not fit in a commit
+		return s.deleteByRange(ctx, r)
+	} else if err != nil {
+		return nil, err
+	}
+	return resp.Responses[0].GetResponseDeleteRange(), nil
+}
+
+// deleteByRange returns no values, since a piece's would be lost if another failed. A range does not visit the keys
+// that it deletes, so they are counted afterwards, in the history: no other write of the range has a piece's timestamp.
+func (s *kvServer) deleteByRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	if err := s.reserve(ctx, nil); err != nil {
 		return nil, err
 	}

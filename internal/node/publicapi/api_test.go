@@ -173,8 +173,10 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 	if code, body := c.call(pay+`}`, "Sec-Fetch-Site", "cross-site"); code != http.StatusForbidden {
 		t.Errorf("another site's page is answered %d %s", code, body)
 	}
-	if code, body := c.call(pay+`}`, "Idempotency-Key", "rent"); code != http.StatusBadRequest || !strings.Contains(body, "request_id") {
-		t.Errorf("a payment that is named by a header is answered %d %s", code, body)
+	for _, header := range [][]string{{"Idempotency-Key", "rent"}, {"Idempotency-Key", ""}, {"X-Idempotency-Key", "rent"}} {
+		if code, body := c.call(pay+`}`, header...); code != http.StatusBadRequest || !strings.Contains(body, "request_id") {
+			t.Errorf("a payment with the header %q is answered %d %s", header, code, body)
+		}
 	}
 	c.play(`scan`, `200 "items":[]`)
 }

@@ -90,8 +90,11 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	defer held.release()
 	if err := checkQuery(r.URL); err != nil {
 		return err
-	} else if r.Header.Get("Idempotency-Key") != "" { // whose sender takes a repeat to be safe, as does Go's net/http
-		return invalid(`the header Idempotency-Key has no effect: leave it out, and give its value as "request_id"`)
+	}
+	for _, name := range [...]string{"Idempotency-Key", "X-Idempotency-Key"} { // whose sender takes a repeat to be safe, as does Go's net/http, even if it is empty
+		if _, given := r.Header[name]; given && r.Method != http.MethodGet {
+			return invalid(`the header %s has no effect: leave it out, and give its value as "request_id"`, name)
+		}
 	}
 	r = r.WithContext(context.WithValue(ctx, bodyKey{}, held))
 	if err := loadBody(r, held); err != nil {

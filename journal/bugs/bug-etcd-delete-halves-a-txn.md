@@ -1,0 +1,13 @@
+# A read found half of what an etcd `DeleteRange` deleted
+
+**Found by** the independent test of the clients.
+
+**How it showed.** A `Txn` put four keys in several ranges, and a `DeleteRange` took their prefix. Of 593 current reads, 135 had one to three keys. On one range, and in etcd, none did. So a program changed its meaning as its data grew.
+
+**The cause.** Without `prev_kv`, the span was deleted range by range, as the manual said.
+
+**The fix.** It is one transaction, as `seam del-range` is. Both go range by range only beyond 1,000 ranges, or if the ranges' bounds do not fit in a commit.
+
+**The cost.** The delete locks its span for a moment, and deletes nothing while one of its ranges is unavailable.
+
+**The test.** `TestDeleteOfSeveralRangesIsOneRevision`.
