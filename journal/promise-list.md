@@ -37,7 +37,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P16 | A scan is in key order, or in reverse if that was asked for. It is within its span and limit, and says truly whether there is more, and which key is next. A count is exact at its timestamp. | `shape`; replay |
 | P17 | A recent read is exact at the timestamp that it reports. That is a few seconds old at most on a connected node, and never over a minute. | `exact-at`, `fresh`; "a few seconds": nothing yet |
 | P18 | Reads at a timestamp are served for `history.keep`. One that is older, or ahead of the clock, is exact or an error. | `exact-at`; that it is served: replay only |
-| P19 | A range with no majority still answers reads of the past from any replica that is left, up to its last write. | `alone`. Broken: `survivor-behind`. |
+| P19 | A range with no majority still answers reads of the past from any replica that is left, up to its last write. | `alone`. [The last moments cannot be promised](bugs/bug-survivor-behind.md). |
 | P20 | A write reports its commit timestamp, and those of one key's versions strictly increase. `Modified`, `Created` and `Version`, and etcd's `mod_revision`, `create_revision` and `version`, are exact in every answer. | `timestamps`; the last two fields: replay only |
 | P175 | `Client.BatchGet` reads all its keys at one timestamp, also if it is recent or of the past. | replay, through HTTP and gRPC, which call it; recent: *`TestBatchGetReadsEveryKeyAtOneTimestamp`* |
 | P78 | `Client.Now` never falls, and covers every timestamp that the client was given. | *`TestNowCoversTimestampsThatWereGiven`*, *`TestNowKeepsGoingPastAReadingThatWasHeldUp`* |
