@@ -12,7 +12,7 @@ and the checks that were stale or blind (C). The missing A numbers became [known
 | A10 | A silent leaving node could be promoted, and one forced removal could miss another. | The first is [narrowed](bugs/bug-removal-that-nobody-heard-of.md), and the second [fixed](bugs/bug-suspended-forced-removal.md), with two more gaps that a second reader saw. |
 | A11 | Backups could make a second cluster. | Reproduced. [They now stop](bugs/bug-backups-keep-serving.md) once proof reaches them, and serve until then. |
 | A12 | A table's twin passed for sound. | [Fixed](bugs/f07-stale-sectors.md). |
-| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bugs/bug-decoding-charged-to-nobody.md) were attacked, and that is fixed, as is [what they read ahead](bugs/bug-processor-shares.md). So is [the wedged engine](bugs/bug-wedged-engines-piled-up.md), but for Pebble's memtables, which are the known issue `wedged-engine-memory`. Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
+| A14 | Scans' block buffers, a wedged engine and dropped gRPC connections are in no budget. | [Dropped gRPC connections](bugs/bug-decoding-charged-to-nobody.md) were attacked, and that is fixed, as is [what they read ahead](bugs/bug-processor-shares.md). So is [the wedged engine](bugs/bug-wedged-engines-piled-up.md). Scans' block buffers were attacked, and [are bounded by number](scan-buffers.md). |
 | A15 | Fetches on a slow disk, and a voter with no room for a snapshot. | [Fixed](bugs/bug-fetches-on-a-slow-disk.md), and [fixed](bugs/bug-no-room-for-a-snapshot.md) where another store has room. |
 | A16 | A restored node was ready too soon, or never. | The first is [fixed](bugs/bug-restored-spare-is-ready.md). The second was tried, and did not happen. |
 | A17 | A large store's checks were too slow. | [Fixed](bugs/bug-checks-of-a-large-store.md). |

@@ -13,8 +13,10 @@ doubles without limit, so a week has about 20. The pause still ends as soon as t
 
 **The cost.** After such a fault has passed, the store may stay shut for as long again, unless its node is restarted.
 
-**What is left** is Pebble's memtables, up to an eighth of the node's memory. Pebble cannot be closed during a flush, and the flush could be made to succeed only by handing it false data.
-That is the known issue `wedged-engine-memory`, which `TestAbandonedEngineKeepsNoMemTables` shows.
+**Pebble's memtables**, up to an eighth of the node's memory, were at first left as `wedged-engine-memory`, in the belief that Pebble cannot be closed during a flush. It can. What never ends is its `Open`, which waits for that flush and so gives nobody anything to close.
+That is the only place where an engine can still wedge, since only 9dd52c34 logged an ingest. Seam now sets `ReadOnly` in Pebble's private copy of its options until `Open` is past the wait, and then closes it.
+That depends on a private field, which `TestWedgedOpenIsClosedThoughTheDiskNeverWorks` guards. An engine that an earlier release left with two logs is opened twice.
+The expected failure had wedged a running engine, by an ingest that no release since 9dd52c34 makes, and that test takes its place.
 
 ## A second reader
 

@@ -3,8 +3,11 @@ package enginefs
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A seal ties a table to its name, but a copy of the folder would go on to give out the same names. So each run
@@ -32,4 +35,13 @@ func (fs *FS) List(dir string) ([]string, error) {
 	}
 	fs.shown = fmt.Sprintf("temporary.%d.dbtmp", last+fs.leap)
 	return append(names, fs.shown), err
+}
+
+// HasEarlierLog reports whether dir has a log from before runs began so.
+func HasEarlierLog(disk vfs.FS, dir string) bool {
+	names, _ := disk.List(dir) // Pebble will meet the same error
+	return slices.ContainsFunc(names, func(name string) bool {
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 63)
+		return err == nil && number < firstNumber
+	})
 }

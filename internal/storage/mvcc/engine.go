@@ -66,6 +66,8 @@ type Options struct {
 
 	// packTableBytes is the size of one of Pebble's memtables.
 	packTableBytes int64
+	// replaying is set if the engine opens only to replay its logs.
+	replaying bool
 }
 
 // Engine is one store's data. It is safe for concurrent use.

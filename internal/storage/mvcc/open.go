@@ -35,8 +35,11 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		return nil, openError(dir, err)
 	}
 	// Logs are replayed with the memtables that they were written for, since a batch that bypasses one must not follow an ingest.
+	// Only an earlier release can have logged an ingest.
 	earlier := opts
-	if earlier.packTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.packTableBytes > opts.withDefaults().packTableBytes {
+	if earlier.packTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.packTableBytes > opts.withDefaults().packTableBytes ||
+		earlier.packTableBytes > 0 && enginefs.HasEarlierLog(disk, dir) {
+		earlier.replaying = true
 		e, err := openMending(disk, dir, key, earlier, openOnce)
 		if err != nil {
 			return nil, err
@@ -75,6 +78,9 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	e.dropLeftovers()
 	e.tuning.ErrorIfNotExists = opts.Vouched > 0 // a new manifest would hide the one that has lost its marker
 	e.fs.Leap(opts.Seed)
+	if opts.replaying {
+		e.unwedger.attach(e.tuning)
+	}
 	e.recallBallast()
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
 		e.db, err = e.openPebble()

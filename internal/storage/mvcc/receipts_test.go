@@ -278,7 +278,12 @@ func TestOpenGivesUpOnAFlushThatCannotSucceed(t *testing.T) {
 	}
 }
 
-func TestWedgedOpenLetsGoOfItsFilesOnceTheDiskWorks(t *testing.T) {
+func TestWedgedOpenLetsGoOfItsFilesOnceTheDiskWorks(t *testing.T) { checkWedgedOpenCloses(t, true) }
+
+// Pebble frees its memtables as it closes.
+func TestWedgedOpenIsClosedThoughTheDiskNeverWorks(t *testing.T) { checkWedgedOpenCloses(t, false) }
+
+func checkWedgedOpenCloses(t *testing.T, mended bool) {
 	t.Parallel()
 	disk, old := unflushedIngest(t)
 	var works atomic.Bool
@@ -288,15 +293,20 @@ func TestWedgedOpenLetsGoOfItsFilesOnceTheDiskWorks(t *testing.T) {
 		}
 		return nil
 	}))}
-	if _, err := Open(files, "db", Options{}); !errors.Is(err, ErrWedged) || !errors.Is(err, syscall.EIO) {
+	var opts Options
+	if !mended {
+		opts.MemTableBytes = 64 << 10 // smaller than those of the log, as after 9dd52c34
+	}
+	if _, err := Open(files, "db", opts); !errors.Is(err, ErrWedged) || !errors.Is(err, syscall.EIO) {
 		t.Fatalf("got %v", err)
 	}
-	works.Store(true)
+	works.Store(mended)
 	for end := time.Now().Add(time.Minute); files.folders.Load() > 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the folder is still open")
 		}
 	}
+	works.Store(true)
 	check(t, must(Open(disk, "db", Options{})).Close())
 }
 

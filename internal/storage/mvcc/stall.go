@@ -28,6 +28,7 @@ type pressure struct {
 	opening       bool
 	failedFlushes int
 	wedged        chan struct{}
+	unwedger      unwedger
 }
 
 func (e *Engine) noteReshaped() {
@@ -65,6 +66,7 @@ func (e *Engine) ingestFlushFailed(info pebble.FlushInfo) {
 	_ = e.failure.Set(info.Err)
 	if e.failedFlushes++; e.failedFlushes == wedgedAfter {
 		e.tuning.Cache.Reserve(int(e.tuning.Cache.MaxSize())) // which empties it for good
+		e.unwedger.giveUp()
 		close(e.wedged)
 	}
 	time.Sleep(flushRest)
