@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -60,6 +61,8 @@ func (k *call) failed(e *seampb.Error) {
 		go k.repeatIfRecorded(ahead.error)
 	case err == errSpill:
 		k.spill()
+	case e.Code == seampb.Error_FORGOTTEN && errors.Is(err, ErrForgotten):
+		go k.repeatIfSpilled(err)
 	case err == errPassedBack:
 		k.finish(&seampb.Response{Error: e}, nil)
 	case err != nil:

@@ -40,3 +40,23 @@ func (k *call) spill() {
 		}
 	})
 }
+
+// repeatIfSpilled owns a call whose request ID may have been forgotten. If its key has spilled, another range may still have the record.
+// Only then is the transaction sent, so it can only repeat an answer.
+func (k *call) repeatIfSpilled(forgotten error) {
+	var id []byte
+	k.mu.Lock()
+	if w := k.req.Write; !k.finished && len(w.GetRequestId()) > 0 && w.Mutation.GetKind() != seampb.Mutation_DELETE_SPAN {
+		id = txn.SpillID(w.Key, w.RequestId)
+	}
+	k.mu.Unlock()
+	if id != nil {
+		ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+		defer cancel()
+		if first, _ := k.c.askStatus(ctx, id, WriteOption{}); first.GetState() == RequestApplied || first.GetState() == RequestDeclined {
+			k.spill()
+			return
+		}
+	}
+	k.finish(nil, forgotten)
+}
