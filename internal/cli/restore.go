@@ -128,6 +128,13 @@ func checkTimeAgo(c *client.Client, at moment, reached int64) error {
 	return nil
 }
 
+// warnUnheld lets a restore go on without the right to write to its place.
+func (s *session) warnUnheld(err error) {
+	if err != nil {
+		fmt.Fprintf(s.err, "warning: run no prune until the restore has ended, since it cannot mark the files that it needs: %v\n", err)
+	}
+}
+
 // checkFork refuses a time that may be of a copy of the cluster.
 func (o restoreOptions) checkFork(fork backup.Fork) error {
 	if fork == 0 || o.pastFork {
@@ -173,9 +180,8 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 		if deletedFrom != 0 {
 			hold.At = deletedFrom - 1
 		}
-		if hold.Take(ctx, bucket, time.Now()) == nil { // a restore needs no right to write
-			defer hold.Release(context.WithoutCancel(ctx), bucket)
-		}
+		s.warnUnheld(hold.Take(ctx, bucket, time.Now()))
+		defer hold.Release(context.WithoutCancel(ctx), bucket)
 		count, err = image.Verify(ctx, keys.Prefix(prefix))
 	}
 	if err != nil {
@@ -247,11 +253,11 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
 		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders,
 	}
-	release := loaders.Hold(ctx)
+	s.warnUnheld(loaders.Hold(ctx))
 	count, err := restore.Run(ctx, cfg)
 	steps.bar.clear()
 	if err == nil || ctx.Err() == nil && !client.IsRetryable(err) && !admin.MayPass(err) && !send.Unfinished(ctx, m) {
-		release()
+		_ = loaders.Release(ctx) // it lapses anyway
 	}
 	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
 		if m.Salvage == nil {
@@ -265,7 +271,7 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 		fmt.Fprintf(s.err, "warning: the old cluster's time had jumped to %s, and this one's has not: discard every checkpoint and revision of the old one\n", clockTime(cfg.Reached))
 	}
 	if loaders.Inexact {
-		fmt.Fprintln(s.err, `warning: the settings or policies were changed about that time, and the backup does not say how: check "seam config list" and "seam policy list"`)
+		fmt.Fprintln(s.err, `warning: the settings or policies were changed about that time, and the backup does not say how: check "seam config get" and "seam policy list"`)
 	}
 	result := restoreJSON{
 		Cluster: loaders.Cluster, FromCluster: m.Cluster, Timestamp: stamp(cmp.Or(m.Timestamp, m.Latest())), Keys: count.Keys, RequestRecords: count.Records, Bytes: count.Bytes,

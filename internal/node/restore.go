@@ -188,7 +188,10 @@ func (s *restoreService) changeHold(ctx context.Context, req *restore.Request, c
 	if err != nil {
 		return nil, err
 	}
-	return &restore.Response{}, change(backup.Hold{At: req.At, By: req.Cluster}, bucket)
+	if err = change(backup.Hold{At: req.At, By: req.Cluster}, bucket); errors.Is(err, backup.ErrAway) {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &restore.Response{}, err
 }
 
 func (n *Node) closedForRestore() bool {

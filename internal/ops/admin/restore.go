@@ -117,15 +117,23 @@ func (l *Loaders) Load(ctx context.Context, span keys.Span) error {
 	return err
 }
 
-// Hold has some node keep a prune from the files, if it may write to the place. What it returns undoes that.
-func (l *Loaders) Hold(ctx context.Context) (release func()) {
-	try := func(method loaderMethod[*restore.Response]) {
-		ctx, cancel := context.WithTimeout(ctx, anyWithin)
+// Hold has some node keep a prune from the files.
+func (l *Loaders) Hold(ctx context.Context) error {
+	return l.changeHold(ctx, restore.RestoreClient.Hold)
+}
+
+// Release undoes that.
+func (l *Loaders) Release(ctx context.Context) error {
+	return l.changeHold(ctx, restore.RestoreClient.Release)
+}
+
+func (l *Loaders) changeHold(ctx context.Context, method loaderMethod[*restore.Response]) error {
+	_, err := onSomeNode(ctx, l, func(node restore.RestoreClient, ctx context.Context, req *restore.Request, _ ...grpc.CallOption) (*restore.Response, error) {
+		ctx, cancel := context.WithTimeout(ctx, anyWithin) // no ping shows a write that hangs
 		defer cancel()
-		_, _ = onSomeNode(ctx, l, method, keys.Span{})
-	}
-	try(restore.RestoreClient.Hold)
-	return func() { try(restore.RestoreClient.Release) }
+		return method(node, ctx, req)
+	}, keys.Span{})
+	return err
 }
 
 type loaderMethod[T any] = func(restore.RestoreClient, context.Context, *restore.Request, ...grpc.CallOption) (T, error)
