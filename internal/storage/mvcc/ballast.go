@@ -16,23 +16,32 @@ import (
 // keeps some in files of its own, and gives those up when a compaction is refused.
 
 const (
-	// The usual ballast is Options.KeepFree, and one part in tablesPerBallast of the tables up to as much again.
-	// That much comes in ballastPieces.
+	// A large store's usual ballast is Options.KeepFree, and one part in tablesPerBallast of the tables up to as much again.
+	// That much comes in ballastPieces, but the first ones are smaller, for a small store's sake.
 	ballastPieces    = 32
 	tablesPerBallast = 4
+	smallestPiece    = 1 << 20
+	// A store with fewer bytes of tables has no ballast. All of them would not make room for its log's next file.
+	ballastFrom = 2 << 20
 	// Tables of level 0 are so small that the ballast has room for one of each sublevel.
 	level0TablesInKeepFree = stallSublevels * 3 / 4
-	// ballastMadeAbove is how many times Options.KeepFree must be free for a piece to be made.
-	ballastMadeAbove = pressedBelow + 1
-	ballastPrefix    = "BALLAST-"
+	// ballastMadeAbove is how many times Options.KeepFree must be free for a piece to be made. For a backlog it is
+	// ballastGrownAbove: the disk then counts as full, and the backlog stops growing while it can still be compacted.
+	ballastMadeAbove  = pressedBelow + 1
+	ballastGrownAbove = 2
+	ballastPrefix     = "BALLAST-"
 )
 
 type ballast struct {
 	mu sync.Mutex
 	// The files are numbered from 0.
 	pieces int
+	// kept is set from when the disk has room for the ballast until that is given up.
+	kept bool
 	// needed is set when a compaction has found no room.
 	needed atomic.Bool
+	// off lets tests show what is done without it.
+	off atomic.Bool
 }
 
 func (e *Engine) ballastPath(piece int) string {
@@ -62,53 +71,64 @@ func (e *Engine) recallBallast() {
 	for _, name := range names {
 		if number, ok := strings.CutPrefix(name, ballastPrefix); ok {
 			piece, _ := strconv.Atoi(number)
-			e.room.ballast.pieces = max(e.room.ballast.pieces, piece+1)
+			e.room.ballast.pieces, e.room.ballast.kept = max(e.room.ballast.pieces, piece+1), true
 		}
 	}
 }
 
-// tendBallast keeps none for a small store. While compactions are behind it has room for a second copy of
-// level 0, since Pebble takes the pieces in any order, and at worst frees no file before it has rewritten them all.
+// tendBallast keeps room for what the logs must be left, and for a second copy of level 0 and a few tables beneath it.
+// Pebble takes the pieces of level 0 in any order, and at worst frees no file before it has rewritten them all.
 func (e *Engine) tendBallast() {
 	if e.opts.KeepFree == 0 || e.err() != nil {
 		return
 	}
-	var tables, bytes int64
-	levels := &e.db.DebugCurrentVersion().Levels
-	for _, level := range levels {
-		tables += int64(level.AggregateSize())
+	var bytes int64
+	if tables, level0 := e.weighTables(); tables >= min(ballastFrom, e.opts.BallastFrom) && !e.room.ballast.off.Load() {
+		rewritten := min(tables, level0+2*e.tuning.TargetFileSizes[1])
+		bytes = min(e.opts.KeepFree, e.logsShare()+2*e.Unflushed()) + max(rewritten, min(e.opts.KeepFree, tables/tablesPerBallast))
 	}
-	if tables >= e.opts.BallastFrom {
-		if bytes = e.opts.KeepFree + min(e.opts.KeepFree, tables/tablesPerBallast); e.recentSublevels() >= behindSublevels {
-			bytes = max(bytes, e.opts.KeepFree+int64(levels[0].AggregateSize()))
-		}
-	}
-	e.fitBallast(int(bytes / e.ballastPieceBytes()))
+	e.fitBallast(bytes, e.recentSublevels() >= behindSublevels)
 }
 
 // spendBallast gives it all up if a compaction has been refused, and room is still short.
 func (e *Engine) spendBallast() {
-	if e.room.ballast.needed.Swap(false) && e.lacks(2) {
-		e.fitBallast(0)
+	if b := &e.room.ballast; b.needed.Swap(false) && e.lacks(ballastGrownAbove) {
+		b.mu.Lock()
+		b.kept = false
+		e.shedBallast(0)
+		b.mu.Unlock()
 		e.fs.Backoff.End(false)
 	}
 }
 
-func (e *Engine) ballastPieceBytes() int64 { return max(2*e.opts.KeepFree/ballastPieces, 1) }
+func (e *Engine) ballastPieceBytes(piece int) int64 {
+	return min(smallestPiece<<min(piece/2, 10), max(2*e.opts.KeepFree/ballastPieces, 1))
+}
 
-// fitBallast adds pieces only while the disk is far from full. One that it cannot make or remove costs only room.
-func (e *Engine) fitBallast(pieces int) {
-	b := &e.room.ballast
+// fitBallast takes no room back from the compactions that it was given to. A piece that it cannot make costs only room.
+func (e *Engine) fitBallast(bytes int64, backlog bool) {
+	pieces := 0
+	for ; bytes > 0; pieces++ {
+		bytes -= e.ballastPieceBytes(pieces)
+	}
+	b, above := &e.room.ballast, int64(ballastMadeAbove)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for ; b.pieces > pieces; b.pieces-- {
-		_ = e.disk.Remove(e.ballastPath(b.pieces - 1))
+	if backlog && b.kept {
+		above = ballastGrownAbove
 	}
-	for ; b.pieces < pieces && !e.lacks(ballastMadeAbove); b.pieces++ {
-		if path := e.ballastPath(b.pieces); allocate(e.disk, path, e.ballastPieceBytes()) != nil {
+	for e.shedBallast(pieces); b.pieces < pieces && !e.lacks(above); b.pieces, b.kept = b.pieces+1, true {
+		if path := e.ballastPath(b.pieces); allocate(e.disk, path, e.ballastPieceBytes(b.pieces)) != nil {
 			_ = e.disk.Remove(path)
 			return
 		}
+	}
+}
+
+// shedBallast leaves so many pieces at most. The caller holds the ballast's lock.
+func (e *Engine) shedBallast(pieces int) {
+	for b := &e.room.ballast; b.pieces > pieces; b.pieces-- {
+		_ = e.disk.Remove(e.ballastPath(b.pieces - 1)) // it costs only room
 	}
 }
 

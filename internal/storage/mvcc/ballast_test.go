@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,7 +11,7 @@ import (
 // Every small table of level 0 spans all that lies beneath. If they stayed, deletes would be refused for ever.
 func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
 	t.Parallel()
-	e, _ := openBallastedFrom(t, smallKeepFree*3/4, 0)
+	e, _ := openBallasted(t, smallKeepFree*3/4)
 	for ts := range int64(stallSublevels / 2) {
 		putLarge(t, e, 400, 10, 3+ts)
 		check(t, flush(e))
@@ -21,14 +22,14 @@ func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
 
 func TestDiskBelowWhatIsKeptFreeGetsItsSpaceBack(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallastedFrom(t, smallKeepFree*3/4, 0)
+	e, disk := openBallasted(t, smallKeepFree*3/4)
 	checkSpaceComesBack(t, e, disk, 3)
 }
 
 // Every table of a backlog spans the same keys, so however they are cut, none is freed until all have been rewritten.
 func TestBacklogThatIsLargerThanTheRoomIsCompacted(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallastedFrom(t, 0, 0)
+	e, disk := openBallasted(t, 0)
 	buildBacklog(t, e)
 	disk.leave(smallReserve / 2)
 	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
@@ -38,13 +39,60 @@ func TestBacklogThatIsLargerThanTheRoomIsCompacted(t *testing.T) {
 // Other files take every byte while compactions are far behind. The backlog is over twice the usual ballast.
 func TestBallastGrowsWithABacklog(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallastedFrom(t, 1<<30, 0)
+	e, disk := openBallasted(t, 1<<30)
+	checkDeepBacklogShrinks(t, e, disk)
+}
+
+// The store is a small part of a large disk, where a large one would leave the logs ten times its size.
+func TestSmallStoreCompactsItsBacklogOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	e, disk := openFilled(t, 1<<40, Options{MemTableBytes: smallMemTable, KeepFree: 384 << 20, BallastFrom: 4 << 30}, true)
+	if used, tables := disk.used(), e.Metrics().TableBytes; used > 2*tables {
+		t.Errorf("%d bytes of tables take %d", tables, used)
+	}
+	checkDeepBacklogShrinks(t, e, disk)
+	before := e.Metrics().TableBytes
+	putLarge(t, e, 2, 0, 100)
+	collect(t, e, everything, Tombstones{}, GCOptions{Closed: 200, GCThreshold: 200})
+	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*2/3 })
+}
+
+// The disk is nearly full. A backlog takes what it can of the rest, and then other files do.
+func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
+	t.Parallel()
+	e, disk := openBallasted(t, ballastMadeAbove*smallKeepFree)
+	usual := ballastBytes(disk)
+	disk.stuck.Store(true)
+	for ts := int64(3); disk.size.Load()-disk.used() > smallReserve/2 && e.sublevels() < stallSublevels-2; ts++ {
+		putLarge(t, e, 170, largeValue, ts)
+		check(t, flush(e))
+	}
+	if _, level0 := e.weighTables(); ballastBytes(disk) < level0 {
+		t.Errorf("level 0 has %d bytes, and the ballast went from %d to only %d", level0, usual, ballastBytes(disk))
+	}
+	checkBacklogShrinks(t, e, disk)
+}
+
+func ballastBytes(disk vfs.FS) (bytes int64) {
+	for _, name := range must(disk.List("db")) {
+		if info, err := disk.Stat("db/" + name); err == nil && strings.HasPrefix(name, ballastPrefix) {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+func checkDeepBacklogShrinks(t *testing.T, e *Engine, disk *meteredDisk) {
 	disk.stuck.Store(true)
 	for ts := int64(3); e.sublevels() < stallSublevels*3/4; ts++ {
 		putLarge(t, e, 80, largeValue, ts)
 		check(t, flush(e))
 	}
 	e.tendBallast()
+	checkBacklogShrinks(t, e, disk)
+}
+
+func checkBacklogShrinks(t *testing.T, e *Engine, disk *meteredDisk) {
 	disk.leave(0)
 	disk.stuck.Store(false)
 	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
@@ -60,7 +108,7 @@ func buildBacklog(t *testing.T, e *Engine) {
 
 func TestDiskWithNoRoomAtAllGetsItsSpaceBack(t *testing.T) {
 	t.Parallel()
-	e, _ := openBallastedFrom(t, 0, 0)
+	e, _ := openBallasted(t, 0)
 	before := e.Metrics().TableBytes
 	deleteLarge(t, e, 3)
 	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*3/4 })
@@ -111,7 +159,7 @@ func TestBallastThatHoldsNoRoomIsMadeAgain(t *testing.T) {
 	defer func() { check(t, e.Close()) }()
 	e.Tidy()
 	for piece := range ballastPieces {
-		if info, err := disk.Stat(e.ballastPath(piece)); err != nil || info.Size() != e.ballastPieceBytes() {
+		if info, err := disk.Stat(e.ballastPath(piece)); err != nil || info.Size() != e.ballastPieceBytes(piece) {
 			t.Errorf("piece %d holds no room: %v", piece, err)
 		}
 	}

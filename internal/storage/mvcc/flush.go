@@ -90,6 +90,9 @@ func (e *Engine) flushThrough(number uint64) error {
 			e.janitor.committed(int64(oldest.size()), e.opts.packTableBytes)
 			e.behind.retire(oldest)
 		}
+		if !e.opening && e.opts.KeepFree > 0 && e.recentSublevels() >= behindSublevels { // a backlog may not wait for Tidy
+			e.tendBallast()
+		}
 	}
 	return e.err()
 }

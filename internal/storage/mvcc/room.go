@@ -38,16 +38,39 @@ type room struct {
 	reclaiming atomic.Int32
 	// refused is the span of the last compaction that found no room.
 	refused atomic.Pointer[removal]
+	// tables is the size of them all, as weighTables last found it.
+	tables  atomic.Int64
 	ballast ballast
+}
+
+func (e *Engine) weighTables() (all, level0 int64) {
+	levels := &e.db.DebugCurrentVersion().Levels
+	for _, level := range levels {
+		all += int64(level.AggregateSize())
+	}
+	e.room.tables.Store(all)
+	return all, int64(levels[0].AggregateSize())
+}
+
+// leastLogsShare is room for the next files of a log that takes only deletes.
+const leastLogsShare = 8 << 20
+
+// logsShare is Options.KeepFree for a large store. A small one leaves less, so that a ballast of about its own size can cover it.
+func (e *Engine) logsShare() int64 {
+	tables := e.room.tables.Load()
+	if tables == 0 || tables >= e.opts.BallastFrom { // it may not have been weighed yet
+		return e.opts.KeepFree
+	}
+	return min(e.opts.KeepFree, max(leastLogsShare, int64(float64(e.opts.KeepFree)*float64(tables)/float64(e.opts.BallastFrom))))
 }
 
 // keepFree is less while Reclaim works, or a disk that deletes have filled further could never
 // be emptied; and while level 0 is so deep that deletes are refused. The memtables must still fit.
 func (e *Engine) keepFree() int64 {
 	if e.room.reclaiming.Load() > 0 || e.lastSublevels.Load() >= stallSublevels/2 {
-		return min(e.opts.KeepFree, e.opts.KeepFree/3+e.Unflushed())
+		return min(e.opts.KeepFree, e.logsShare()/3+e.Unflushed())
 	}
-	return e.opts.KeepFree
+	return min(e.opts.KeepFree, e.logsShare()+e.Unflushed())
 }
 
 func (e *Engine) lacks(multiple int64) bool {

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -97,16 +96,21 @@ func putLargePausing(t *testing.T, e *Engine, every, size int, ts int64, pause f
 // openLeaving returns an engine with 32 MiB in several levels, on a disk with that much free.
 // It is tidied as by a store, though more often, and has no ballast.
 func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
-	return openBallastedFrom(t, free, math.MaxInt64)
+	return openFilled(t, free, Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}, false)
 }
 
-func openBallastedFrom(t *testing.T, free, ballastFrom int64) (*Engine, *meteredDisk) {
+func openBallasted(t *testing.T, free int64) (*Engine, *meteredDisk) {
+	return openFilled(t, free, Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}, true)
+}
+
+func openFilled(t *testing.T, free int64, options Options, ballasted bool) (*Engine, *meteredDisk) {
 	if testing.Short() {
 		t.Skip("it rewrites its tables many times, which takes minutes under the race detector")
 	}
 	disk := &meteredDisk{FS: vfs.NewMem()}
 	disk.size.Store(1 << 40)
-	e := must(Open(disk, "db", Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree, BallastFrom: ballastFrom}))
+	e := must(Open(disk, "db", options))
+	e.room.ballast.off.Store(!ballasted)
 	var tidier sync.WaitGroup
 	tidier.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
