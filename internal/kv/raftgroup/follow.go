@@ -71,8 +71,11 @@ func (g *Group) applyBacklogged(m *wire.Message) bool {
 
 // makeRoom cuts an append short before any entry that an exhausted store has no
 // room for. It reports false if that leaves none: an answer would only have the
-// leader send them again at once.
+// leader send them again at once. Logs that have reached their limit take none until they are relieved.
 func (g *Group) makeRoom(m *wire.Message) bool {
+	if len(m.Entries) > 0 && g.env.Log.Overfull() {
+		return false
+	}
 	if g.env.TakesData(m.Pressing) {
 		return true
 	}

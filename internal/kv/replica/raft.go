@@ -60,6 +60,13 @@ func (r *Replica) Tick() {
 	}
 }
 
+// LogHasRoom gives another try to the writes that the store's full log has kept out. Call it on the worker.
+func (r *Replica) LogHasRoom() {
+	if r.raft.Leads() {
+		r.requests.Unpark()
+	}
+}
+
 // forRaft is the replica as raftgroup.Owner, which documents the methods.
 type forRaft struct{ r *Replica }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -16,6 +17,7 @@ func (s *Store) writeLog(b *raftlog.Batch, done func()) {
 		s.logSyncs.busySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
 		s.runtime.Go(TaskLog, s.flushLog)
 	}
+	s.relieveLog()
 }
 
 func (s *Store) flushLog() {
@@ -46,6 +48,9 @@ type syncer struct {
 	checkpointing, spare []checkpointWaiter
 	// wanted is set when a sync is, checkpoint when it is to be one, and running while a task is out.
 	wanted, checkpoint, running bool
+	// thorough is set when it is to leave nothing deferred, and relieving from then until the log has room (relieve.go).
+	thorough  bool
+	relieving atomic.Bool
 	syncTimes
 }
 
@@ -100,7 +105,7 @@ func (s *Store) syncEngine(checkpoint bool) {
 	y := &s.syncer
 	y.mu.Lock()
 	y.checkpoint = y.checkpoint || checkpoint && (len(y.checkpointing) > 0 || y.running)
-	y.wanted = len(y.waiting) > 0 || y.checkpoint
+	y.wanted = len(y.waiting) > 0 || y.checkpoint || y.thorough
 	start := y.wanted && !y.running
 	y.running = y.running || start
 	y.mu.Unlock()
@@ -113,13 +118,13 @@ func (s *Store) syncEngine(checkpoint bool) {
 func (s *Store) runSync() {
 	y := &s.syncer
 	y.mu.Lock()
-	waiting, checkpoint := y.waiting, y.checkpoint
-	y.waiting, y.checkpoint, y.wanted = nil, false, false
+	waiting, checkpoint, thorough := y.waiting, y.checkpoint, y.thorough
+	y.waiting, y.checkpoint, y.thorough, y.wanted = nil, false, false, false
 	y.mu.Unlock()
 
 	began := s.runtime.Mono()
 	y.busySince.Store(int64(began))
-	kept, err := s.syncOrCheckpoint(checkpoint)
+	kept, err := s.syncOrCheckpoint(checkpoint, thorough)
 	now := s.runtime.Mono()
 	y.note(asLogSync(now-began), now)
 	y.busySince.Store(0)
@@ -131,6 +136,9 @@ func (s *Store) runSync() {
 		waiter.worker.Post(waiter.fn)
 	}
 	s.visit(y.checkpointed(kept), (*replica.Replica).Checkpointed)
+	if thorough {
+		s.truncateLogs()
+	}
 
 	y.mu.Lock()
 	again := y.wanted
@@ -142,8 +150,10 @@ func (s *Store) runSync() {
 }
 
 // syncOrCheckpoint lets the engine defer what a quarter of the logs' room can repeat, unless they are short of it.
-func (s *Store) syncOrCheckpoint(checkpoint bool) (kept bool, err error) {
+func (s *Store) syncOrCheckpoint(checkpoint, thorough bool) (kept bool, err error) {
 	switch room := s.env.Settings().LogMaxBytes; {
+	case thorough:
+		return true, s.env.Engine.Sync()
 	case !checkpoint:
 		return false, s.env.Engine.SyncUndeferred()
 	case s.env.Log.LiveBytes() > room/2:

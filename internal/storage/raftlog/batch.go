@@ -91,6 +91,7 @@ func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
 	}
 	r.unplaced += len(entries)
 	b.log.live.Add(cost)
+	b.log.demand.appended.Add(cost)
 	b.log.unreleased.Add(size)
 }
 

@@ -28,6 +28,7 @@ type demand struct {
 	seen uint64
 	// peak follows a rise at once, and a fall slowly.
 	peak int64
+	allowance
 }
 
 func (d *demand) observe(end uint64) {
@@ -68,20 +69,23 @@ func (l *Log) roomForSpares() int64 {
 // provide brings the spares to the size that the load calls for, reusing freed
 // segments where it can, and deletes the rest of them.
 func (l *Log) provide(freed []*segment) error {
+	if room := l.room(); room > l.part(leastAllowed) {
+		l.allow(room)
+	}
 	reserve := min(l.reserve(), l.roomForSpares())
 	size := max(pageEnd(min(reserve/4, l.opts.SegmentBytes)), l.smallestSegment())
 
 	l.mu.Lock()
 	var surplus, recycled []*segment
-	have := totalSize(l.spares)
-	for have > maxSpareFactor*reserve {
+	have, most := totalSize(l.spares), max(reserve, min(maxSpareFactor*reserve, l.opts.MaxBytes-totalSize(l.segments)))
+	for have > most {
 		s := l.spares[len(l.spares)-1]
 		l.spares, surplus = l.spares[:len(l.spares)-1], append(surplus, s)
 		have -= s.size
 	}
 	l.mu.Unlock()
 	for _, s := range freed {
-		if s.size >= size/4 && have+s.size <= maxSpareFactor*reserve {
+		if s.size >= size/4 && have+s.size <= most {
 			recycled, have = append(recycled, s), have+s.size
 		} else {
 			surplus = append(surplus, s)

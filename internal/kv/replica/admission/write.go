@@ -100,7 +100,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	})
 	calls = q.shedLocks(calls)
 	var against *refusals
-	for len(calls) > 0 {
+	for len(calls) > 0 && !q.env.Log.Full() {
 		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
 		writes.Strict = q.env.Versions.MayWrite(version.Strict)
@@ -133,6 +133,9 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 			continue
 		}
 		q.await(index, p, batch...)
+	}
+	for _, c := range calls {
+		q.parkBlameless(c, "the node's logs have reached log.max-bytes")
 	}
 }
 
