@@ -273,7 +273,7 @@ func (ctl *Controller) HasKept(replica uint64) bool {
 // holdsBack reports whether a step must wait, because it could destroy the right copy.
 func (ctl *Controller) holdsBack(step placement.Step) bool {
 	s := ctl.state()
-	if step.Action == placement.Transfer || step.Action == placement.Remove && s.Range.OnStore(step.Store).Replica == s.Tainted {
+	if step.Action == placement.Transfer || step.Action == placement.Remove && s.Taints(s.Range.OnStore(step.Store).Replica) {
 		return false
 	}
 	// A replica that can give no copy goes only once another has replaced it: one whose store is silent, or is full and being removed.

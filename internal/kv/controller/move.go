@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -31,7 +32,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 	desc, now := ctl.desc(), ctl.clock.Now()
 	facts := placement.Range{
 		ID: ctl.desc().Id, Leader: ctl.env.Store, Load: ctl.meter.Load(), Failed: ctl.moves.failed,
-		Replicas: desc.Wanted(), LeaderZone: desc.LeaderZone,
+		Replicas: desc.Wanted(), LeaderZone: desc.LeaderZone, Pairs: ctl.env.Versions.MayWrite(version.Strict),
 		Left:       boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
 		Newborn:    now < ctl.meter.splitAt+3*reconcileInterval/2,
 		Settled:    ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,
@@ -53,7 +54,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		pace := ctl.env.Peers.Pace(m.Store)
 		member := placement.Member{
 			Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
-			Reachable: true, CaughtUp: true, Diverged: ctl.state().HasDiverged(m.Replica) || m.Replica == ctl.state().Tainted,
+			Reachable: true, CaughtUp: true, Diverged: ctl.state().HasDiverged(m.Replica) || ctl.state().Taints(m.Replica),
 			Wait: pace.Waits.Sum(), Shed: pace.Shed,
 		}
 		if m.Store != ctl.env.Store {
@@ -89,7 +90,7 @@ func (ctl *Controller) takeStep(step placement.Step) bool {
 	if step.Action == placement.Transfer {
 		return ctl.TransferTo(step.Store)
 	}
-	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Outgoing: step.Outgoing, Heading: step.Heading}
+	change := &wire.MemberChange{Kind: memberChangeKinds[step.Action], Store: step.Store, Outgoing: step.Outgoing, Second: step.Second, Heading: step.Heading}
 	change.Unheard = ctl.dropsUnheard(step)
 	if !ctl.state().Allows(change) {
 		return false
@@ -106,7 +107,7 @@ func (ctl *Controller) takeStep(step placement.Step) bool {
 		ctl.moves.failed = append(ctl.moves.failed[max(0, len(ctl.moves.failed)+1-maxFailed):], step.Store)
 	}
 	ctl.logger().Info("changing members", "change", change.Kind.String(),
-		"store", step.Store, "outgoing", step.Outgoing, "reason", step.Reason)
+		"store", step.Store, "outgoing", step.Outgoing, "second", step.Second, "reason", step.Reason)
 	return true
 }
 

@@ -92,8 +92,17 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 
 // dropsWitness reports whether a step gives up a voter whose data may still exist.
 func (ctl *Controller) dropsWitness(step placement.Step) bool {
-	store, _ := ctl.env.Cluster().Store(step.Outgoing)
-	return step.Action == placement.EnterJoint && step.Outgoing != 0 && store.Status != placement.Gone
+	return len(ctl.droppedWitnesses(step)) > 0
+}
+
+func (ctl *Controller) droppedWitnesses(step placement.Step) []uint64 {
+	if step.Action != placement.EnterJoint || step.Outgoing == 0 {
+		return nil
+	}
+	return slices.DeleteFunc([]uint64{step.Outgoing, step.Second}, func(id uint64) bool {
+		store, _ := ctl.env.Cluster().Store(id)
+		return id == 0 || store.Status == placement.Gone
+	})
 }
 
 // addsCopy reports whether a step makes a copy of the leader a fourth or fifth voter. The others could then outvote it no more.
@@ -104,7 +113,8 @@ func (ctl *Controller) addsCopy(step placement.Step) bool {
 // dropsUnheard reports whether that voter may be the last that could show the leader to be wrong.
 func (ctl *Controller) dropsUnheard(step placement.Step) bool {
 	v := &ctl.vouching
-	return ctl.dropsWitness(step) && ctl.state().Steady() && v.generation == ctl.desc().Generation && slices.Contains(v.unheard, step.Outgoing)
+	return ctl.state().Steady() && v.generation == ctl.desc().Generation &&
+		slices.ContainsFunc(ctl.droppedWitnesses(step), func(store uint64) bool { return slices.Contains(v.unheard, store) })
 }
 
 func (ctl *Controller) vouchedFor(c *consistencyCheck) bool {

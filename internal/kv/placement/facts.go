@@ -113,6 +113,8 @@ type Range struct {
 	SplitWaits bool
 	// Disputed is set while its replicas differ. It then keeps its voters, since any may be the only right one (R22).
 	Disputed bool
+	// Pairs is set if the cluster's version lets two voters join, or leave, in one change.
+	Pairs bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,
 	// and Held how many replicas it has. Both are first-hand.
 	Backlog, Held int
@@ -141,6 +143,8 @@ const (
 type Step struct {
 	Action          Action
 	Store, Outgoing uint64
+	// Second joins the voters with Store, or if that is 0, leaves them with Outgoing.
+	Second uint64
 	// Repair marks a step that restores safety, and so goes before any merge.
 	Repair bool
 	// BeforeSplit marks a step of a move that a split should wait for, or with Stay,

@@ -320,6 +320,13 @@ func apply(c *Cluster, r *Range, step Step) error {
 			before -= oneIf((r.Members[out].Diverged || outgoing.Status == Gone) && before == Replication) // it was no copy
 			r.Members[out].Leaving = true
 		}
+		if second := slices.IndexFunc(r.Members, func(m Member) bool { return m.Store == step.Second }); second >= 0 {
+			m := &r.Members[second]
+			if m.Learner != (i >= 0) || m.Leaving || m.Joining || m.Learner && !(m.Reachable && m.CaughtUp) {
+				return fmt.Errorf("the second member is not ready")
+			}
+			m.Learner, m.Joining, m.Leaving = false, m.Learner, !m.Learner
+		}
 	case LeaveJoint:
 		for i, m := range r.Members {
 			r.Members[i].Learner, r.Members[i].Joining = m.Learner || m.Leaving, false

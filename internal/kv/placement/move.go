@@ -49,7 +49,9 @@ func (p *plan) finishMove(needsRepair bool) Step {
 		case p.misaligned(s) && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the range is going elsewhere"}
 		case m.Reachable && m.CaughtUp:
-			step = p.promote(s)
+			if promotion := p.promote(s); step.Second == 0 && promotion.Action != Stay {
+				step = promotion
+			}
 		}
 	}
 	return step
@@ -58,6 +60,9 @@ func (p *plan) finishMove(needsRepair bool) Step {
 // promote makes a learner a voter. If there are enough, it takes the place of the one
 // that the range can best do without, unless that would be the learner itself.
 func (p *plan) promote(learner *store) Step {
+	if p.needsPartner(learner) {
+		return p.promotePair(learner)
+	}
 	step := Step{Action: EnterJoint, Store: learner.ID, Reason: "the learner has caught up"}
 	if len(p.voters) < Replication || len(p.voters) < p.c.replicas && p.healthy() == len(p.voters) {
 		return step // one more reachable voter cannot cost a reachable quorum
@@ -108,18 +113,30 @@ func (p *plan) without(s *store) []*store {
 	return slices.DeleteFunc(slices.Clone(p.voters), func(v *store) bool { return v == s })
 }
 
-// shrink drops one of too many voters. One that does not answer goes first, even at the cost of spread, which
-// can be mended later. Four voters outlast no more than three, and not the loss of a zone, so the second drop is urgent.
+// shrink drops one of too many voters, or a pair. Four voters outlast no more than three, so a second drop is urgent.
 func (p *plan) shrink() Step {
-	spare := p.spare()
-	if i := slices.IndexFunc(p.voters, func(s *store) bool { return !p.reachable(s) }); i >= 0 && p.reachable(spare) {
-		spare = p.voters[i]
-	}
+	spare := p.surplus()
 	rest := p.without(spare)
+	step := Step{Action: EnterJoint, Outgoing: spare.ID, Repair: len(rest) == Replication, Reason: "the range needs fewer replicas"}
+	if four := *p; len(rest) > p.c.replicas {
+		four.voters = rest
+		if second := four.surplus(); second != nil && p.weakens(four.without(second), second) {
+			step.Second, rest = second.ID, four.without(second)
+		}
+	}
 	if count(rest, func(s *store) bool { return s == p.leader || p.able(s) }) <= len(rest)/2 {
 		return Step{} // writes would wait until they have caught up
 	}
-	return Step{Action: EnterJoint, Outgoing: spare.ID, Repair: len(rest) == Replication, Reason: "the range needs fewer replicas"}
+	return step
+}
+
+// surplus returns the voter to drop. One that does not answer goes first, even at the cost of spread, which can be mended later.
+func (p *plan) surplus() *store {
+	spare := p.spare()
+	if i := slices.IndexFunc(p.voters, func(s *store) bool { return !p.reachable(s) }); i >= 0 && (spare == nil || p.reachable(spare)) {
+		return p.voters[i]
+	}
+	return spare
 }
 
 // dispensable ranks the removal of s, which would leave the rest. The earlier
@@ -195,6 +212,9 @@ func (p *plan) repair() Step {
 	}
 	if step.Action == Stay {
 		return p.dropDiverged()
+	}
+	if s := p.store(step.Store); p.needsPartner(s) && p.partner(s).Action == Stay {
+		return Step{}
 	}
 	// A range that has three sound voters waits its turn for the fourth, so that few are left for long at four.
 	step.Repair, step.Reason = len(kept) != Replication || len(p.voters) != Replication, "the range is short of replicas"

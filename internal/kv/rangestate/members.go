@@ -16,6 +16,7 @@ import (
 //
 // Even one voter is added or removed through a joint configuration (R20). Otherwise a replica
 // could be two configurations behind, and take a restored disk for part of a wide quorum (R19).
+// Between three voters and five, two may join or leave in the same one.
 
 // Allows reports whether a change of members would take effect.
 func (s State) Allows(c *wire.MemberChange) bool {
@@ -31,9 +32,23 @@ func (s State) Allows(c *wire.MemberChange) bool {
 		return member.GetLearner()
 	case wire.MemberChange_ENTER_JOINT: // it names a new learner, a voter or both, and leaves a voter
 		joins, leaves := member.GetLearner() && !member.Leaving, outgoing != nil && !outgoing.Learner
-		return joins == (c.Store != 0) && leaves == (c.Outgoing != 0) && (joins || leaves && len(desc.Voters()) > 1)
+		return joins == (c.Store != 0) && leaves == (c.Outgoing != 0) && (joins || leaves && len(desc.Voters()) > 1) && s.allowsSecond(c)
 	}
 	return c.Kind == wire.MemberChange_LEAVE_JOINT
+}
+
+// allowsSecond lets three voters become five, and five three.
+func (s State) allowsSecond(c *wire.MemberChange) bool {
+	second, voters := s.Range.OnStore(c.Second), len(s.Range.Voters())
+	switch {
+	case c.Second == 0:
+		return true
+	case second == nil || c.Second == c.Store || c.Second == c.Outgoing:
+		return false
+	case c.Outgoing == 0:
+		return voters == 3 && second.Learner && !second.Leaving
+	}
+	return c.Store == 0 && voters == 5 && !second.Learner
 }
 
 func (s State) changeMembers(c *wire.Change, at Position) State {
@@ -58,6 +73,13 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 		if change.Unheard {
 			desc.Unheard = desc.Generation + 2 // it is a member for two more entries
 		}
+		if second := desc.OnStore(change.Second); second.GetLearner() {
+			second.Learner, second.Joining = false, true
+		} else if second != nil {
+			if second.Leaving = true; change.Unheard {
+				desc.Unheard++ // one of the two is removed an entry later
+			}
+		}
 	case wire.MemberChange_LEAVE_JOINT:
 		for _, m := range desc.Members {
 			m.Learner, m.Joining = m.Learner || m.Leaving, false
@@ -67,6 +89,7 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 		if member.Replica == next.Tainted {
 			next.Tainted = 0
 		}
+		next.AlsoTainted = slices.DeleteFunc(next.AlsoTainted, func(id uint64) bool { return id == member.Replica })
 		next.Incarnations.Set(member.Replica, 0)
 		desc.Members = slices.DeleteFunc(desc.Members, func(m *seampb.Member) bool { return m == member })
 	}

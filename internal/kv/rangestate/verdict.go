@@ -38,8 +38,28 @@ func (s State) judge(c *wire.Change) State {
 	next.Diverged, next.Disputed, next.Parties, next.Differing = c.Diverged, c.Dispute == wire.Change_OPEN, c.Parties, nil
 	if learner := s.Range.OnStore(s.LearnerStore()); learner != nil && (len(next.Diverged) > 0 || next.Disputed && !s.Disputed) {
 		next.Tainted = learner.Replica
+		next.AlsoTainted = s.pairedWith(learner)
 	}
 	return next
+}
+
+// pairedWith returns the other learners, if two are joining or two are leaving. That is never so before version.Strict.
+func (s State) pairedWith(learner *seampb.Member) (others []uint64) {
+	paired := false
+	for _, m := range s.Range.Members {
+		if m.Learner && m != learner {
+			others, paired = append(others, m.Replica), paired || m.Leaving == learner.Leaving
+		}
+	}
+	if !paired && len(others) < 2 {
+		return nil
+	}
+	return others
+}
+
+// Taints reports whether a replica is a learner that may have been filled from the wrong one.
+func (s State) Taints(replica uint64) bool {
+	return replica == s.GetTainted() || slices.Contains(s.GetAlsoTainted(), replica)
 }
 
 // Verdict returns what follows from the digests that some of the voters took at one entry, which are by

@@ -398,6 +398,8 @@ type RangeState struct {
 	Differing []*Party `protobuf:"bytes,63,rep,name=differing,proto3" json:"differing,omitempty"`
 	// A learner that may have been filled from the wrong replica, until it is removed.
 	Tainted uint64 `protobuf:"varint,64,opt,name=tainted,proto3" json:"tainted,omitempty"`
+	// The other such learners, of a range that was adding or dropping two voters at once.
+	AlsoTainted []uint64 `protobuf:"varint,164,rep,packed,name=also_tainted,json=alsoTainted,proto3" json:"also_tainted,omitempty"`
 	// Set until a range of format 13 is converted. Only package legacy reads it.
 	Legacy        []byte `protobuf:"bytes,110,opt,name=legacy,proto3" json:"legacy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -544,6 +546,13 @@ func (x *RangeState) GetTainted() uint64 {
 		return x.Tainted
 	}
 	return 0
+}
+
+func (x *RangeState) GetAlsoTainted() []uint64 {
+	if x != nil {
+		return x.AlsoTainted
+	}
+	return nil
 }
 
 func (x *RangeState) GetLegacy() []byte {
@@ -1917,7 +1926,10 @@ type MemberChange struct {
 	// Becomes the descriptor's.
 	Heading []uint64 `protobuf:"varint,4,rep,packed,name=heading,proto3" json:"heading,omitempty"`
 	// The outgoing voter gave no digest, and no other has vouched for the leader.
-	Unheard       bool `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard bool `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// A second learner that joins with store's, or a second voter that leaves with outgoing's. Then only one of those is set.
+	// It needs version.Strict.
+	Second        uint64 `protobuf:"varint,7,opt,name=second,proto3" json:"second,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1985,6 +1997,13 @@ func (x *MemberChange) GetUnheard() bool {
 		return x.Unheard
 	}
 	return false
+}
+
+func (x *MemberChange) GetSecond() uint64 {
+	if x != nil {
+		return x.Second
+	}
+	return 0
 }
 
 type Thresholds struct {
@@ -2219,7 +2238,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe0\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x84\x06\n" +
 	"\n" +
 	"RangeState\x12:\n" +
 	"\rrequest_marks\x182 \x03(\v2\x15.seam.wire.v1.AgeMarkR\frequestMarks\x12)\n" +
@@ -2237,7 +2256,8 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12-\n" +
 	"\aparties\x18= \x03(\v2\x13.seam.wire.v1.PartyR\aparties\x121\n" +
 	"\tdiffering\x18? \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\x12\x18\n" +
-	"\atainted\x18@ \x01(\x04R\atainted\x12\x16\n" +
+	"\atainted\x18@ \x01(\x04R\atainted\x12\"\n" +
+	"\falso_tainted\x18\xa4\x01 \x03(\x04R\valsoTainted\x12\x16\n" +
 	"\x06legacy\x18n \x01(\fR\x06legacyJ\x04\b>\x10?\"\x86\x01\n" +
 	"\x05Party\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
@@ -2375,13 +2395,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06Commit\x12,\n" +
 	"\x06freeze\x18\x01 \x01(\v2\x14.seam.wire.v1.FreezeR\x06freeze\x12)\n" +
 	"\x05right\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05right\x12\x16\n" +
-	"\x06closed\x18\x03 \x01(\x10R\x06closed\"\xf8\x01\n" +
+	"\x06closed\x18\x03 \x01(\x10R\x06closed\"\x90\x02\n" +
 	"\fMemberChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.seam.wire.v1.MemberChange.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x01(\x04R\boutgoing\x12\x18\n" +
 	"\aheading\x18\x04 \x03(\x04R\aheading\x12\x18\n" +
-	"\aunheard\x18\x06 \x01(\bR\aunheard\"M\n" +
+	"\aunheard\x18\x06 \x01(\bR\aunheard\x12\x16\n" +
+	"\x06second\x18\a \x01(\x04R\x06second\"M\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +

@@ -37,6 +37,12 @@ var longSearches = []trial{
 	{"swap of the leader", scenario{voters: abc, learners: "D", plan: plan(joint("BCD"), leave, drop('A')), victims: "AB", losable: "AC", live: true, oneAway: true, budget: budget{restores: 1, gone: 1, campaigns: 1}}},
 	{"two swaps", scenario{voters: abc, learners: "DE", plan: plan(joint("ABD"), leave, joint("ADE"), leave), victims: "A", losable: "B", live: true, budget: budget{restores: 1, gone: 1, campaigns: 1},
 		opening: opening(agree("joint(ABD)", 1, "BD"), agree("leave", 2, "BD"))}},
+	{"a pair joins", scenario{voters: abc, learners: "DE", plan: plan(joint(abcde), leave), victims: "AB", live: true, budget: budget{restores: 1, campaigns: 1}}},
+	{"a pair leaves", scenario{voters: abcde, plan: plan(joint(abc), leave), victims: "AB", live: true, budget: budget{restores: 1, campaigns: 1}}},
+	{"a pair has left, and one is gone", scenario{voters: abcde, plan: plan(joint(abc), leave), victims: "AB", losable: "BD", live: true, budget: budget{restores: 1, gone: 1, campaigns: 1, writes: 1},
+		opening: opening(agree("joint(ABC)", 1, "BD"), agree("leave", 2, "BD"))}},
+	{"a pair has joined, and another leaves", scenario{voters: abc, learners: "DE", plan: inPairs[2:6], victims: "A", losable: "B", live: true, budget: budget{restores: 1, gone: 1, campaigns: 1},
+		opening: opening(agree("joint(ABCDE)", 1, "BD"), agree("leave", 2, "BD"))}},
 	{"swap in fine steps", scenario{voters: abc, learners: "D", plan: swap[:2], victims: "B", fine: true, live: true, oneAway: true, budget: budget{restores: 1, campaigns: 1}}},
 	{"gone but running", scenario{voters: abc, learners: "D", plan: plan(joint("ACD"), leave), victims: "A", losable: "AB", lingers: true, live: true, budget: budget{restores: 1, gone: 1, campaigns: 1}}},
 	{"split with elections", scenario{voters: abc, victims: "B", live: true, oneAway: true, budget: budget{splits: 1, restores: 1, campaigns: 2}}},
@@ -84,6 +90,8 @@ var (
 	replaceB  = plan(add('D'), joint("ACD"), leave, drop('B'), add('B'), joint("BCD"), leave)
 	// A policy changes a range's voters one at a time.
 	toFiveAndBack = plan(add('D'), joint(abcd), leave, add('E'), joint(abcde), leave, joint(abcd), leave, drop('E'), joint(abc), leave, drop('D'))
+	// Or two at a time, where four would need one zone.
+	inPairs = plan(add('D'), add('E'), joint(abcde), leave, joint("ADE"), leave, drop('B'), drop('C'))
 )
 
 var storms = []trial{
@@ -95,6 +103,8 @@ var storms = []trial{
 	{"five voters that split and merge", storm(scenario{voters: abcde, budget: reshaping})},
 	{"L grows to five and back", storm(scenario{voters: abc, spare: "DE", twoRanges: true, plan: toFiveAndBack, budget: reshaping})},
 	{"R grows to five and back", storm(scenario{voters: abc, spare: "DE", twoRanges: true, plan: toFiveAndBack, planRight: true, budget: reshaping})},
+	{"L grows and shrinks in pairs", storm(scenario{voters: abc, spare: "DE", twoRanges: true, plan: inPairs, budget: reshaping})},
+	{"R grows and shrinks in pairs", storm(scenario{voters: abc, spare: "DE", twoRanges: true, plan: inPairs, planRight: true, budget: reshaping})},
 	{"down to two and back", shrinkingStorm()},
 	{"four voters and back", storm(scenario{voters: abc, learners: "D", cloned: "C", plan: plan(joint(abcd), leave, joint("BCD"), leave, drop('A'))})},
 	{"split and merge", storm(scenario{voters: abc, cloned: "B", budget: reshaping})},

@@ -1,22 +1,15 @@
-//go:build knownbugs
-
 package placement
 
 import (
 	"math/rand/v2"
 	"testing"
-
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 func TestRangeOutlastsAnyZoneWhileItsReplicasChange(t *testing.T) {
-	if knownbug.Shows(t, "zone-lost-while-replicas-change") {
-		return
-	}
 	c, rnd := NewCluster(parseStores("a1 b2 c3 a4 b5 c6")), rand.New(rand.NewPCG(1, 1))
 	for members, replicas := range map[string]int{"1 2 3": 5, "1 2 3 4 5": 3} {
 		r := parseRange(members)
-		r.Replicas = replicas
+		r.Replicas, r.Pairs = replicas, true
 		for step := Next(c, r, rnd); step.Action != Stay; step = Next(c, r, rnd) {
 			if err := apply(c, &r, step); err != nil {
 				t.Fatal(err)
@@ -34,5 +27,20 @@ func TestRangeOutlastsAnyZoneWhileItsReplicasChange(t *testing.T) {
 				}
 			}
 		}
+		if len(r.Members) != replicas {
+			t.Errorf("a range that should have %d replicas ends with %+v", replicas, r.Members)
+		}
+	}
+}
+
+func TestRangeStaysAtThreeIfAFourthVoterWouldWeakenIt(t *testing.T) {
+	c, r := NewCluster(parseStores("a1 b2 c3 a4")), parseRange("1 2 3")
+	r.Replicas, r.Pairs = 5, true
+	if step := Next(c, r, rand.New(rand.NewPCG(1, 1))); step.Action == AddLearner {
+		t.Errorf("with no fifth store, it takes the step %+v", step)
+	}
+	r.Members = append(r.Members, Member{Store: 4, Learner: true, Reachable: true, CaughtUp: true})
+	if step := Next(c, r, rand.New(rand.NewPCG(1, 1))); step.Action != Remove {
+		t.Errorf("with a learner and no fifth store, it takes the step %+v", step)
 	}
 }
