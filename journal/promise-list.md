@@ -111,13 +111,13 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P39 | No answer depends on a clock. No caller and no single clock expires a request ID early, or moves a range's time far ahead. One wrong clock, however wrong, is ignored. | `clocks`, `clocks-all`, `clocks-storm`; with transactions' IDs and other faults: replay |
 | P40 | A range keeps serving while a majority of its recorded voters can be reached, however long a fault lasts. One cut link stops nothing. | `progress`; faults `lasting-…`; `disk-needed`, `one-way`, `zone` |
 | P171 | Stores that share no range rest their heartbeats. That delays no message between them, and one that died meanwhile is given up on once it is needed. | *`TestRestingPeerIsUsedAtOnce`*, *`TestPeerThatDiedWhileItRestedIsGivenUpOnWhenAsked`* |
-| P41 | A full, hung or failing disk loses no write. Full disks take reads and deletes, and all is well again once there is room. | `disk-…`, `fsync`. Broken: `no-room-to-compact`. |
+| P41 | A full, hung or failing disk loses no write. Full disks take reads and deletes, and all is well again once there is room. | `disk-…`, `fsync`. |
 | P42 | Damage to any file of one node gives no wrong answer, and the node comes back by itself. Bytes that change between two nodes are refused. | fault `damage`; `corrupt`, `unmended`; replay. Broken, for two nodes: `two-stores-cannot-open`. |
 | P43 | A replica that differs from a majority of independent ones is found, stops serving and is rebuilt. Any other difference stops the range until there is such a majority, or until `seam range keep` names a replica. | `corrupt`, `disputed` |
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
 | P45 | Under overload a node keeps serving, within 1.25 times `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`. |
 | P172 | A crowd of large lists waits in turn, and all are answered. A node that turns away an unlimited Go client hands over its leaders. | *`TestEveryListOfACrowdIsAnswered`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
-| P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | nothing yet. Broken: `logs-outrun-their-limit`. |
+| P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | `TestLogsStayWithinTheirSettingUnderFastWrites`, for the logs. |
 
 ## A lost majority
 

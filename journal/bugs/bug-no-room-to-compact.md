@@ -1,6 +1,6 @@
 # A disk that is far past full can be left with no room to compact
 
-**This bug is [fixed in part](#the-fix-ballast)** (`no-room-to-compact`). It costs availability, and no data.
+This bug cost availability, and no data. It was fixed in steps, of which [the last](#ballast-for-every-store-and-every-backlog) is at the end.
 
 **How it showed.** `TestFullDiskDoesNotStayOverloaded` failed in CI, and then in 2 of 26 runs on a crowded machine. It usually takes 2 s, and those runs waited a minute, so it is a hang and not slowness.
 A user would see a store whose free space is down to about a quarter of its reserve go on refusing writes, and deletes too, until an operator makes room.
@@ -142,3 +142,18 @@ By reading, a ballast that was spent can be made again at once while the backlog
 One bug was found beside it: [a cut could leave a torn log needed twice](bug-torn-log-was-needed-twice.md).
 
 **The changed tests.** The two expected failures ask for more than they did, and still describe the README's row. Their old set-ups are no longer played. The ordinary tests have their old data, limits and demands.
+
+## Ballast for every store and every backlog
+
+Both cases that were left had been choices of cost, and both costs are now paid.
+
+- **Every store of 2 MiB or more has ballast.** What made that too dear was the logs' share, 384 MiB on a large disk. A small store now leaves them less, in proportion to its size and 8 MiB at least, so its ballast can cover that.
+- **The ballast always has room for a second copy of level 0,** and not only from 16 sublevels on. A shallower backlog can be stuck too, and deletes then deepen it.
+- **With a backlog it grows until three quarters of the reserve are free,** at each flush. The disk then counts as full, so the backlog stops growing while it can still be compacted. Ballast that was given up is not taken back that way.
+
+**The cost.** A small store takes up to about twice its size, and more while it has unflushed writes. A disk with under two reserves free can count as full while compactions are behind.
+
+**What no store can do.** A program that takes each byte as it is freed takes the ballast too. A store of under 2 MiB on a disk with no byte free cannot write its log, and deleting all of it would not make room for one.
+
+**The tests.** `TestSmallStoreCompactsItsBacklogOnAFullDisk` replaces `TestBacklogIsCompactedWithoutBallast`. That one switched the ballast off to stand for a small store, and wrote its backlog to a disk with no room.
+The new one has a small store's real options, a deeper backlog, and must get its space back too. `TestBacklogThatIsLargerThanTheBallastIsCompacted` is an ordinary test, and also checks that the ballast covers level 0. Both wait the minute that the others do.

@@ -75,6 +75,8 @@ type Config struct {
 	WrongClock bool
 	// Build, with Mistakes, is the newest version that a new node can run at. With 0 the nodes have no versions.
 	Build version.Version
+	// Newest, without Mistakes, has the stores run at the newest version. Otherwise they write nothing that needs one.
+	Newest bool
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace
 	Log  Log

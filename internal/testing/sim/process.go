@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/clientlogic/recovery"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
@@ -88,6 +90,9 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
 		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
+	}
+	if c.config.Newest {
+		config.Versions = storeenv.Versions{Newest: version.Newest, Cluster: func() version.Version { return version.Newest }}
 	}
 	if c.config.UnevenWorkers {
 		config.Workers = 1 + int(config.Seed%3)
