@@ -117,7 +117,7 @@ func (p *planner) failedCheck(c *candidate) bool {
 		return cmp.Or(compareLogs(end(a), end(b)), cmp.Compare(a.Usable, b.Usable))
 	}).final()
 	parent := p.replicaOn(c.on, c.Recipe.GetParent())
-	return slices.Contains(latest.Diverged, c.Id) || latest.Taints(c.Id) || parent != nil && p.failedCheck(parent)
+	return slices.Contains(latest.Diverged, c.Id) || latest.Tainted == c.Id || slices.Contains(latest.AlsoTainted, c.Id) || parent != nil && p.failedCheck(parent)
 }
 
 func bit(set bool) uint64 {
