@@ -81,7 +81,10 @@ func (r *round) explain(ctx context.Context, n backup.Name) error {
 	if err != nil {
 		return err
 	}
-	if j := jobs.To(r.to); j != nil && slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return own.After >= n.Timestamp }) {
+	switch j := jobs.To(r.to); {
+	case j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }):
+		return status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
+	case slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return own.After >= n.Timestamp }):
 		return nil // they have just been joined
 	}
 	names, err := r.aliases(ctx, r.bucket, r.to, jobs)

@@ -161,7 +161,7 @@ func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob
 	owning := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{
-		Service: o.Service, to: o.to, name: name, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest, after: after,
+		Service: o.Service, to: o.to, name: name, epoch: o.epoch, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest, after: after,
 		awaited: j.Latest < j.Wanted, following: j.Follow, unproven: !j.Follow || j.LatestFull == 0, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
 	}
 	if name.Full() {

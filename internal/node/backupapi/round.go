@@ -41,6 +41,8 @@ type round struct {
 	*Service
 	to   string
 	name backup.Name
+	// epoch is its owner's, and never 0.
+	epoch uint64
 	// restsOn has the first and the last of the manifests that changes are added to.
 	restsOn []string
 	// from and latest are the times of the job's latest full backup and latest manifest, and after is as in seampb.BackupRound.

@@ -70,12 +70,24 @@ type Service struct {
 // New returns a service, whose Run must be called.
 func New(cfg Config) *Service { return &Service{cfg: cfg, pace: rate.NewLimiter(0, paceBurst)} }
 
+// A sighting is when a node first saw a job's latest beat.
+type sighting struct {
+	beat uint64
+	at   time.Time
+}
+
+// next reports whether a node should take a job. One that finds itself the owner at first sight has been restarted, and
+// does not wait: while nodes restart in turn, none may run for long enough to see the silence.
+func (s sighting) next(j *seampb.BackupJob, self string, now time.Time) (_ sighting, vacant bool) {
+	restarted := s.at.IsZero() && j.Owner == self
+	if s.beat != j.Beat {
+		s = sighting{j.Beat, now}
+	}
+	return s, j.Active() && (j.Owner == "" || restarted || now.Sub(s.at) >= min(silence*time.Duration(1+j.Takeovers), longestSilence))
+}
+
 // Run takes the jobs that have no owner, or a silent one, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	type sighting struct {
-		beat uint64
-		at   time.Time
-	}
 	var owners sync.WaitGroup
 	defer owners.Wait()
 	for seen := map[string]sighting{}; sleep.About(ctx, lookEvery); {
@@ -86,10 +98,8 @@ func (s *Service) Run(ctx context.Context) {
 		before := seen
 		seen = map[string]sighting{}
 		for _, j := range st.System().Backups {
-			if seen[j.To] = before[j.To]; seen[j.To].beat != j.Beat {
-				seen[j.To] = sighting{j.Beat, time.Now()}
-			}
-			if !j.Active() || j.Owner != "" && time.Since(seen[j.To].at) < min(silence*time.Duration(1+j.Takeovers), longestSilence) {
+			var vacant bool
+			if seen[j.To], vacant = before[j.To].next(j, s.cfg.Addr, time.Now()); !vacant {
 				continue
 			}
 			if _, owned := s.owned.LoadOrStore(j.To, nil); !owned {

@@ -1,0 +1,53 @@
+package backupapi
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/node/systemapi"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+type clusterWith struct {
+	systemapi.Cluster
+	job *seampb.BackupJob
+}
+
+func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
+	return system.Records{{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: []*seampb.BackupJob{c.job}})}}, nil
+}
+
+func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {
+	for what, job := range map[string]*seampb.BackupJob{
+		"current":  {To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20, After: 10}},
+		"deposed":  {To: "/p", Epoch: 3, Since: 30},
+		"given up": {To: "/p", Epoch: 1, Since: 30},
+		"stopped":  {To: "/p"},
+	} {
+		keyspace := systemapi.New(systemapi.Config{Cluster: clusterWith{job: job}, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
+		r := &round{Service: New(Config{System: keyspace}), to: "/p", name: backup.Name{Since: 10, Timestamp: 20}, epoch: 1, after: 10, bucket: backup.InMemory(), chain: new(chainWatch)}
+		if err := backup.WriteManifest(t.Context(), r.bucket, &backup.Manifest{Cluster: "c", Timestamp: 30, Spans: []*backup.Span{{Timestamp: 30}}}); err != nil {
+			t.Fatal(err)
+		}
+		err := r.requireAlone(t.Context())
+		if fork, _ := backup.ReadFork(t.Context(), r.bucket); err == nil || (fork != 0) != (what == "current") {
+			t.Errorf("a round that is %s ends in %v, and leaves the fork %d", what, err, fork)
+		}
+	}
+}
+
+func TestRestartedOwnerTakesItsJobBackAtOnce(t *testing.T) {
+	j, now := &seampb.BackupJob{Follow: true, Owner: "a", Beat: 1, Takeovers: 9}, time.Now()
+	seen, byOwner := sighting{}.next(j, "a", now)
+	_, again := seen.next(j, "a", now)
+	_, byOther := sighting{}.next(j, "b", now)
+	if !byOwner || again || byOther {
+		t.Errorf("its owner takes it: %t, and again: %t, and another node: %t", byOwner, again, byOther)
+	}
+}
