@@ -1,9 +1,6 @@
 package seampb
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Scripts keep numbers in doubles, which are 256 ns apart at today's timestamps. So Seam gives out only round
 // timestamps. One that a caller sends is never rounded, and those of earlier versions are as they were.
@@ -13,11 +10,12 @@ const (
 	printedStep = int64(time.Microsecond)
 	// burstStep is the shortest that a double both holds and prints, until 2043.
 	burstStep = exactStep / 5
-	// A range that is written faster than a step allows gets ahead of the clock. Past these leads it takes
-	// shorter steps. So it is never slowed, and never gets far enough to move the cluster's clock.
+	// A range that is written faster than a step allows gets ahead of the clock. Past these leads it takes shorter steps.
 	exactLead   = 16 * exactStep
-	burstLead   = 4000 * burstStep
 	printedLead = int64(500 * time.Millisecond)
+
+	// MostCommitsPerSecond is a rate at which a range that takes burstSteps stays with the clock.
+	MostCommitsPerSecond = 150_000
 )
 
 func roundUp(timestamp, step int64) int64 { return (timestamp + step - 1) / step * step }
@@ -27,19 +25,23 @@ func Round(timestamp int64) int64 { return roundUp(timestamp, exactStep) }
 
 // CommitAt returns the timestamp of a write that may commit from earliest on, when the clock shows now.
 // It never falls as earliest rises.
-func CommitAt(earliest, now int64) int64 { return commitAt(earliest, now, burstLead) }
-
-// CommitAtVersion2 is CommitAt for the entries of cluster version 2, which took no burstStep.
-func CommitAtVersion2(earliest, now int64) int64 { return commitAt(earliest, now, math.MinInt64) }
-
-func commitAt(earliest, now, burstLead int64) int64 {
-	earliest = CommitFrom(earliest)
-	if at := Round(CommitFrom(Round(earliest))); at-now <= exactLead {
-		return at
-	} else if at = roundUp(CommitFrom(roundUp(earliest, burstStep)), burstStep); at-now <= burstLead {
-		return at
-	} else if at = roundUp(CommitFrom(roundUp(earliest, printedStep)), printedStep); at-now <= printedLead {
+func CommitAt(earliest, now int64) int64 {
+	if at := commitOn(exactStep, earliest); at-now <= exactLead {
 		return at
 	}
-	return earliest
+	return commitOn(burstStep, earliest)
+}
+
+// CommitAtVersion2 is CommitAt for the entries of cluster version 2, whose timestamps a double may not hold.
+func CommitAtVersion2(earliest, now int64) int64 {
+	if at := commitOn(exactStep, earliest); at-now <= exactLead {
+		return at
+	} else if at = commitOn(printedStep, earliest); at-now <= printedLead {
+		return at
+	}
+	return CommitFrom(earliest)
+}
+
+func commitOn(step, earliest int64) int64 {
+	return roundUp(CommitFrom(roundUp(CommitFrom(earliest), step)), step)
 }

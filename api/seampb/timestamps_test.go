@@ -15,21 +15,19 @@ func printed(timestamp int64) bool {
 
 func TestTimestampsAreAsRoundAsTheirRateAllows(t *testing.T) {
 	for _, c := range []struct {
-		gap, lead     time.Duration
-		held, printed bool
+		gap, lead time.Duration
 	}{
-		{33 * time.Microsecond, time.Millisecond, true, true},
-		{6500 * time.Nanosecond, time.Millisecond, true, true},
-		{5200 * time.Nanosecond, 26 * time.Millisecond, true, true}, // a burst: it could not go on
-		{1010 * time.Nanosecond, 26 * time.Millisecond, false, true},
-		{100 * time.Nanosecond, 501 * time.Millisecond, false, false},
+		{33 * time.Microsecond, time.Millisecond},
+		{6500 * time.Nanosecond, time.Millisecond},
+		{5200 * time.Nanosecond, 26 * time.Millisecond},  // a burst: it could not go on
+		{1010 * time.Nanosecond, 550 * time.Millisecond}, // nor would its leader allow this
 	} {
 		for _, year := range []int{2027, 2042} {
 			now, last := time.Date(year, 1, 2, 3, 4, 5, 6, time.UTC).UnixNano(), int64(0)
 			for range 100 * time.Millisecond / c.gap {
 				now += int64(c.gap)
 				at := CommitAt(max(now, last+1), now)
-				if at <= last || at < now || at-now > int64(c.lead) || at != CommitFrom(at) || c.held && !held(at) || c.printed && !printed(at) {
+				if at <= last || at < now || at-now > int64(c.lead) || at != CommitFrom(at) || !held(at) || !printed(at) {
 					t.Fatalf("with a write every %v, the one after %d commits at %d when the clock shows %d", c.gap, last, at, now)
 				}
 				last = at

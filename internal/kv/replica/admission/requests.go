@@ -39,6 +39,7 @@ type Queue struct {
 	pace     commitPace
 	// reach is no earlier than the closed timestamp will be after those.
 	reach int64
+	rate  writeRate
 	// appliedAt is when the log last got on.
 	appliedAt time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.

@@ -66,7 +66,7 @@ func (q *Queue) spills(w *seampb.Write) (spills bool) {
 
 // ProposeWaiting is a leader's last chance to add entries to the round.
 func (q *Queue) ProposeWaiting() {
-	if len(q.writes) == 0 {
+	if len(q.writes) == 0 || !q.clock.Due(q.rate.next()) {
 		return
 	} else if q.anyFenceable() && q.fencedOff() {
 		q.proposeSteps()
@@ -145,6 +145,7 @@ func (q *Queue) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	}
 	q.RaiseHighWater(writes)
 	if index, ok = q.raft.ProposeWrites(writes); ok {
+		q.rate.note(q.host.Now(), len(writes.Writes))
 		l := q.leading
 		l.newestProposed, l.newestIndex = writes.Proposed, index
 	}
