@@ -12,21 +12,26 @@ Doubles are 256 apart at today's timestamps. After 16 writes in a burst, a range
 
 ## The fix
 
-A burst now takes steps of 6.4 µs, until it is 25.6 ms ahead of the clock. No shorter step is both held and printed by a double. Of the same 2,000 revisions, none changed.
-This changes an entry's result, so it applies only to entries of version 3.
+A range that is ahead of the clock takes steps of 6.4 µs. No shorter step is both held and printed by a double. So that it does not run away from the clock, its leader proposes at most 150,000 writes a second, after a burst of 25 ms.
+The limit counts writes, and not the range's lead, or a reader of the future could hold the writers back. This changes an entry's result, so it applies only to entries of version 3.
 
-The rest stays open. These were weighed:
+A first fix went back to microseconds once a range was 25.6 ms ahead. A high rate could put it there, and so could one read of the future.
 
-| Option | Why not |
-| --- | --- |
-| Revisions in microseconds | Only this would make `revision + 1` work, since that needs a number under 2⁵³. But a revision is promised to be a Seam timestamp, near Unix nanoseconds. Provisional timestamps and those of 9dd52c34 are no whole microseconds, so two versions could share a revision, and a compare could pass wrongly. |
-| Take an incoming multiple of 256 for the microsecond next to it | It would give wrong answers to callers who sent that very number. |
-| Never take a shorter step | A range could take only 156,250 writes a second. One key takes 228,000 adds. |
+## What has no fix
+
+This bug is open in one part, `revision-in-a-double`: in a double, a revision plus 1 is the same revision.
+
+Let R be a revision of 2⁵⁴ or more, and D the double nearest to it. Doubles are at least 4 apart there, so D + 1 is D. A script that watches from R, and one that watches from R + 1, therefore send the same request.
+The first must get the events of R, and the second must not. No choice of R, and nothing that a node does with the request, serves both.
+
+So revisions would have to be under 2⁵⁴. But both releases promise that a revision is a Seam timestamp, near Unix nanoseconds, which is a hundred times that. Programs pass them between the APIs, and have them stored.
+If new ones were smaller, a key's revisions would fall, and a program that keeps the highest that it has seen would drop every later event.
 
 ## What it cost
 
-A range in a burst, or past 156,250 writes a second, is up to 25.6 ms ahead of the clock. Before, that was half a millisecond, short of a million writes a second.
+One range takes at most 150,000 writes a second, where one key took 228,000 adds. A range of many keys splits under such a load. A step of a batch of transactions counts as one write.
+A flooded range is ahead of the clock by 25 ms and the writes that wait, which is at most 135 ms.
 
-## The test
+## The tests
 
-`TestTimestampsAreAsRoundAsTheirRateAllows` and `TestOnlyAStrictEntryGivesABurstTimestampsThatADoubleHolds`.
+`TestTimestampsAreAsRoundAsTheirRateAllows`, `TestOnlyAStrictEntryGivesABurstTimestampsThatADoubleHolds` and `TestFloodedRangeGivesOutTimestampsThatADoubleHolds`. `TestOneCanBeAddedToARevisionInADouble` is expected to fail.

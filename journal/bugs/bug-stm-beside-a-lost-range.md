@@ -1,6 +1,8 @@
 # An STM on healthy ranges is refused while another range is lost
 
-**This is open.** It costs a retry, and no answer is wrong.
+This bug is open.
+
+It costs a retry, and no answer is wrong.
 
 **How it shows.** While some range has no majority within reach, an STM's first read has a [provisional revision](f04-revisions-for-other-keys.md). A later read at that revision is refused if its key has changed since.
 etcd's client then gives up, where the conflict would else have had it begin again. On busy keys that was 2 to 12% of the STMs, all on healthy ranges (P40). `TestSTMGetsOverAConflictWhileAnotherRangeIsCutOff` shows it, and is expected to fail.

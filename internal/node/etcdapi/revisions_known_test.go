@@ -5,6 +5,8 @@ package etcdapi_test
 import (
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
@@ -17,4 +19,13 @@ func TestOneCanBeAddedToARevisionInADouble(t *testing.T) {
 	if check(t, err); int64(float64(put.Header.Revision)+1) <= put.Header.Revision {
 		t.Errorf("in a double, %d plus 1 is no later", put.Header.Revision)
 	}
+}
+
+// etcd allows this, although it refuses the same for a span that has an end.
+func TestTxnPutsAKeyAfterDeletingToTheEnd(t *testing.T) {
+	if knownbug.Shows(t, "etcd-wipe-and-put") {
+		return
+	}
+	_, err := dial(t, startCluster(t).Endpoints()[0]).Txn(t.Context()).Then(clientv3.OpDelete("a", clientv3.WithFromKey()), clientv3.OpPut("k", "")).Commit()
+	check(t, err)
 }
