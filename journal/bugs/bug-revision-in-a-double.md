@@ -12,7 +12,8 @@ Doubles are 256 apart at today's timestamps. After 16 writes in a burst, a range
 
 ## The fix
 
-A range that is ahead of the clock takes steps of 6.4 µs. No shorter step is both held and printed by a double. So that it does not run away from the clock, its leader proposes at most 150,000 writes a second, after a burst of 25 ms.
+A range that is ahead of the clock takes steps of 6.4 µs. No shorter step is both held and printed by a double. So that it does not run away from the clock, its leader proposes at most 150,000 writes a second, after a burst of 100 ms.
+A limited certificate's flood waits for that among its turns. At first it waited in the range's own queue, ahead of everyone else.
 The limit counts writes, and not the range's lead, or a reader of the future could hold the writers back. This changes an entry's result, so it applies only to entries of version 3.
 
 A first fix went back to microseconds once a range was 25.6 ms ahead. A high rate could put it there, and so could one read of the future.
@@ -30,7 +31,7 @@ If new ones were smaller, a key's revisions would fall, and a program that keeps
 ## What it cost
 
 One range takes at most 150,000 writes a second, where one key took 228,000 adds. A range of many keys splits under such a load. A step of a batch of transactions counts as one write.
-A flooded range is ahead of the clock by 25 ms and the writes that wait, which is at most 135 ms.
+A flooded range is ahead of the clock by 100 ms and the writes that wait, which is at most 210 ms.
 
 ## The tests
 

@@ -44,7 +44,7 @@ type turnLane struct {
 // hasRoom reports whether the range of the lane's first call can take that.
 func (lane *turnLane) hasRoom() bool {
 	r := lane.calls[0].replica
-	return !r.Backlogged() && (lane.bytes <= fewBytes || r.Requests().BytesUnderWay() < turnBytes)
+	return !r.Requests().AtItsRate() && !r.Backlogged() && (lane.bytes <= fewBytes || r.Requests().BytesUnderWay() < turnBytes)
 }
 
 func (t *turns) add(now time.Duration, calls []assignedCall) {

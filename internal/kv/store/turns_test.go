@@ -69,6 +69,19 @@ func TestFloodOfALimitedCallerIsNotAheadOfAnothersPut(t *testing.T) {
 	}
 }
 
+func TestFloodThatHasReachedItsRangesRateIsNotAheadOfAnothersPut(t *testing.T) {
+	t.Parallel()
+	guest, honest := twoLimitedCallers(t)
+	for range 3 {
+		guest.flood(maxInboxCalls/2, "g", observe)
+		guest.c.run(25 * turnEvery)
+	}
+	before := guest.answered
+	if honest.awaitPut(t); guest.answered-before > 4*turnCalls {
+		t.Errorf("the put waited for %d of the other's calls", guest.answered-before)
+	}
+}
+
 func TestCallsThatAwaitTheirTurnAreAnsweredWhenTheStoreCloses(t *testing.T) {
 	t.Parallel()
 	guest, _ := twoLimitedCallers(t)

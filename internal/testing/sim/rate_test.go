@@ -13,7 +13,7 @@ import (
 
 func TestFloodedRangeGivesOutTimestampsThatADoubleHolds(t *testing.T) {
 	t.Parallel()
-	const callers, writes = 2000, 30_000
+	const callers, writes = 2000, 45_000
 	c := New(Config{Nodes: 3, Settings: settings.Default(), Still: true, Keys: []string{"a", "z"}, Mistakes: true, Build: version.Strict})
 	defer c.Close()
 	c.RunFor(10 * time.Second) // in which it reaches that version
@@ -25,7 +25,7 @@ func TestFloodedRangeGivesOutTimestampsThatADoubleHolds(t *testing.T) {
 			return
 		}
 		c.unjudged(mutate("a", &seampb.Mutation{Kind: seampb.Mutation_PUT}), progressLimit, func(r *seampb.Response) {
-			if at := r.Timestamp; r.Error != nil || int64(float64(at)) != at || at%6400 != 0 || at-c.Clock() > int64(80*time.Millisecond) {
+			if at := r.Timestamp; r.Error != nil || int64(float64(at)) != at || at%6400 != 0 || at-c.Clock() > int64(155*time.Millisecond) {
 				c.Failf("write %d got%s when the clock showed %d", answered, fields(r), c.Clock())
 			}
 			answered++

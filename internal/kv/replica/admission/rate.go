@@ -10,7 +10,7 @@ const (
 	// timePerWrite is a little more than the least that a write adds to its range's time.
 	timePerWrite = time.Second / seampb.MostCommitsPerSecond
 	// burstAllowed is how far the writes may get ahead of that rate before the next must wait.
-	burstAllowed = 25 * time.Millisecond
+	burstAllowed = 100 * time.Millisecond
 )
 
 // writeRate keeps a range from using up timestamps faster than time passes, which would drag the cluster's clock ahead.
@@ -23,3 +23,6 @@ func (r *writeRate) note(now time.Duration, writes int) {
 
 // next is when more writes may be proposed.
 func (r *writeRate) next() time.Duration { return r.paidAt - burstAllowed }
+
+// AtItsRate reports whether a write would have to wait for that.
+func (q *Queue) AtItsRate() bool { return q.host.Now() < q.rate.next() }
