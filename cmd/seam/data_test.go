@@ -170,7 +170,8 @@ func TestAppliedWriteDoesNotExitAsAFailure(t *testing.T) {
 	defer unread.Close()
 	_, s := startCluster(t, local.Config{Nodes: 1})
 	for _, out := range []*os.File{full, unread} {
-		for _, line := range []string{"put a 1", "add a 70", "transfer a b 70", "del a", "del-range a c"} {
+		for _, line := range []string{"put a 1", "add a 70", "transfer a b 70", "del a", "del-range a c",
+			"range split m", "range merge a", "backup --to " + t.TempDir(), "config set history.keep=1h", "upgrade"} {
 			cmd := s.command(strings.Fields(line)...)
 			cmd.Stdout = out
 			if err := cmd.Run(); cmd.ProcessState.ExitCode() != 5 {

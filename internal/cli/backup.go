@@ -150,7 +150,7 @@ func (s *session) printBackup(j *seampb.BackupJob) error {
 	if !j.Follow && j.Pin > 0 {
 		text += fmt.Sprintf("\nHistory is pinned until %s, so that another backup to this place need copy only changes.", clockTime(j.Progressed+j.Pin))
 	}
-	return s.print(b, "%s", text)
+	return s.printApplied(b, "%s", text)
 }
 
 var errStopped = errors.New(`the backup was ended by "seam backup stop"`)

@@ -134,7 +134,7 @@ later than a minute after the latest backup, in case this machine's clock is wro
 			return errors.Join(errors.New("the files were pruned"), err)
 		}
 		from := left[0].Timestamp
-		return s.print(map[string]any{"deleted": deleted, "from": stamp(from)}, "Deleted %s. The oldest time left is %d (%s).", plural(deleted, "file"), from, clockTime(from))
+		return s.printApplied(map[string]any{"deleted": deleted, "from": stamp(from)}, "Deleted %s. The oldest time left is %d (%s).", plural(deleted, "file"), from, clockTime(from))
 	})
 	cmd.Flags().Var(&before, "before", "a timestamp, a time ago such as -168h, or an RFC 3339 time")
 	cobra.CheckErr(cmd.MarkFlagRequired("before"))

@@ -92,14 +92,13 @@ func (s *session) changeSettings(ctx context.Context, req *seampb.ChangeSettings
 		name, _, _ := strings.Cut(a, "=")
 		names = append(names, name)
 	}
-	status, err := s.admin.Status(ctx)
-	if err == nil {
-		err = s.printSettings(describeSettings(cluster.Assignments, status.Nodes, names))
-	}
-	if err != nil {
-		return exitError{exitUnreported, fmt.Errorf("the settings were changed, but: %w", err)}
-	}
-	return nil
+	return afterChange(func() error {
+		status, err := s.admin.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return s.printSettings(describeSettings(cluster.Assignments, status.Nodes, names))
+	})
 }
 
 type settingJSON struct {

@@ -91,6 +91,8 @@ see to it that no caller will repeat a request from before the salvage.`,
 		if err != nil {
 			return err
 		}
-		return s.printSpans(cleared, "These spans are no longer in doubt:", "Nothing there was in doubt.")
+		return afterChange(func() error {
+			return s.printSpans(cleared, "These spans are no longer in doubt:", "Nothing there was in doubt.")
+		})
 	}))
 }

@@ -35,6 +35,6 @@ NODE is an address, an ID or a machine's name. An empty KEY names the first rang
 		if err := c.KeepReplica(ctx, args[0], node.Store); err != nil {
 			return err
 		}
-		return s.print(map[string]any{"id": r.ID, "kept": node.Addr}, "Range %d serves again, from its replica on %s.", r.ID, node.Addr)
+		return s.printApplied(map[string]any{"id": r.ID, "kept": node.Addr}, "Range %d serves again, from its replica on %s.", r.ID, node.Addr)
 	})
 }

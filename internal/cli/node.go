@@ -73,7 +73,7 @@ false in JSON).`,
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"addr": node.Addr, "leaders": r.Leaders}, "%s takes leaders again.", node.Addr)
+		return s.printApplied(map[string]any{"addr": node.Addr, "leaders": r.Leaders}, "%s takes leaders again.", node.Addr)
 	})
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "let the node take leaders again")
 	return cmd
@@ -103,11 +103,11 @@ func (s *session) drain(ctx context.Context, node *seampb.NodeStatus) error {
 	result := map[string]any{"addr": node.Addr, "leaders": 0, "can_stop": err == nil}
 	switch {
 	case errors.Is(err, inquiry.ErrOthersDrain):
-		return s.print(result, "%s leads no ranges. Do not stop both: %v.", node.Addr, err)
+		return s.printApplied(result, "%s leads no ranges. Do not stop both: %v.", node.Addr, err)
 	case err != nil:
 		return fmt.Errorf("%s is drained, but must keep running: %w", node.Addr, err)
 	}
-	return s.print(result, "%s leads no ranges, and can be stopped.", node.Addr)
+	return s.printApplied(result, "%s leads no ranges, and can be stopped.", node.Addr)
 }
 
 func newRemove() *cobra.Command {
@@ -139,7 +139,7 @@ waits" in docs/runbooks.md.`,
 				return err
 			}
 			node.Leaving = false
-			return s.print(describeNode(node), "%s stays in the cluster.", node.Name())
+			return s.printApplied(describeNode(node), "%s stays in the cluster.", node.Name())
 		case force:
 			return s.removeByForce(ctx, node, noWait)
 		}
@@ -161,13 +161,13 @@ func (s *session) removeByForce(ctx context.Context, node *seampb.NodeStatus, no
 		return err
 	}
 	if node.State = seampb.NodeStatus_GONE; noWait {
-		return s.print(describeNode(node), "%s is declared gone. %s.", node.Name(), noReboot)
+		return s.printApplied(describeNode(node), "%s is declared gone. %s.", node.Name(), noReboot)
 	}
 	if err := s.admin.AwaitDropped(ctx, node); err != nil {
 		return fmt.Errorf("%s is declared gone, but %w. %s", node.Name(), err, noReboot)
 	}
 	node.Replicas, node.Leaders = 0, 0
-	return s.print(describeNode(node), "%s is declared gone, and every range has dropped it. Its replicas are rebuilt if there are enough nodes.", node.Name())
+	return s.printApplied(describeNode(node), "%s is declared gone, and every range has dropped it. Its replicas are rebuilt if there are enough nodes.", node.Name())
 }
 
 func (s *session) remove(ctx context.Context, node *seampb.NodeStatus, noWait bool) error {
@@ -175,7 +175,7 @@ func (s *session) remove(ctx context.Context, node *seampb.NodeStatus, noWait bo
 		return err
 	}
 	if node.Leaving = true; noWait {
-		return s.print(describeNode(node), "%s is leaving, and has %s left.", node.Name(), plural(node.Replicas, "replica"))
+		return s.printApplied(describeNode(node), "%s is leaving, and has %s left.", node.Name(), plural(node.Replicas, "replica"))
 	}
 	count := s.countDown("Moving replicas")
 	err := s.admin.Retire(ctx, node, count.show)
@@ -183,7 +183,7 @@ func (s *session) remove(ctx context.Context, node *seampb.NodeStatus, noWait bo
 		return err
 	}
 	node.State, node.Replicas, node.Leaders = seampb.NodeStatus_GONE, 0, 0
-	return s.print(describeNode(node), "%s has no replicas, and can be shut down for good.", node.Name())
+	return s.printApplied(describeNode(node), "%s has no replicas, and can be shut down for good.", node.Name())
 }
 
 // A countDown shows a bar on a terminal, and otherwise a line every few seconds.

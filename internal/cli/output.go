@@ -32,11 +32,16 @@ func (s *session) print(v any, format string, args ...any) error {
 	return err
 }
 
-// printApplied is print after a write. Its failure must not pass for the write's, which a script would repeat.
+// printApplied is print after a change.
 func (s *session) printApplied(v any, format string, args ...any) error {
+	return afterChange(func() error { return s.print(v, format, args...) })
+}
+
+// afterChange reports a change. A failure of that must not pass for the change's, which a script would repeat.
+func afterChange(report func() error) error {
 	signal.Ignore(syscall.SIGPIPE) // or a pipe that nobody reads would end the process
-	if err := s.print(v, format, args...); err != nil {
-		return exitError{exitUnreported, fmt.Errorf("the write was applied, but: %w", err)}
+	if err := report(); err != nil {
+		return exitError{exitUnreported, fmt.Errorf("the change was applied, but: %w", err)}
 	}
 	return nil
 }

@@ -75,10 +75,7 @@ func policyCommand(cmd *cobra.Command, change func(context.Context, *session, ke
 		if err != nil {
 			return withExitCode(err)
 		}
-		if err := s.printPolicies(policies); err != nil {
-			return exitError{exitUnreported, fmt.Errorf("the policies were changed, but: %w", err)}
-		}
-		return nil
+		return afterChange(func() error { return s.printPolicies(policies) })
 	}))
 }
 

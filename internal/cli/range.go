@@ -124,7 +124,7 @@ small and cold merge again after range.merge-after.`,
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"splits": len(at)}, "Split at %s.", plural(len(at), "key"))
+		return s.printApplied(map[string]any{"splits": len(at)}, "Split at %s.", plural(len(at), "key"))
 	})
 }
 
@@ -167,7 +167,7 @@ onto the same nodes if need be. An empty KEY names the first range.`,
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"id": r.ID, "start": keys.Escape(r.Start), "end": keys.Escape(r.End), "generation": r.Generation},
+		return s.printApplied(map[string]any{"id": r.ID, "start": keys.Escape(r.Start), "end": keys.Escape(r.End), "generation": r.Generation},
 			"Range %d now holds %v.", r.ID, keys.Span{Start: r.Start, End: r.End})
 	})
 }

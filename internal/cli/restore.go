@@ -279,7 +279,7 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 	if result.openJSON, err = describeOpening(ctx, send); err != nil {
 		return err
 	}
-	return s.print(result, "Restored %s and %s (%s) from cluster %s, as of %s.\n%s", plural(result.Keys, "key"), plural(result.RequestRecords, "request ID"),
+	return s.printApplied(result, "Restored %s and %s (%s) from cluster %s, as of %s.\n%s", plural(result.Keys, "key"), plural(result.RequestRecords, "request ID"),
 		humanize.IBytes(uint64(result.Bytes)), m.Cluster, clockTime(int64(result.Timestamp)), result.advice())
 }
 
@@ -327,7 +327,7 @@ certificate. Use them to correct what "seam doubt report" names. See docs/salvag
 		if err != nil {
 			return err
 		}
-		return s.print(result, "%s", result.advice())
+		return s.printApplied(result, "%s", result.advice())
 	})
 	cobra.CheckErr(cmd.Flags().MarkHidden("escaped"))
 	return cmd

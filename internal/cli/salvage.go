@@ -137,5 +137,5 @@ func (s *session) printSalvage(report salvageJSON, to string) error {
 	if !s.json {
 		report.write(s.out)
 	}
-	return s.print(report, "The cluster has ended. Keep its folders, found a new cluster, and run: seam restore --from %s", shellQuote(to))
+	return s.printApplied(report, "The cluster has ended. Keep its folders, found a new cluster, and run: seam restore --from %s", shellQuote(to))
 }

@@ -44,7 +44,7 @@ exists: for one that has lost a majority, see "seam salvage".`,
 		if len(r.Missing) > 0 {
 			text += fmt.Sprintf("\nThere was no answer from %s. A node joins when it starts, unless it has another cluster's data.", strings.Join(r.Missing, ", "))
 		}
-		return s.print(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
+		return s.printApplied(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
 	// --force founds a cluster without the --join nodes that are missing. It is off by default, as it can found a second
 	// cluster. Give it only if the nodes that answer are all that hold data. No gain was measured (journal/bugs/f20-init-on-a-wiped-node.md).

@@ -31,7 +31,7 @@ to repeat. See docs/upgrading.md.`,
 		if r.Previous == r.Version {
 			text = "The cluster is already at version %d, the newest that its nodes can run at."
 		}
-		return s.print(map[string]uint32{"previous": r.Previous, "version": r.Version}, text, r.Version)
+		return s.printApplied(map[string]uint32{"previous": r.Previous, "version": r.Version}, text, r.Version)
 	})
 }
 

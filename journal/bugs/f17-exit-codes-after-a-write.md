@@ -15,3 +15,8 @@ call unknown what is known, and 0 would leave a script with no total. `--if-valu
 ## A second reader
 
 If the output was a pipe that nobody read, the command still died of `SIGPIPE` after its write, without a word. It now exits with 5 there too, and the test tries both.
+
+## The other commands
+
+The independent test of the clients found that a split, a merge and a backup still exited with 1 if they had worked and could not print. So did the commands that change nodes, restore, salvage and upgrade.
+They now all report through one function, and the test tries five more commands.
