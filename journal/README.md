@@ -150,6 +150,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [reviews](reviews.md) | What was attacked afterwards, and what held? |
 | [promise-list](promise-list.md) | What exactly is promised, and which test checks each promise? |
 | [promise-checks](promise-checks.md) | What did each check of the promises from outside find? |
+| [promise-verdicts](promise-verdicts.md) | Which of the promises of ef3e152a held on real processes, one by one? |
 | [resilience](resilience.md) | What did real processes do under each fault, and how long did it take? |
 | [admitted](admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
 | [core-read-afresh](core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
