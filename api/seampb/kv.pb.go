@@ -992,7 +992,9 @@ type TxnRequest struct {
 	// Nanoseconds after which the node gives up.
 	Timeout int64 `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// The node is not to pass it on.
-	Here          bool `protobuf:"varint,4,opt,name=here,proto3" json:"here,omitempty"`
+	Here bool `protobuf:"varint,4,opt,name=here,proto3" json:"here,omitempty"`
+	// The node may take up to this long instead, while it gets on with reading the transaction's spans.
+	SurveyTimeout int64 `protobuf:"varint,5,opt,name=survey_timeout,json=surveyTimeout,proto3" json:"survey_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1055,13 @@ func (x *TxnRequest) GetHere() bool {
 		return x.Here
 	}
 	return false
+}
+
+func (x *TxnRequest) GetSurveyTimeout() int64 {
+	if x != nil {
+		return x.SurveyTimeout
+	}
+	return 0
 }
 
 // Write changes one key, or deletes a span. It is evaluated when its range
@@ -3343,13 +3352,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\breminder\x18\xc0\x02 \x01(\v2\x11.seam.v1.ReminderR\breminder\x12\x15\n" +
 	"\x05admin\x18\x82\x01 \x01(\bR\x05admin\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"l\n" +
+	"\f_incarnation\"\x93\x01\n" +
 	"\n" +
 	"TxnRequest\x12\x1e\n" +
 	"\x03txn\x18\x01 \x01(\v2\f.seam.v1.TxnR\x03txn\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x12\n" +
-	"\x04here\x18\x04 \x01(\bR\x04here\"\xd7\x02\n" +
+	"\x04here\x18\x04 \x01(\bR\x04here\x12%\n" +
+	"\x0esurvey_timeout\x18\x05 \x01(\x03R\rsurveyTimeout\"\xd7\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +

@@ -188,6 +188,7 @@ func (m *TxnRequest) CloneVT() *TxnRequest {
 	r.Txn = m.Txn.CloneVT()
 	r.Timeout = m.Timeout
 	r.Here = m.Here
+	r.SurveyTimeout = m.SurveyTimeout
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1108,6 +1109,9 @@ func (this *TxnRequest) EqualVT(that *TxnRequest) bool {
 		return false
 	}
 	if this.Here != that.Here {
+		return false
+	}
+	if this.SurveyTimeout != that.SurveyTimeout {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2634,6 +2638,11 @@ func (m *TxnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SurveyTimeout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyTimeout))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Here {
 		i--
@@ -5048,6 +5057,9 @@ func (m *TxnRequest) SizeVT() (n int) {
 	if m.Here {
 		n += 2
 	}
+	if m.SurveyTimeout != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurveyTimeout))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7150,6 +7162,25 @@ func (m *TxnRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Here = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyTimeout", wireType)
+			}
+			m.SurveyTimeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurveyTimeout |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13933,6 +13964,25 @@ func (m *TxnRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Here = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyTimeout", wireType)
+			}
+			m.SurveyTimeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurveyTimeout |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,7 @@ func (c *Client) Forward(ctx context.Context, request *seampb.Request, respond f
 	if req.Here || req.Txn == nil || !c.Outranked() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(req.Timeout), longestTurn)+answerTime/2)
+	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(max(req.Timeout, req.SurveyTimeout)), longestTurn)+answerTime/2)
 	k := c.newCall(ctx)
 	k.req.Actor, k.req.Admin = request.Actor, request.Admin
 	k.req.Txn, k.forwarded, k.asked = req, true, k.began-time.Duration(max(req.Txn.Age, 0))

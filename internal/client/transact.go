@@ -104,7 +104,8 @@ func (k *call) prepareTxn() {
 	if k.forwarded {
 		return
 	}
-	req.Timeout = int64(min(firstTurn<<k.overdue, left-min(left/10, answerTime)))
+	req.SurveyTimeout = int64(left - min(left/10, answerTime))
+	req.Timeout = min(int64(firstTurn<<k.overdue), req.SurveyTimeout)
 	if t := req.Txn; !k.retry.InDoubt() && !k.redated {
 		if t.Asked = max(k.c.estimate()-t.Age, 1); t.Generated {
 			t.Date = t.Asked + t.Age

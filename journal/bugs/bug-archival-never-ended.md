@@ -11,6 +11,6 @@ A session also reads up to 16 more pieces at once. The archival of 4,000 ranges 
 
 **The cost.** The keys of such a span wait for as long as it is read. A stuck coordinator's locks go a second later than they did.
 
-**What is left.** A client gives a transaction's first try 3 s, and each later one twice as long. So a long survey is begun several times, and the caller must allow about three times what it takes.
+A long survey was still begun several times, which is [fixed too](bug-long-survey-begun-again.md).
 
 **The tests** are `TestOverdueLocksAreKeptOnlyForASurvey` and `TestSurveyReadsManyRangesAtOnce`. In `TestCoordinatorThatAnswersItsRemindersKeepsItsLocksForAWhile` the stand-in for a stuck coordinator now keeps no overdue lock.

@@ -185,9 +185,10 @@ func (p *Plan) Writes() bool {
 	return slices.ContainsFunc(p.Legs, func(l Leg) bool { return l.Writes })
 }
 
-// Grows reports whether it may store anything but deletes and the record of a generated ID.
+// Grows reports whether it may store anything but deletes, their record if that keeps no values, and the record of a generated ID.
 func (p *Plan) Grows() bool {
-	return p.Name != noLeg && !p.Txn.Generated ||
+	keepsValues := func(l Leg) bool { return l.report == reportWhole }
+	return p.Name != noLeg && !p.Txn.Generated && (!p.Writes() || slices.ContainsFunc(p.Legs, keepsValues)) ||
 		slices.ContainsFunc(p.steps, func(s step) bool { return s.leg != noLeg && s.Kind != seampb.Step_READ && s.Kind != seampb.Step_DELETE })
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -16,6 +17,9 @@ const (
 	mostBatchBytes = 4<<20 - 128<<10
 	// legBytes is at most what a leg adds to a batch, beside its strings.
 	legBytes = 64
+	// Transactions are too few to take a key further ahead of the clock than mostLead. Beyond that it is more
+	// likely that this node's clock is behind, as after a pause, and that is no reason for a timestamp that is not round.
+	mostLead = int64(250 * time.Millisecond)
 )
 
 // A batch is the transactions that one Commit decides.
@@ -136,12 +140,7 @@ func (s *session) repeat(t *Transaction, r *record) {
 
 // run adds a transaction to a batch, unless that has no room.
 func (s *session) run(b *batch, t *Transaction) bool {
-	size := t.plan.Size + t.run.Seen() + t.pieceBytes()
-	for i := range t.uses {
-		if l := t.uses[i].slot; l != nil {
-			size += legBytes + 2*len(l.cell.Value)
-		}
-	}
+	size := t.mostBytes()
 	if len(b.run) > 0 && b.bytes+size > batchBytes {
 		s.news = true
 		return false
@@ -182,6 +181,28 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	return true
 }
 
+// mostBytes bounds what a transaction will add to a batch. Its record may have a key once more for each span that covers it.
+func (t *Transaction) mostBytes() int {
+	size, inSpans := t.plan.Size+t.run.Seen()+t.pieceBytes(), 0
+	for i := range t.uses {
+		l := t.uses[i].slot
+		if l == nil {
+			continue
+		}
+		size += legBytes + 2*len(l.cell.Value)
+		t.eachSpanOver(l.Key, func(int) { inSpans += legBytes + len(l.Key) + len(l.cell.Value) })
+	}
+	return size + min(inSpans, seampb.MaxSeen)
+}
+
+func (t *Transaction) eachSpanOver(key []byte, visit func(leg int)) {
+	for j := 0; t.hasSpans && j < len(t.uses); j++ {
+		if span := &t.plan.Legs[j]; span.IsSpan() && span.Covers(key) {
+			visit(j)
+		}
+	}
+}
+
 func (u *use) await() {
 	if l := u.slot; len(l.changes) > 0 || l.unwritten > 0 {
 		u.next, l.waiting = l.waiting, u
@@ -197,11 +218,7 @@ func (t *Transaction) see() {
 			continue
 		}
 		t.run.See(i, l.Key, &l.cell)
-		for j := 0; t.hasSpans && j < len(t.uses); j++ {
-			if span := &t.plan.Legs[j]; span.IsSpan() && span.Covers(l.Key) {
-				t.run.See(j, l.Key, &l.cell)
-			}
-		}
+		t.eachSpanOver(l.Key, func(span int) { t.run.See(span, l.Key, &l.cell) })
 	}
 }
 
@@ -225,7 +242,7 @@ func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {
 	if shared >= ts {
 		return shared
 	}
-	return seampb.CommitAt(ts, now)
+	return seampb.CommitAt(ts, max(now, ts-mostLead))
 }
 
 func (b *batch) use(l *slot, ts int64, shared bool) {

@@ -54,6 +54,23 @@ func (c *claims) add(t *Transaction) {
 	}
 }
 
+// alternate lets those that one claim has held back go before the next is made. Claims of a span go one at a time, so a
+// queue of them would otherwise keep the span's keys from all others for as long as it lasted.
+func (s *session) alternate() {
+	last := len(s.active)
+	for last > 0 && (s.active[last-1].hasSpans || !s.active[last-1].behind) {
+		last--
+	}
+	var later []*Transaction
+	first := slices.DeleteFunc(s.active[:last], func(t *Transaction) bool {
+		if t.hasSpans && t.behind {
+			later = append(later, t)
+		}
+		return t.hasSpans && t.behind
+	})
+	copy(s.active[len(first):], later)
+}
+
 // takeSpans gives a transaction its pieces, once no other has any key of its spans. It reports whether the transaction may join.
 func (s *session) takeSpans(t *Transaction) bool {
 	inTheWay := func(l *slot) bool { return (l.wanted || l.inUse()) && t.spans.meets(l.Extent) }

@@ -18,6 +18,8 @@ const (
 	pageEffort = 1 << 20
 	// Each survey reads one piece at a time, and together they read mostHelpers more.
 	mostHelpers = 16
+	// A survey has at least afterPage from one page to the next.
+	afterPage = 2 * time.Second
 )
 
 // survey is how far one has got.
@@ -55,6 +57,14 @@ func (s *session) isSurveyed(t *Transaction) bool {
 func (t *Transaction) excuse(until time.Duration) {
 	for l := range t.slots {
 		l.excusedUntil = max(l.excusedUntil, until)
+	}
+}
+
+// allowMore leaves a survey that is getting on the time for its next page, and for its commit.
+func (t *Transaction) allowMore(now time.Duration) {
+	if t.Deadline < min(now+afterPage, t.SurveyDeadline) {
+		t.Deadline = min(now+2*afterPage, t.SurveyDeadline)
+		t.excuse(t.Deadline)
 	}
 }
 
@@ -100,6 +110,7 @@ func (s *session) readOn(t *Transaction, r reading, from []byte) {
 		}
 		if wanted && resp.Error == nil {
 			t.seePage(r.legs, resp.Items)
+			t.allowMore(s.now)
 			if next := t.readingOf(r.piece); next.legs != nil && len(resp.Resume) > 0 && keys.Before(resp.Resume, read.End) {
 				next.helps, t.page = r.helps, min(t.page*pageGrowth, mostPage)
 				s.readOn(t, next, resp.Resume)

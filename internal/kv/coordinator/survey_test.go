@@ -42,6 +42,19 @@ func TestOverdueLocksAreKeptOnlyForASurvey(t *testing.T) {
 	}
 }
 
+func TestSurveyThatGetsOnHasAllOfItsCallersTime(t *testing.T) {
+	c := newAnswering()
+	own := c.submitAs(t, 0, surveying("slow/a", 1, 1))
+	own.Deadline, own.SurveyDeadline = c.now+3*time.Second, c.now+20*time.Second
+	c.runFor(19 * time.Second)
+	if own.done || own.attempt > 0 || own.pieces[0].excusedUntil <= c.now {
+		t.Fatalf("it was ended (%v), begun again, or may lose its locks", own.err)
+	}
+	if c.runFor(2 * time.Second); !own.done {
+		t.Error("it outlasts its caller")
+	}
+}
+
 func TestCoverHasTheKeysOfItsSpans(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	draw := func() steps.Extent {

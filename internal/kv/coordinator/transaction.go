@@ -25,6 +25,8 @@ type Transaction struct {
 	Admin bool
 	// These are times of the cluster's Mono.
 	Arrived, Deadline time.Duration
+	// Each page that it reads of its spans puts the deadline off, up to SurveyDeadline. Another try would only read them again.
+	SurveyDeadline time.Duration
 
 	state
 	plan txn.Plan

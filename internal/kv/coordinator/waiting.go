@@ -88,6 +88,9 @@ func (s *session) needsSilence(t *Transaction) bool {
 // markWanted has each active transaction say what the next exchange is to lock.
 func (s *session) markWanted() {
 	var older claims
+	if s.spans {
+		s.alternate()
+	}
 	ahead := fetchAhead(s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
 	for _, t := range s.active {
 		ahead()

@@ -39,7 +39,8 @@ func ReadEntry(at rangestate.Position, data []byte) (Entry, bool) {
 	return newEntry(at, data, change), err == nil && !altered(data)
 }
 
-// maxUnapplied is how many bytes of entries a leader may be waiting to apply.
+// maxUnapplied is how many bytes of entries a leader may be waiting to apply. That bounds a single entry too,
+// since one that no frame could carry would never commit, and nor would any after it.
 const maxUnapplied = 16 << 20
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
@@ -94,7 +95,7 @@ func (g *Group) propose(data []byte) (index uint64, ok bool) {
 		return 0, false
 	}
 	l := g.leader
-	if l.transferee != 0 || l.unapplied > 0 && l.unapplied+len(data) > maxUnapplied {
+	if l.transferee != 0 || l.unapplied+len(data) > maxUnapplied {
 		return 0, false
 	}
 	index, l.unapplied = g.log.LastIndex()+1, l.unapplied+len(data)

@@ -147,3 +147,15 @@ func TestStuckLeaderWithNoQuorumStandsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestNoEntryIsTooLargeToSend(t *testing.T) {
+	g, host := ofThree(t)
+	g.seekVotes()
+	host.sync(math.MaxInt)
+	hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
+	if _, ok := g.propose(make([]byte, maxUnapplied+1)); ok {
+		t.Error("it logged one")
+	} else if _, ok := g.ProposeWrites(new(wire.Writes)); !ok {
+		t.Error("it takes no other")
+	}
+}

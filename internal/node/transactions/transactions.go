@@ -102,6 +102,7 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	}
 	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
 	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
+	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
 	if !s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})
 	}

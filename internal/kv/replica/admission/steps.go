@@ -16,6 +16,9 @@ import (
 // A step of a session never waits for a lock or a fence, and nothing keeps its Unlocks or a Commit out of the log, since
 // others wait for those. The leader only says in the entry which of its Locks to refuse (R33).
 
+// maxStepBytes is well over what a coordinator sends. A step from this node's own passes no connection, and so no other limit.
+const maxStepBytes = 8 << 20
+
 // fenceAll is the Fenced of a step that meets a scan's fence.
 var fenceAll = steps.AppendLock(nil, steps.Lock{Extent: steps.Everything})
 
@@ -28,6 +31,8 @@ func (q *Queue) handleStep(c Call) {
 	switch {
 	case q.predatesStore(c.Request):
 		c.Respond(&seampb.Response{Step: &seampb.StepReply{Status: seampb.StepReply_REBOOTED}, Incarnation: q.env.Incarnation})
+	case len(step.Parts)+len(step.Locks) > maxStepBytes:
+		q.refuse(c, seampb.Error_INVALID_ARGUMENT, "the step is too large")
 	case len(q.writes) >= 2*maxWaiting, begins && (len(q.writes) >= maxWaiting || q.env.Engine.Overloaded()):
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case begins && (q.locksAreFull() || q.leading.sweeper.behind): // locks are quicker to take than to recover
