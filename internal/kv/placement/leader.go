@@ -22,6 +22,9 @@ const (
 	// A store that stands in for one of three has standsIn times its share of the leaders. It stands in for a second only if
 	// it is farQuicker: that one may be slow from doing the same, and one store cannot do what was too much for two.
 	standsIn, farQuicker = 1.5, 3
+	// Near the peak, the queue gathers at one of two stores, so the other is always far quicker until it has taken everything.
+	// The last store that is fit is therefore given only the leaders of one whose waits are longer than a queue can explain.
+	longestQueue = 500 * time.Millisecond
 )
 
 // cold ranges make no difference to their stores' load.
@@ -96,10 +99,18 @@ func (p *plan) leaveSlowStore() Step {
 			return false
 		}
 		if m.Shed == 0 {
-			return p.fit(s) && m.Wait < own.Wait
+			return p.fit(s) && m.Wait < own.Wait && (own.Wait > longestQueue || !p.wouldLeadAll(s))
 		}
 		// Both may be slow only while they lead everything. Each range has a favorite, and never goes back.
 		return p.ready(s) && s.open() && !m.SlowToTakeOver && m.Wait < own.Wait/2 && mix(p.r.ID, s.ID) > mix(p.r.ID, p.leader.ID)
+	})
+}
+
+// wouldLeadAll reports whether no store of the cluster could share the leader's ranges with s.
+func (p *plan) wouldLeadAll(s *store) bool {
+	return len(p.c.open) <= len(p.voters) && !slices.ContainsFunc(p.voters, func(o *store) bool {
+		m, _ := p.member(o)
+		return o != s && o.open() && m.Reachable && !m.Lagging && m.Shed == 0
 	})
 }
 

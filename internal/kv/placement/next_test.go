@@ -402,6 +402,28 @@ func TestStoreStandsInForTwoOnlyIfItIsFarQuicker(t *testing.T) {
 	}
 }
 
+// All the leaders would otherwise go to and fro, for as long as the third store is away.
+func TestTwoOverworkedStoresGoOnSharingTheLeaders(t *testing.T) {
+	for name, c := range map[string]struct {
+		third  func(*Store, *Member)
+		wait   time.Duration
+		handed bool
+	}{
+		"the third is well":        {func(*Store, *Member) {}, 150 * time.Millisecond, true},
+		"the third is drained":     {func(s *Store, _ *Member) { s.Draining = true }, 150 * time.Millisecond, false},
+		"the third is catching up": {func(_ *Store, m *Member) { m.Lagging = true }, 150 * time.Millisecond, false},
+		"the leader hardly works":  {func(s *Store, _ *Member) { s.Draining = true }, time.Second, true},
+	} {
+		stores, r := parseStores("a1 b2 c3"), parseRange("1 2 3")
+		stores[0].Leaders, stores[1].Leaders, stores[0].Shed = 150, 150, 1
+		r.Members[0].Wait, r.Members[0].Shed, r.Members[1].Wait = c.wait, 1, 8*time.Millisecond
+		c.third(&stores[2], &r.Members[2])
+		if handed := Next(NewCluster(stores), r, rand.New(rand.NewPCG(1, 1))).Action == Transfer; handed != c.handed {
+			t.Errorf("%s: handed over is %t", name, handed)
+		}
+	}
+}
+
 func TestBusyRangesMoveThroughABacklog(t *testing.T) {
 	stores := parseStores("a1 b2 c3 a4 b5 c6")
 	for i := range Replication {
