@@ -11,6 +11,9 @@
 **The fix.** The job that finds the place taken leaves a file `fork-T` there, with the last time that both shared, before it fails. A restore of any later time then refuses, and names both choices: `--at T`, or `--past-fork`.
 `prune` and `verify` fail, and `list` warns, until the operator deletes the file. So both histories are kept, one in the place and one in the cluster whose job says that it needs a new place, and neither is taken for the other.
 
+The independent test of this fix found a gap. A copy that had no job yet could slip a slow first backup among the real ones, since a first round did not look for other writers.
+It now fails if the place has any later manifest (`TestFirstBackupGivesWayToALaterOne`).
+
 Until the second copy has tried to back up, the first is all that the place can know of, just as after a move.
 
 **The cost.** A drill that comes second, and so did no harm before, now also stops prunes and plain restores until the file is deleted.

@@ -11,6 +11,8 @@ So it holds only up to two hours past the clocks and the restored time. Beyond t
 
 We first held that nothing shows how far a cluster whose time was ahead got after its last backup. A second reader saw that this is wrong: a manifest's timestamp, less the time of its file, is the cluster's lead.
 So history now also begins after the clock plus that lead, within the same two hours.
+The independent test of this fix showed that files from another time zone then set a sound cluster an hour ahead (`TestFilesFromAnotherTimeZoneSetNoClusterAhead`).
+So a lead of over ten minutes counts only if the last backup is itself ahead of the clock. Otherwise the two cases leave the same files.
 
 No fix is possible if the time jumped after the last backup, if the place's clock was as far ahead, or if a copy of the files has lost their times.
 The restore then sees just what a cluster with right clocks would have left, and a bare timestamp cannot tell two clusters apart.

@@ -44,11 +44,14 @@ func (r *round) checkPlace(ctx context.Context) error {
 // requireAlone fails with AlreadyExists if the place has gone on without the job. Copies of the nodes' folders have the
 // cluster's ID and its jobs, and must not add their old state to the real backups.
 func (r *round) requireAlone(ctx context.Context) error {
-	began := time.Now()
-	if next := r.chain.nextLook.Load(); r.after == 0 || next != nil && began.Before(*next) && !r.awaited && !r.name.Full() {
+	began, after := time.Now(), r.after
+	if after == 0 && r.latest == 0 { // a new job may follow any earlier backups, but no later one
+		after = r.name.Timestamp
+	}
+	if next := r.chain.nextLook.Load(); after == 0 || next != nil && began.Before(*next) && !r.awaited && !r.name.Full() {
 		return nil
 	}
-	later, err := backup.ListLater(ctx, r.bucket, r.after)
+	later, err := backup.ListLater(ctx, r.bucket, after)
 	if err != nil {
 		return err
 	}
@@ -63,7 +66,7 @@ func (r *round) requireAlone(ctx context.Context) error {
 
 // recordFork keeps a restore from taking another writer's manifests for this cluster's, which may be the real one.
 func (r *round) recordFork(ctx context.Context, later []backup.Name, verdict error) error {
-	if status.Code(verdict) != codes.AlreadyExists {
+	if status.Code(verdict) != codes.AlreadyExists || r.after == 0 { // nobody takes a place for that of a job which has never written there
 		return verdict
 	}
 	shared := min(r.after, cmp.Or(r.latest, r.after))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -30,11 +32,7 @@ func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {
 		"given up": {To: "/p", Epoch: 1, Since: 30},
 		"stopped":  {To: "/p"},
 	} {
-		keyspace := systemapi.New(systemapi.Config{Cluster: clusterWith{job: job}, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
-		r := &round{Service: New(Config{System: keyspace}), to: "/p", name: backup.Name{Since: 10, Timestamp: 20}, epoch: 1, after: 10, bucket: backup.InMemory(), chain: new(chainWatch)}
-		if err := backup.WriteManifest(t.Context(), r.bucket, &backup.Manifest{Cluster: "c", Timestamp: 30, Spans: []*backup.Span{{Timestamp: 30}}}); err != nil {
-			t.Fatal(err)
-		}
+		r := roundBesideALaterBackup(t, job, backup.Name{Since: 10, Timestamp: 20})
 		err := r.requireAlone(t.Context())
 		if fork, _ := backup.ReadFork(t.Context(), r.bucket); err == nil || (fork != 0) != (what == "current") {
 			t.Errorf("a round that is %s ends in %v, and leaves the fork %d", what, err, fork)
@@ -50,4 +48,22 @@ func TestRestartedOwnerTakesItsJobBackAtOnce(t *testing.T) {
 	if !byOwner || again || byOther {
 		t.Errorf("its owner takes it: %t, and again: %t, and another node: %t", byOwner, again, byOther)
 	}
+}
+
+func TestFirstBackupGivesWayToALaterOne(t *testing.T) {
+	job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
+	r := roundBesideALaterBackup(t, job, backup.Name{Timestamp: 20})
+	err := r.requireAlone(t.Context())
+	if fork, _ := backup.ReadFork(t.Context(), r.bucket); status.Code(err) != codes.AlreadyExists || fork != 0 {
+		t.Errorf("it ends in %v, and leaves the fork %d", err, fork)
+	}
+}
+
+func roundBesideALaterBackup(t *testing.T, job *seampb.BackupJob, name backup.Name) *round {
+	keyspace := systemapi.New(systemapi.Config{Cluster: clusterWith{job: job}, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
+	r := &round{Service: New(Config{System: keyspace}), to: "/p", name: name, epoch: 1, after: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
+	if err := backup.WriteManifest(t.Context(), r.bucket, &backup.Manifest{Cluster: "c", Timestamp: 30, Spans: []*backup.Span{{Timestamp: 30}}}); err != nil {
+		t.Fatal(err)
+	}
+	return r
 }

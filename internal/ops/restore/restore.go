@@ -82,10 +82,18 @@ func (cfg Config) historyAfter() int64 {
 	if cfg.Reached-latest > int64(longestCarry) {
 		return latest
 	}
-	if cfg.Lead <= longestCarry {
+	if cfg.GuessesLead() || cfg.Reached > cfg.Now && cfg.Lead <= longestCarry {
 		latest = max(latest, cfg.Now+int64(cfg.Lead))
 	}
 	return max(latest, cfg.Reached)
+}
+
+// longestGuess is less than the error in files' times that have been read in another time zone.
+const longestGuess = 10 * time.Minute
+
+// GuessesLead reports whether the new cluster's time is set ahead on the word of the files' times alone.
+func (cfg Config) GuessesLead() bool {
+	return cfg.Reached <= cfg.Now && 0 < cfg.Lead && cfg.Lead <= longestGuess
 }
 
 // LeavesBehind reports whether the old cluster gave out timestamps that the new one will give out again one day.
