@@ -67,6 +67,15 @@ func newLoopDevice(t *testing.T) *loopDevice {
 // mount has the journal commit only when asked. If it met the fault, the file system would stay read-only.
 func (d *loopDevice) mount() { d.run("mount", "-o", "commit=300", d.loop, d.dir) }
 
+// remount takes a new loop device. A mount namespace that any process has made meanwhile keeps
+// the failed file system alive, and mounting the same device would only bring that back.
+func (d *loopDevice) remount() {
+	d.run("umount", d.dir)
+	d.run("losetup", "--detach", d.loop)
+	d.loop = d.run("losetup", "--find", "--show", d.image.Name())
+	d.mount()
+}
+
 func (d *loopDevice) run(command ...string) string {
 	out, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 	if err != nil {
@@ -97,8 +106,7 @@ func (d *loopDevice) cutPower(kill func()) {
 	must(d.t, err)
 	must(d.t, errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush), dir.Close()))
 	kill()
-	d.run("umount", d.dir)
-	d.mount()
+	d.remount()
 }
 
 func (d *loopDevice) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -196,8 +204,7 @@ func (c *onDevices) remountIfReadOnly() {
 		if errors.Is(os.WriteFile(filepath.Join(d.dir, "probe"), nil, 0o600), unix.EROFS) {
 			c.t.Logf("node %d's file system has become read-only", i)
 			c.Kill(i)
-			d.run("umount", d.dir)
-			d.mount()
+			d.remount()
 			c.Restart(i)
 		}
 	}

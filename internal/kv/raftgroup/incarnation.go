@@ -22,6 +22,9 @@ func (g *Group) recountMembers() {
 	if g.members = g.appliedMembers; g.passedOver() {
 		g.members = membersOf(g.followed())
 	}
+	if g.env.OnRecord != nil && slices.Contains(g.recordsOf(g.id), g.env.Incarnation) {
+		g.env.OnRecord()
+	}
 }
 
 func membersOf(state rangestate.State, changes []loggedChange) *quorum.Config {

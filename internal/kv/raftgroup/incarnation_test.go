@@ -126,3 +126,19 @@ func TestOldDiskMakesNoQuorumBesideAVoterThatIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreIsToldOfItsOwnRecordAsThatIsLogged(t *testing.T) {
+	for _, own := range []bool{false, true} {
+		g, _ := ofThree(t)
+		told, record, at := false, &wire.Incarnations{}, g.applied
+		g.env.Incarnation, g.env.OnRecord = 77, func() { told = true }
+		if record.Set(3, 78); own {
+			record.Set(g.id, 77)
+		}
+		entry := wire.EncodeAfter(changeTag, &wire.Change{Record: record})
+		hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{entry}})
+		if told != own {
+			t.Errorf("the record is its own: %v; it was told: %v", own, told)
+		}
+	}
+}

@@ -51,17 +51,8 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 		incarnation, sequence = s.syncCounter.Load()
 	}
 	held := s.env.Log.Sequence()
-	peak := sequence
-	if counter, ok := s.syncCounter.(PeakCounter); ok {
-		if peak = max(peak, counter.Peak()); held < sequence {
-			counter.SetPeak(peak) // before testify lowers the count
-		}
-	}
-	// A disk that holds all of the last run goes on from it, and has its note if that was a copy's.
-	// Any other is judged by the peak, since the last run may have been that of a copy older still.
-	follows := incarnation == identity.Incarnation && held >= sequence ||
-		slices.ContainsFunc(identity.Past, func(r *wire.Reach) bool { return r.Incarnation == incarnation && r.Syncs >= sequence })
-	if s.rewound = !follows && held < peak; s.rewound {
+	resumes := !unproven && incarnation == identity.Incarnation && held >= sequence
+	if s.rewound = s.judgeDisk(identity, held, incarnation, sequence, resumes); s.rewound {
 		identity.RewoundAt = max(held, 1)
 	}
 	if !isNew && (unproven || incarnation != identity.Incarnation || sequence > held) {

@@ -28,7 +28,9 @@ type Env struct {
 	// does not list, because this disk is an old copy (R19).
 	Doubtful func(sole bool) bool
 	// Disks, if set, is what the node has heard of the stores' disks.
-	Disks    quorum.Disks
+	Disks quorum.Disks
+	// OnRecord, unless nil, is called before a replica that holds a record of the store's incarnation says anything more.
+	OnRecord func()
 	Versions Versions
 	// Rebuilt is that of its wire.Identity.
 	Rebuilt int64

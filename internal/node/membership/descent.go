@@ -45,11 +45,16 @@ func (s *Protocol) overhear(p Peer, endings []*Record) {
 		return
 	}
 	for _, r := range endings {
+		notes := map[uint64]*Ended{}
+		for _, e := range s.overheard[r.Store] {
+			notes[e.Incarnation] = e
+		}
 		for _, e := range r.counts() {
-			if kept := noteOf(e.Incarnation, s.overheard[r.Store]); kept != nil {
+			if kept := notes[e.Incarnation]; kept != nil {
 				kept.Syncs = max(kept.Syncs, e.Syncs)
 			} else {
-				s.overheard[r.Store] = append(s.overheard[r.Store], e.CloneVT())
+				notes[e.Incarnation] = e.CloneVT()
+				s.overheard[r.Store] = append(s.overheard[r.Store], notes[e.Incarnation])
 			}
 		}
 		s.weighOverheard(r.Store)
@@ -63,8 +68,11 @@ func (r *Record) counts() []*Ended {
 
 // weighOverheard is called again whenever the store has a new incarnation.
 func (s *Protocol) weighOverheard(store uint64) {
+	reached := syncsOf(s.record(store).counts())
 	for _, e := range s.overheard[store] {
-		s.Witness(store, e.Incarnation, e.Syncs)
+		if e.Syncs > reached[e.Incarnation] {
+			s.Witness(store, e.Incarnation, e.Syncs)
+		}
 	}
 }
 

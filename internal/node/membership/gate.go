@@ -24,7 +24,7 @@ func peerOf(h *transport.Hello) Peer {
 func (g gate) Credentials() []byte {
 	g.m.mu.Lock()
 	defer g.m.mu.Unlock()
-	encoded, _ := g.m.protocol.Peer().Credentials.MarshalVT()
+	encoded, _ := g.m.protocol.hello().MarshalVT()
 	return encoded
 }
 
@@ -32,13 +32,17 @@ func (g gate) Credentials() []byte {
 // and its end is on disk. A disk that refuses does not keep the peer out, since the store
 // can then acknowledge nothing either.
 func (g gate) Admit(h *transport.Hello) error {
-	m, peer := g.m, peerOf(h)
+	m := g.m
+	peer, err := m.unabridged(peerOf(h))
+	if err != nil {
+		return err
+	}
 	if err := m.vet(peer); err != nil {
 		return err
 	}
 	m.mu.Lock()
 	before := m.roster.position
-	err := m.protocol.Admit(peer)
+	err = m.protocol.Admit(peer)
 	news := m.followUp(before)
 	m.mu.Unlock()
 	if news {
@@ -70,7 +74,10 @@ func (m *Membership) examine(p Peer, implied ...*Record) error {
 		return fmt.Errorf("store %d still answers at another address than %s", p.Store, p.Addr)
 	}
 	var endings []*Record
-	err := m.takeSide(p)
+	p, err := m.unabridged(p)
+	if err == nil {
+		err = m.takeSide(p)
+	}
 	if err == nil {
 		endings, err = m.askForRecords(p, &Greeting{Vet: true})
 	}

@@ -988,7 +988,9 @@ type Credentials struct {
 	OldestVersion  uint32                 `protobuf:"varint,110,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	Lineage        []uint64               `protobuf:"fixed64,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// From a process in no cluster.
-	Terms         *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The tenure lacks its ended incarnations, which are too many (abridge.go).
+	Abridged      bool `protobuf:"varint,21,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1072,13 @@ func (x *Credentials) GetTerms() *Terms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Credentials) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 // Terms say which clusters a process would join, so that no other lets it in.
@@ -1650,7 +1659,7 @@ type Welcome struct {
 	SoughtBy string `protobuf:"bytes,6,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
 	// The listener's wall clock, in Unix nanoseconds.
 	Wall int64 `protobuf:"fixed64,50,opt,name=wall,proto3" json:"wall,omitempty"`
-	// The answer to roster, or with only their counts of syncs for facts, to vet.
+	// The answer to roster, or with only their addresses and counts of syncs for facts, to vet.
 	Records []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	// The greeting's trusts are on the listener's disk.
 	TrustsSaved bool `protobuf:"varint,8,opt,name=trusts_saved,json=trustsSaved,proto3" json:"trusts_saved,omitempty"`
@@ -2000,7 +2009,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\"?\n" +
 	"\x05Ended\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x9d\x02\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb9\x02\n" +
 	"\vCredentials\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x122\n" +
 	"\x06tenure\x18\x02 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12%\n" +
@@ -2008,7 +2017,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0eoldest_version\x18n \x01(\rR\roldestVersion\x12\x18\n" +
 	"\alineage\x18\x05 \x03(\x06R\alineage\x12/\n" +
-	"\x05terms\x18\x14 \x01(\v2\x19.seam.membership.v1.TermsR\x05terms\"S\n" +
+	"\x05terms\x18\x14 \x01(\v2\x19.seam.membership.v1.TermsR\x05terms\x12\x1a\n" +
+	"\babridged\x18\x15 \x01(\bR\babridged\"S\n" +
 	"\x05Terms\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05seeds\x18\x02 \x01(\fR\x05seeds\x12\x1a\n" +

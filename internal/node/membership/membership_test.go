@@ -18,6 +18,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 )
@@ -36,7 +37,9 @@ type host struct {
 	broken      bool
 	incarnation uint64
 	// only is its --cluster.
-	only string
+	only     string
+	versions Versions
+	past     []*wire.Reach
 }
 
 type fakeStore struct{ h *host }
@@ -90,7 +93,7 @@ func (h *host) start(seeds ...*host) {
 		FS: h.disk, Saved: saved, Endpoint: h.port.Attach(h.store, h.addr), Directory: directory.New(),
 		DeadAfter: time.Second, Logger: slog.New(slog.DiscardHandler),
 		Facts: func() *Facts { return &Facts{Usage: &Usage{Replicas: h.replicas.Load()}} },
-		Store: fakeStore{h}, Self: Self{Incarnation: h.incarnation, Boot: rand.Uint64() | 1, Cluster: h.only},
+		Store: fakeStore{h}, Self: Self{Incarnation: h.incarnation, Boot: rand.Uint64() | 1, Cluster: h.only, Versions: h.versions, Past: h.past},
 	}
 	for _, seed := range seeds {
 		cfg.Self.Seeds = append(cfg.Self.Seeds, seed.addr)

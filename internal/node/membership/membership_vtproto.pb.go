@@ -272,6 +272,7 @@ func (m *Credentials) CloneVT() *Credentials {
 	r.ClusterVersion = m.ClusterVersion
 	r.OldestVersion = m.OldestVersion
 	r.Terms = m.Terms.CloneVT()
+	r.Abridged = m.Abridged
 	if rhs := m.Lineage; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -979,6 +980,9 @@ func (this *Credentials) EqualVT(that *Credentials) bool {
 		}
 	}
 	if !this.Terms.EqualVT(that.Terms) {
+		return false
+	}
+	if this.Abridged != that.Abridged {
 		return false
 	}
 	if this.OldestVersion != that.OldestVersion {
@@ -2294,6 +2298,18 @@ func (m *Credentials) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Abridged {
+		i--
+		if m.Abridged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Terms != nil {
 		size, err := m.Terms.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3514,6 +3530,9 @@ func (m *Credentials) SizeVT() (n int) {
 	if m.Terms != nil {
 		l = m.Terms.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Abridged {
+		n += 3
 	}
 	if m.OldestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestVersion))
@@ -6100,6 +6119,26 @@ func (m *Credentials) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abridged = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestVersion", wireType)
@@ -10404,6 +10443,26 @@ func (m *Credentials) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abridged = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestVersion", wireType)

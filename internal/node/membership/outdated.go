@@ -44,7 +44,7 @@ func (s *Protocol) Trust(store, incarnation, recorded uint64, how quorum.Relianc
 func (s *Protocol) reliedOnAny(endings []*Record) bool {
 	return slices.ContainsFunc(endings, func(r *Record) bool {
 		return slices.ContainsFunc(r.Trusts, func(t *Trust) bool {
-			return t.Kind != Trust_NEEDLESS && !slices.ContainsFunc(s.record(r.Store).Trusts, t.EqualVT)
+			return t.Kind != Trust_NEEDLESS && !s.record(r.Store).hasTrust(t)
 		})
 	})
 }
@@ -64,8 +64,12 @@ func (r *Record) tookIn(theirs *Record) bool {
 
 // mistaken returns the trusts in a store that its counts of syncs refute.
 func (r *Record) mistaken() (trusts []*Trust) {
+	if len(r.Trusts) == 0 {
+		return nil
+	}
+	reached := syncsOf(r.counts())
 	for _, t := range r.Trusts {
-		if (t.Kind == Trust_SHARED || t.Kind == Trust_SOLE) && t.Syncs < r.reached(t.Incarnation) {
+		if (t.Kind == Trust_SHARED || t.Kind == Trust_SOLE) && t.Syncs < reached[t.Incarnation] {
 			trusts = append(trusts, t)
 		}
 	}
@@ -142,11 +146,17 @@ func (r *roster) ended() (stores []uint64) {
 	return stores
 }
 
+func order(x, y *Trust) int {
+	return cmp.Or(cmp.Compare(x.Syncs, y.Syncs), cmp.Compare(x.Incarnation, y.Incarnation))
+}
+
+func (r *Record) hasTrust(t *Trust) bool {
+	i, found := slices.BinarySearchFunc(r.Trusts, t, order)
+	return found && r.Trusts[i].Kind == t.Kind
+}
+
 // mergeTrusts keeps the highest kind of each.
 func mergeTrusts(a, b []*Trust) []*Trust {
-	order := func(x, y *Trust) int {
-		return cmp.Or(cmp.Compare(x.Syncs, y.Syncs), cmp.Compare(x.Incarnation, y.Incarnation))
-	}
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(x, y *Trust) int { return cmp.Or(order(x, y), cmp.Compare(y.Kind, x.Kind)) })
 	return slices.CompactFunc(all, func(x, y *Trust) bool { return order(x, y) == 0 })

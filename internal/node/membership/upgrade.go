@@ -119,20 +119,21 @@ func (m *Membership) BeginUpgrade() (version.Version, error) {
 	return to, m.saveVital()
 }
 
-// rollCall returns the view, with what each store that gossip calls live says of itself now. One that does not answer is silent.
+// rollCall returns the view, with what each store says of itself now, since gossip may be out of date. One that does not answer is silent.
 func (m *Membership) rollCall() *View {
 	view := *m.View()
 	view.Members = slices.Clone(view.Members)
 	var all errgroup.Group
 	all.SetLimit(surveyWidth)
 	for i := range view.Members {
-		if member := &view.Members[i]; member.Status == placement.Live && member.Store != m.self.store {
+		if member := &view.Members[i]; member.mayReturn() && member.Store != m.self.store {
 			all.Go(func() error {
 				ctx, cancel := context.WithTimeout(m.ctx, seedTimeout)
 				defer cancel()
 				if p, err := m.reach(ctx, member.Store, member.Facts.GetAddr()); err != nil {
-					member.Status = placement.Silent
+					member.Status = max(member.Status, placement.Silent)
 				} else {
+					member.Status = placement.Live
 					member.Facts = &Facts{Addr: member.Facts.GetAddr(), NewestVersion: p.Credentials.GetNewestVersion()}
 				}
 				return nil

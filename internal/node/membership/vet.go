@@ -47,7 +47,7 @@ func (s *Protocol) blank() bool {
 // Endings returns what the process would tell a peer of who is gone, and who runs each store.
 func (s *Protocol) Endings() (endings []*Record) {
 	for _, r := range s.Records() {
-		reached := &Facts{Incarnation: r.Facts.GetIncarnation(), Usage: &Usage{Syncs: r.Facts.GetUsage().GetSyncs()}}
+		reached := &Facts{Addr: r.Facts.GetAddr(), Incarnation: r.Facts.GetIncarnation(), Usage: &Usage{Syncs: r.Facts.GetUsage().GetSyncs()}}
 		endings = append(endings, &Record{Store: r.Store, Mark: r.Mark, Tenure: r.Tenure, Facts: reached, Lost: r.Lost, Trusts: r.Trusts})
 	}
 	return endings
@@ -91,6 +91,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 	heir := s.remembers(p) && !stray && !peer.gone()
 	copies, rivals, gone, restored := 0, 0, 0, false
 	restores := s.kin(p) && !s.reliedOnAny(endings) // is set while every copy is one that the peer's side has merely taken in
+	witness := heir && restores
 	for _, r := range endings {
 		known := s.record(r.Store)
 		if known.Tenure == nil {
@@ -114,6 +115,7 @@ func (s *Protocol) Vet(p Peer, endings []*Record) (claims []Claim, err error) {
 		}
 		switch {
 		case !doubted:
+		case witness && known.displaced(r):
 		case r.Store != s.self.Store:
 			claims = append(claims, claim)
 		case !heir && s.couldKnowAnHeir():
@@ -180,6 +182,20 @@ func (s *Protocol) markedApart(endings []*Record, restores bool) bool {
 			return unheardOf || !known.gone()
 		}
 		return unheardOf && !by.leadsTo(theirs[by.Store].GetTenure()) && !(restores && by.tookIn(theirs[by.Store]))
+	})
+}
+
+// displaced reports whether theirs is of a copy which has given way to the known holder. Its own side knew it
+// to be old, so took nothing from it on trust, and the holder has the newer disk and the copy's address.
+func (r *Record) displaced(theirs *Record) bool {
+	copied := theirs.Tenure
+	if theirs.Facts.GetIncarnation() != copied.Incarnation || theirs.Facts.GetAddr() == "" ||
+		r.Facts.GetIncarnation() != r.Tenure.Incarnation || r.Facts.GetAddr() != theirs.Facts.Addr || copied.ends(r.Tenure) {
+		return false
+	}
+	held, lost := syncsOf(r.Tenure.Ended), syncsOf(theirs.Lost)
+	return slices.ContainsFunc(copied.Ended, func(e *Ended) bool {
+		return e.Syncs > 0 && e.Syncs < held[e.Incarnation] && (e.Syncs < lost[e.Incarnation] || e.Syncs <= copied.RewoundAt)
 	})
 }
 

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package node_test
 
 import (
@@ -10,15 +8,11 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/transport"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 // The copies lack one write. While they wait they log more that cannot commit, on machines that never reboot.
 func TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, "copy-outran-the-newest-disk") {
-		return
-	}
 	s := newSite(t)
 	s.gated = true
 	all := s.found(3)

@@ -1,20 +1,14 @@
-//go:build knownbugs
-
 package node_test
 
 import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 // The copies only waited, but the third node's list of peers has them as the holders of both stores.
 func TestNewestDisksAdmitARebootedNodeThatLastHeardTheirCopies(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, "witness-of-copies-kept-out") {
-		return
-	}
 	s := newSite(t)
 	all := s.found(3)
 	two, third := all[:2], all[2]
