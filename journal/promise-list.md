@@ -24,7 +24,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P8 | Staged snapshot files do not pile up: they return to none. | `staged`; *`TestStagedBytesWith8000Ranges`* |
 | P9 | Under overload, or with a majority lost, a request may be delayed or refused, but is never answered wrongly. | every check under `overload`, `kill-majority`, `pause-majority`, `shatter` |
 | P10 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | every check in a storm; replay |
-| P11 | It costs *only* time: no node exits or halts by itself, and once the fault has ended the cluster serves again, and becomes whole, with no operator. | `no-exit`, `recovery`, `self-check`. Broken: `copy-outran-the-newest-disk`, `witness-of-copies-kept-out`, `many-reboots`. |
+| P11 | It costs *only* time: no node exits or halts by itself, and once the fault has ended the cluster serves again, and becomes whole, with no operator. | `no-exit`, `recovery`, `self-check`. |
 | P12 | A node that comes back with an old or empty disk catches up before it votes or answers. | faults `wipe`, `restore`, `forgetful`; `forgetful…`, `returns`, `elastic` |
 | P13 | Each range is copied to three machines, unless five are asked for. Ranges split as they grow, or run hot with keys that do not just rise, and small neighbors merge, also with one node of three down. A replica that is far behind is rebuilt by snapshot. | `spread`, `heat`, `fold`, `fold-one-down`, `snapshot` |
 

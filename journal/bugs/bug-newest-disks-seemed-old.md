@@ -30,9 +30,9 @@ The mutants are `no-record-of-a-hopeless-disk` and `judged-by-a-logged-record`. 
 **What is left.**
 
 - A copy is still logged if the other two voters seem able to make up for it, or if nothing shows it to be old. From then on its store's newest disk counts as forgetful, as it must. The others make up for one such disk.
-- **`copy-outran-the-newest-disk` is open.** A copy takes over its machine's sync counter. If it makes more syncs than it was behind by, the newest disk is behind the counter, and is marked as old for good.
+- **`copy-outran-the-newest-disk` was [fixed later](bug-copy-outran-the-newest-disk.md).** A copy takes over its machine's sync counter. If it makes more syncs than it was behind by, the newest disk is behind the counter, and is marked as old for good.
   On real processes a waiting copy made a few syncs and no more, so this took a copy that lacked one write. A copy that some range has taken in goes on syncing, and gets there whatever its age.
   The counter cannot just be ignored for another incarnation: when every folder is put back, it is the only proof that a later incarnation acknowledged writes. It would have to keep the first incarnation's count, and also whether
-  the copy's word has ever counted, which the copy does not know. The counter [now keeps the first](bug-old-copy-lowered-the-counter.md), but not the second. A reboot before the newest disk is started avoids the wait, but it erases the proof against other copies, so it is no longer advised. `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs` is the expected failure.
+  the copy's word has ever counted, which the copy does not know. The counter [now keeps the first](bug-old-copy-lowered-the-counter.md), but not the second. A reboot before the newest disk is started avoids the wait, but it erases the proof against other copies, so it is no longer advised.
 
 **The attack.** A tester who did not write the fix made 16 runs with quick reboots, power cuts and restored disks on real processes, and lost no key. The same tester found two older bugs, [a lowered counter](bug-old-copy-lowered-the-counter.md) and [a node that is kept out](bug-witness-of-copies-kept-out.md).

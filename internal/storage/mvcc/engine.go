@@ -40,7 +40,7 @@ type Options struct {
 	MemTableBytes int64
 	// KeepFree is the disk space that compactions leave to the logs and the flushes.
 	KeepFree int64
-	// BallastFrom is the size of the tables below which no room is held back for compactions.
+	// BallastFrom is the size of the tables below which less than that is left, and less ballast held, in proportion.
 	BallastFrom int64
 	Logger      *slog.Logger
 	// Fatal is called once, from any goroutine, if the disk fails or is found
