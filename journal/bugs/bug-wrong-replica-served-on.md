@@ -25,18 +25,23 @@ Both comparisons now cover the records of request IDs that neither side has forg
 If the snapshot's history does not reach back to the replica's time, only the first three keys of each run that the snapshot lacks are searched for records. To read them all [took too long](bug-slow-comparison.md) after a large delete.
 Locks and batches cannot be compared across time, since they rightly come and go. A wrong one shows as the values and records that it leaves.
 
-## Still open
+## Followers put off what their leader had acknowledged
 
-**`wrong-replica-refills-others`.** The [argument that no rule covers it](bug-copied-before-a-check.md#no-rule-covers-every-case) was read again, and holds. If the only replica that has a write computes it wrongly, its store is in the very state that another write
-would have left. A checksum is taken after that, and the other copies never had the write. So whatever refuses this snapshot refuses a right one too, and no range with one current replica could be repaired. `TestWrongLeaderThatRefillsBothFollowersIsFoundOut` is expected to fail.
+An entry took no more writes once it had examined 4 MiB. So a leader that wrongly lacked a large value acknowledged puts to other keys which its followers put off, and they were lost when it was rebuilt. This was `entry-before-verdict-uneven`.
 
-**`entry-before-verdict-uneven`.** An entry takes no more writes once it has examined 4 MiB, so a leader that wrongly lacks a large value acknowledges writes that its followers put off. They are lost when it is rebuilt.
-A wrong follower loses nothing. `TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff` is expected to fail. These were weighed, and none was built:
+From cluster version 3, an entry applies all its writes. The leader reads what each would examine before it proposes, allows for the large values under way, and leaves out the rest until that entry has applied.
 
 | option | why not |
 | --- | --- |
 | Never put a write off. | A few kilobytes of log could ask every replica for gigabytes, at each start. |
 | Charge each write for the largest value. | An entry would have three adds or conditional writes at most. |
-| The leader cuts entries by what it expects them to examine. | It is possible. The leader must read each key and record before it proposes, and allow for the entries under way. An estimate that is too low is the first row again. |
 
-None of them would make such a leader's answers right: a condition that holds only on its data is acknowledged, and lost, in the same way.
+The cost is that a leader reads the key and the record of a single write twice, unless it is a plain put or delete. That was not measured. Where its data is wrong, the followers may spend longer on an entry.
+`TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff` was the expected failure.
+
+Such a leader's answers about its wrong keys are still wrong until a check finds it: a condition that holds only on its data is acknowledged, and lost.
+
+## Still open
+
+**`wrong-replica-refills-others`.** The [argument that no rule covers it](bug-copied-before-a-check.md#no-rule-covers-every-case) was read again, and holds. If the only replica that has a write computes it wrongly, its store is in the very state that another write
+would have left. A checksum is taken after that, and the other copies never had the write. So whatever refuses this snapshot refuses a right one too, and no range with one current replica could be repaired. `TestWrongLeaderThatRefillsBothFollowersIsFoundOut` is expected to fail.

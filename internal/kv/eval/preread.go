@@ -59,3 +59,35 @@ func prereadLocks(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, l
 	}
 	return err
 }
+
+// Examines returns about how much w would add to s.Handled, if it came next. What cannot be read counts for nothing.
+func Examines(b *mvcc.Batch, s *State, w *seampb.Write) int {
+	a, kind := attempt{w: w}, w.Kind()
+	if kind == seampb.LoadWrite || kind == seampb.MixedWrite || kind == seampb.StepWrite {
+		return 0
+	}
+	id, named := attemptRecord(w.Born, w.Nonce), len(w.RequestId) > 0 || kind == seampb.QuestionWrite
+	if named {
+		id = requestRecordID(w.RequestId)
+	}
+	size := 0
+	if named || w.Replay || w.Born <= s.RecordsUntil {
+		if record, found, _ := b.Record(w.Key, id, 0); found {
+			size = len(record)
+		}
+	}
+	if kind == seampb.QuestionWrite || a.deletesSpan() {
+		return size
+	}
+	if w.Replay && !named {
+		if ts, _ := b.FindNonce(w.Key, w.Nonce, w.Born); ts != 0 {
+			previous, _ := b.Get(w.Key, ts-1, s.Tombstones)
+			return max(size, len(previous.Value))
+		}
+	}
+	if a.replacesUnseen() {
+		return size
+	}
+	present, _ := b.Present(w.Key, s.Tombstones)
+	return max(size, len(present.Value))
+}

@@ -272,6 +272,7 @@ type leadership struct {
 	fences  fences
 	sweeper sweeper
 	rivals  []rival
+	large   map[string]largeWrite
 	// The newest entry of writes is at newestIndex, and would raise the closed
 	// timestamp to newestProposed.
 	newestIndex    uint64

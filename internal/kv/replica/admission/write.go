@@ -98,7 +98,8 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 		}
 		return early
 	})
-	calls = q.shedLocks(calls)
+	calls, costly := q.withoutCostly(q.shedLocks(calls))
+	defer q.endRound(len(q.proposed), costly)
 	var against *refusals
 	for len(calls) > 0 && !q.env.Log.Full() {
 		p := newProposal(now, min(len(calls), entryCalls))
@@ -235,6 +236,9 @@ func (q *Queue) takeFates(p *Proposal, result apply.Result) {
 			q.noteConflict(c)
 			q.retries = append(q.retries, *c)
 		}
+	}
+	for _, c := range calls[len(result.Fates):] {
+		q.putOff(c)
 	}
 	clear(calls[len(answered):])
 	p.calls, q.answers = answered, append(q.answers, p)

@@ -16,6 +16,7 @@ import (
 // MaxHandled is how many bytes of stored values an entry may copy or examine before it
 // takes no more writes, and a round before it takes no more entries. Without it, a few
 // kilobytes of log could ask every replica for gigabytes, at each start. Replicas must agree on it.
+// A strict entry takes all its writes, since its leader has left out the rest.
 const MaxHandled = 4 << 20
 
 // Entry is a committed entry of the log.
@@ -108,7 +109,7 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 		fate := Overtaken
 		switch {
 		case !m.span.Contains(w.Key), !m.State.Takes(w):
-		case m.Data.Handled-handled > MaxHandled && w.Step == nil:
+		case m.Data.Handled-handled > MaxHandled && w.Step == nil && !proposed.Strict:
 			fate = PutOff
 		default:
 			var response *seampb.Response

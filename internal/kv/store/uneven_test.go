@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package store
 
 import (
@@ -9,16 +7,22 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
+
+func (c *stepped) beStrict() {
+	for _, s := range c.stores {
+		s.env.Versions = storeenv.Versions{Newest: version.Strict, Cluster: func() version.Version { return version.Strict }}
+	}
+}
 
 // The followers have a large value that their leader lacks, and no check has found that yet. They run out of time for an entry, and it does not.
 func TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff(t *testing.T) {
-	if knownbug.Shows(t, "entry-before-verdict-uneven") { // every time
-		return
-	}
 	c := newChecked(t)
+	c.beStrict()
 	c.damagingFollowers("held", "gold")
 	c.served(c.plainPut("held", strings.Repeat("v", 512<<10)))
 	overwrite := c.plainPut("gold", "1")
@@ -39,5 +43,29 @@ func TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff(t *testing.T) {
 		if item, err := s.env.Engine.Get([]byte("last"), math.MaxInt64, mvcc.Tombstones{}); acknowledged > len(together) && item == nil {
 			t.Errorf("store %d lacks the last put: %v", i, err)
 		}
+	}
+}
+
+func TestLeaderAllowsForALargeValueThatIsUnderWay(t *testing.T) {
+	c := newStepped(t)
+	c.beStrict()
+	c.served(c.plainPut("gold", "1"))
+	together := []*seampb.Request{c.plainPut("gold", strings.Repeat("v", 512<<10))}
+	for range 40 {
+		req := c.plainPut("gold", "")
+		req.Write.Mutation = observe
+		together = append(together, req)
+	}
+	served := 0
+	c.stores[0].Submit(together, responder(func(r *seampb.Response) {
+		if r.Error == nil {
+			served++
+		}
+	}))
+	if !c.runUntil(time.Second, func() bool { return served > 0 }) || served > 2+apply.MaxHandled/(512<<10) {
+		t.Errorf("the first entries took %d writes", served)
+	}
+	if c.run(time.Second); served != len(together) {
+		t.Errorf("%d writes were served", served)
 	}
 }
