@@ -270,6 +270,9 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 	if cfg.LeavesBehind() {
 		fmt.Fprintf(s.err, "warning: the old cluster's time had jumped to %s, and this one's has not: discard every checkpoint and revision of the old one\n", clockTime(cfg.Reached))
 	}
+	if cfg.GuessesLead() {
+		fmt.Fprintf(s.err, "warning: by its files' times the old cluster's time was %v ahead of the clocks, so this one's is too\n", cfg.Lead.Round(time.Second))
+	}
 	if loaders.Inexact {
 		fmt.Fprintln(s.err, `warning: the settings or policies were changed about that time, and the backup does not say how: check "seam config get" and "seam policy list"`)
 	}
