@@ -1532,7 +1532,9 @@ type Fix struct {
 	// LOOK and FENCE: the cluster's clock when the scan's first attempt began, which is its age.
 	Began int64 `protobuf:"fixed64,5,opt,name=began,proto3" json:"began,omitempty"`
 	// A node asks on behalf of a caller that may not write every key, and is to be rationed as that would be.
-	Limited       bool `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
+	Limited bool `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
+	// LOOK and FENCE: the scan is brief enough to go in the scans' turn, if the range is crowded.
+	TakesTurns    bool `protobuf:"varint,7,opt,name=takes_turns,json=takesTurns,proto3" json:"takes_turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1607,13 @@ func (x *Fix) GetBegan() int64 {
 func (x *Fix) GetLimited() bool {
 	if x != nil {
 		return x.Limited
+	}
+	return false
+}
+
+func (x *Fix) GetTakesTurns() bool {
+	if x != nil {
+		return x.TakesTurns
 	}
 	return false
 }
@@ -3427,14 +3436,16 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06DIGEST\x10\x04\x12\n" +
 	"\n" +
 	"\x06BOUNDS\x10\x05\x12\v\n" +
-	"\aCHANGES\x10\x06\"\xc3\x01\n" +
+	"\aCHANGES\x10\x06\"\xe4\x01\n" +
 	"\x03Fix\x12%\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x11.seam.v1.Fix.StepR\x04step\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x12\n" +
 	"\x04hold\x18\x03 \x01(\x03R\x04hold\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x10R\x05since\x12\x14\n" +
 	"\x05began\x18\x05 \x01(\x10R\x05began\x12\x18\n" +
-	"\alimited\x18\x06 \x01(\bR\alimited\"%\n" +
+	"\alimited\x18\x06 \x01(\bR\alimited\x12\x1f\n" +
+	"\vtakes_turns\x18\a \x01(\bR\n" +
+	"takesTurns\"%\n" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +

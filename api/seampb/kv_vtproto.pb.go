@@ -334,6 +334,7 @@ func (m *Fix) CloneVT() *Fix {
 	r.Since = m.Since
 	r.Began = m.Began
 	r.Limited = m.Limited
+	r.TakesTurns = m.TakesTurns
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1319,6 +1320,9 @@ func (this *Fix) EqualVT(that *Fix) bool {
 		return false
 	}
 	if this.Limited != that.Limited {
+		return false
+	}
+	if this.TakesTurns != that.TakesTurns {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3129,6 +3133,16 @@ func (m *Fix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakesTurns {
+		i--
+		if m.TakesTurns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Limited {
 		i--
@@ -5242,6 +5256,9 @@ func (m *Fix) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Limited {
+		n += 2
+	}
+	if m.TakesTurns {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8354,6 +8371,26 @@ func (m *Fix) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Limited = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesTurns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesTurns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15138,6 +15175,26 @@ func (m *Fix) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Limited = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesTurns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesTurns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
