@@ -27,6 +27,7 @@ import (
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/health"
 	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
 )
 
@@ -372,7 +373,7 @@ func (s *site) ailment(machines ...*machine) string {
 				well++
 			}
 		}
-		if well < len(machines) || status.Ranges == 0 || status.UnderReplicated+status.Unavailable > 0 {
+		if well < len(machines) || status.Ranges == 0 || health.Mendable(status)+status.Unavailable > 0 {
 			return fmt.Sprintf("%s sees %d of %d nodes well, and %d of %d ranges unavailable%s", m.addr, well, len(machines), status.GetUnavailable(), status.GetRanges(), seen)
 		}
 	}

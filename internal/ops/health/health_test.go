@@ -55,6 +55,8 @@ func TestJudge(t *testing.T) {
 		{"live live live", "ABC", "3 nodes, 1 led, 0 under, 0 out"},
 		{"live", "A", "1 nodes, 1 led, 0 under, 0 out"},
 		{"live live live", "A", "3 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: more replicas have yet to be added"},
+		{"live live", "AB", "2 nodes, 1 led, 0 under, 0 out"},
+		{"live live gone", "AB", "2 nodes, 1 led, 1 under, 0 out; UNDER_REPLICATED: " + TooFewLeft},
 		{"live live live gone", "ABC", "3 nodes, 1 led, 0 under, 0 out"},
 		{"live live live", "", "3 nodes, 0 led, 0 under, 1 out; UNAVAILABLE: no node that is up is known to hold [\"\", \"\")"},
 		{"silent live live", "ABC", "3 nodes, 0 led, 1 under, 0 out; UNDER_REPLICATED: A is silent"},

@@ -64,7 +64,9 @@ type judge struct {
 	cluster *placement.Cluster
 	asked   Asked
 	// usable is how many stores could hold a replica, now or when they return.
-	usable   int
+	usable int
+	// shrunk is set if the cluster once had enough nodes for three replicas, and has no more.
+	shrunk   bool
 	findings map[finding]*seampb.Finding
 }
 
@@ -117,8 +119,26 @@ func (j *judge) node(store uint64) *Node {
 	return j.nodes[store]
 }
 
+// TooFewLeft is why ranges are under-replicated though every node has a working replica.
+const TooFewLeft = "the cluster has lost nodes, and cannot outlast another failure: add a node"
+
+// Mendable counts the under-replicated ranges that lack more than a new node.
+func Mendable(status *seampb.StatusResponse) uint32 {
+	n := status.UnderReplicated
+	for _, f := range status.Findings {
+		if f.Effect == seampb.Finding_UNDER_REPLICATED && f.Reason == TooFewLeft {
+			n -= f.Count
+		}
+	}
+	return n
+}
+
 func (j *judge) listNodes() {
+	addrs := map[string]bool{}
 	for _, n := range j.nodes {
+		if n.Addr != "" {
+			addrs[n.Addr] = true
+		}
 		if !n.listed() {
 			j.Departed = append(j.Departed, n.NodeStatus)
 			continue
@@ -127,6 +147,7 @@ func (j *judge) listNodes() {
 			j.usable++
 		}
 	}
+	j.shrunk = len(addrs) >= placement.Replication && j.usable < placement.Replication
 	slices.SortFunc(j.Nodes, func(a, b *seampb.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(b.State, a.State), cmp.Compare(a.Store, b.Store))
 	})
@@ -173,6 +194,9 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	short := fewest < wanted && (wanted > placement.Replication || fewest < max(j.usable, len(voters)))
 	if wanted > placement.Replication && j.usable < wanted {
 		faults = append(faults, fmt.Sprintf("%d replicas need as many nodes, and the cluster has %d", wanted, j.usable))
+	}
+	if !short && fewest < wanted && j.shrunk {
+		short, faults = true, append(faults, TooFewLeft)
 	}
 	if short {
 		j.UnderReplicated++

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/ops/health"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
@@ -134,7 +135,8 @@ func (r *run) whole(ctx context.Context) error {
 	if err := r.seam(ctx, &status, "status"); err != nil {
 		return err
 	}
-	if status.UnderReplicated != 0 || status.Unavailable != 0 {
+	lacksOnlyNodes := len(status.Findings) == 1 && status.Findings[0].Reason == health.TooFewLeft
+	if status.UnderReplicated != 0 && !lacksOnlyNodes || status.Unavailable != 0 {
 		return fmt.Errorf("seam status: %d ranges are under-replicated, %d unavailable: %v", status.UnderReplicated, status.Unavailable, status.Findings)
 	}
 	var check map[string]any

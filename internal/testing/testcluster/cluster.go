@@ -20,6 +20,7 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/ops/health"
 	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
 )
 
@@ -251,6 +252,6 @@ func (c *Cluster) WaitHealthy() {
 				live++
 			}
 		}
-		return live == up && status.Ranges > 0 && status.UnderReplicated == 0 && status.Unavailable == 0
+		return live == up && status.Ranges > 0 && health.Mendable(status) == 0 && status.Unavailable == 0
 	})
 }
