@@ -33,3 +33,12 @@ func TestLoggingDoesNotChangeARun(t *testing.T) {
 		t.Error("no messages were printed")
 	}
 }
+
+func TestStormsAtTheNewestVersion(t *testing.T) {
+	t.Parallel()
+	var seeds []uint64
+	for _, band := range []uint64{0, FirstMistakeSeed, FirstTxnSeed, FirstPolicySeed, FirstQueueSeed} {
+		seeds = slices.AppendSeq(seeds, Seeds(FirstNewestSeed+band, 2))
+	}
+	runSeeds(t, seeds, false)
+}
