@@ -1568,3 +1568,34 @@ A second reader went through every test, storm and mutant that lost or changed a
 | `R42 file-that-the-owner-cannot-see` | It names a unit test. | `TestBackupRefusesAFolderThatTheNodesDoNotShare` is unchanged, but no longer proves that guard. |
 
 The reader's own changes only add cases and demands, except that the strange writes now have a checksum. Nobody else has read them.
+
+## The differences from 7a50d192
+
+A second reader went through every test, script and mutant that lost or changed a line, and ran the old form of each that looked weaker. No checker, oracle, seed or storm's limit changed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestLoneSurvivorReadsUpToTheLastWriteAfterARestart` | It gave way to the script `bug_survivor_behind`, which waits 2 s before the kills. | **Weaker.** The old form still fails, on all three nodes. It is back as the expected failure `survivor-behind`. |
+| `TestBacklogIsCompactedWithoutBallast` | It gave way to `TestSmallStoreCompactsItsBacklogOnAFullDisk`, whose store has ballast. | **Weaker.** Its load passes with a small store's ballast, but a store can still lack any when its disk fills. It is back as the expected failure `no-room-to-compact`. |
+| `TestLostDiskLosesNoEntry` | It has more cases, but waits for the entry, which the first trail had to have. | **Weaker** in time. The old form fails, and is the expected failure `audit-entry-comes-late`. |
+| `TestCopiesThatBackUpFirstLeaveThePlaceToTheRealCluster` | Its successor requires only that the copies' state is not restored unasked. | **Weaker**, for [a reason](bugs/bug-copy-writes-first.md) that holds. The old form fails, and is back as the expected failure `copy-writes-first`. |
+| `TestAbandonedEngineKeepsNoMemTables` | It gave way to `TestWedgedOpenIsClosedThoughTheDiskNeverWorks`. | The old form still fails, but it was **wrong**: it wedges a running engine by calling Pebble as, by reading, Seam no longer does. The new one has the case that the README named. |
+| `TestUsedNodeThatMissedARestoreDeniesNoKey` | The test now tells the node of the restore, and also restarts it. | **Weaker**: nothing showed that a real restore tells anyone. `TestRestoreIntoAUsedClusterNeedsEveryNode` now does, as the new mutant `R39 restore-is-announced` shows. No test cuts a real node off in the middle. |
+| `TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority` | The test sets the stores aside itself. | **Weaker**: it no longer showed what a node does with them when room is short. It now plays both ways, and looks for the very folder that was damaged. |
+| `TestWriteThatMayHaveAppliedEndsInACodeThatNoLibraryRepeats` | It calls `deleteByRange` in place of `DeleteRange`. | **Weaker**: the call that users make was left out. It is back beside the other. |
+| `TestTableOfACopyIsFoundThoughItBeginsAlike` | It lost its mark. | It had gone **blind**, and `R21 copies-name-tables-alike` survived: the original and its copy gave out different names even without the fix. Both are now copies, and the mutant is caught. |
+| `TestTimestampsAreAsRoundAsTheirRateAllows` | Every timestamp must fit a double. A million writes a second may lead by 550 ms, not 26, and ten million are not tried. | **Stricter** on roundness, and **looser** on the lead, which `TestFloodedRangeGivesOutTimestampsThatADoubleHolds` now bounds at 80 ms. The shorter steps remain in version 2, so `TestVersion2CommitsWhereItsReleaseDid` now compares them with ef3e152a's. |
+| The script `scan_fence_is_only_a_help` | The new leader must be there at 600 ms, and the answer at 800, where the answer was due at 700. | **Stricter** on the system. The old form timed the client's random pause too, and fails with 7 of 150 seeds. The new one fails with 2, only at the answer. |
+| The scripts `five_replicas` and `bug_range_id_given_twice` | Other stores, and another random ID. | **As strict.** The range still ends in three zones, and the ID is still a new one. |
+| `TestWatchOfALostRangeHoldsUpNoOtherAndMissesNothing` | The watch must end as compacted within 16 s, where it had to start by the clock. | The old demand was the bug. **As strict** on missed writes, and **looser** on how long the next watch of that stream waits, which is the fix's cost. |
+| `TestBacklogThatIsLargerThanTheBallastIsCompacted` | It lost its mark, waits a minute and not 5 s, and would stop at 62 sublevels. | **Looser** in time, like its neighbors, and **stricter** on the ballast and the keys. In four runs it stopped below 40 sublevels, and needed under 0.2 s. |
+| Three tests of disowned stores in `node` | They set the damaged store aside themselves, since a node now holds it while its ranges need it. | **As strict** on what follows, which is their subject. |
+| `TestBadPageCostsNoWriteThatALogStillHas`, `TestDamageCostsOnlyWhatNoSurvivorCanRead` and the other tests of lent logs | The first is now the case "only the page is lost". Three cases expect a later entry, and the inputs have a new form. | **Stricter**: the whole plan is compared, and `TestSalvageKeepsTheWritesBehindABadPage` plays it on nodes. |
+| `TestOneRestoreUndoesADeleteBesideWriters`, `TestRangeOutlastsAnyZoneWhileItsReplicasChange`, `TestLargeReadIsServedBehindStalledStreams` | They lost their marks, and use what the fix added: `--deleted-from`, version 3, and `ComposeStream`. | **As strict** where that is used, and each has a new demand. A cluster at version 2 still passes through four voters. |
+| `TestLogsStayWithinTheirSettingUnderFastWrites`, `TestCoveringScanHasOneTimeoutForAllItsSteps`, `TestOldTransferIsNotCalledAbsentAtOneOfItsAccounts`, `TestWatchOfASilentRangeGetsEveryWriteAfterItsConfirmation`, the order of a `Txn`'s events | They lost their marks, and most have more cases. | **As strict** or **stricter.** |
+| `TestHalvesOfAStoreVouchForEachOther`, `TestReplayShowsTheBatchesThatAMergeBringsIn`, `TestRestoreHasTheSettingsAndPoliciesOfItsTime`, `TestMistakesAreRefusedAndChangeNothing`, `TestAppliedWriteDoesNotExitAsAFailure`, `TestAnOldCopyOfAClusterAddsNothingToItsBackups`, the models of recovery and placement | Each has a new case or demand. | **Stricter.** |
+| `TestWatch`, `TestImageHasNoLaterSettings` | They expect what a fix now does. | As exact as before, about other behavior. |
+| The older tests of twins and of room, `TestNobodyIsAnsweredForAPartThatNeverApplied`, `TestChangeThatFindsNoRoomIsRefused`, `TestRestoreRefusesBadFilesAndThenTakesGoodOnes`, `TestOnlyTheJobsCurrentRoundRecordsAFork`, and those that now wait for a damaged node's new store | Only their set-up changed. | **As strict.** |
+| The mutants | Six follow their code or have new words, and three are new. | All were run. Only the one above survived. |
+
+The reader's own changes only add cases and demands, except for the two copies above. Nobody else has read them.

@@ -36,6 +36,25 @@ func TestTimestampsAreAsRoundAsTheirRateAllows(t *testing.T) {
 	}
 }
 
+// Replicas of both builds apply the same entries, at any rate of writes.
+func TestVersion2CommitsWhereItsReleaseDid(t *testing.T) {
+	released := func(earliest, now int64) int64 { // as in ef3e152a
+		earliest = CommitFrom(earliest)
+		if at := roundUp(CommitFrom(roundUp(earliest, 32e3)), 32e3); at-now <= 512e3 {
+			return at
+		} else if at = roundUp(CommitFrom(roundUp(earliest, 1e3)), 1e3); at-now <= 500e6 {
+			return at
+		}
+		return earliest
+	}
+	now := time.Date(2027, 1, 2, 3, 4, 5, 6, time.UTC).UnixNano()
+	for earliest := now; earliest < now+600e6; earliest += 499 {
+		if got, want := CommitAtVersion2(earliest, now), released(earliest, now); got != want {
+			t.Fatalf("from %d on a write commits at %d, want %d", earliest, got, want)
+		}
+	}
+}
+
 // A leader's bound on what its log will reach depends on this.
 func TestCommitTimestampNeverFallsAsTheEarliestRises(t *testing.T) {
 	now := time.Date(2027, 1, 2, 3, 4, 5, 6, time.UTC).UnixNano()

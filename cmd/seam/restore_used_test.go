@@ -5,6 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -24,6 +27,13 @@ func TestRestoreIntoAUsedClusterNeedsEveryNode(t *testing.T) {
 	s.check()
 	s.restore(dir)
 	s.prints("old\n", "get", "000/000000")
+	kv, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	must(t, err)
+	defer kv.Close()
+	records, err := kv.System(t.Context(), &seampb.SystemOp{Prefixes: []string{system.RestoredKey}})
+	if must(t, err); system.Records(records).Get(system.RestoredKey) == nil {
+		t.Error("no node was told of the restore")
+	}
 }
 
 func TestPruneSparesWhatAnUnfinishedRestoreNeeds(t *testing.T) {

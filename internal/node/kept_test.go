@@ -100,6 +100,14 @@ func TestStoreThatCannotBeReadIsRebuilt(t *testing.T) {
 }
 
 func TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority(t *testing.T) {
+	checkDamagedStoresAreKept(t, "store")
+}
+
+func TestStoresThatWereSetAsideAreKeptWhileTheirRangesHaveNoMajority(t *testing.T) {
+	checkDamagedStoresAreKept(t, "store.aside")
+}
+
+func checkDamagedStoresAreKept(t *testing.T, folder string) {
 	t.Parallel()
 	disk := &sizedDisk{FS: vfs.Default}
 	disk.free.Store(20 << 30)
@@ -113,7 +121,10 @@ func TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority(t *testing.T) {
 		stopped := c.Node(i)
 		c.Kill(i)
 		scribble(t, filepath.Join(c.Dir(i), "store"))
-		must(t, stopped.SetAsideUnasked()) // as ef3e152a did
+		must(t, os.WriteFile(filepath.Join(c.Dir(i), "store", "marked"), nil, 0o600))
+		if folder != "store" {
+			must(t, stopped.SetAsideUnasked()) // as ef3e152a did
+		}
 	}
 	for i := range 3 {
 		c.Restart(i)
@@ -121,7 +132,7 @@ func TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority(t *testing.T) {
 
 	// Room is short, so the folders are due, and are looked at every three seconds.
 	time.Sleep(7 * time.Second)
-	if !exists(0, "store.aside") || !exists(1, "store.aside") {
+	if !exists(0, folder+"/marked") || !exists(1, folder+"/marked") {
 		t.Fatal("the last copy of a write was deleted")
 	}
 }

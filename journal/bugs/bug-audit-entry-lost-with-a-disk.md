@@ -15,3 +15,5 @@ To write the trail itself first would stop all span deletes with the first range
 **The cost.** A span delete or an action waits for a round trip and another node's syncs, beside its own. An entry that a keeper writes may say "outcome unknown". A node of ef3e152a keeps nothing, so the gap closes with the upgrade.
 
 **The test.** `TestLostDiskLosesNoEntry`.
+
+**What is left** is `audit-entry-comes-late`. Until a keeper has written the entry, the trail is given without it. `TestFirstTrailAfterALostDiskHasItsEntries` shows that, and is expected to fail.

@@ -19,3 +19,4 @@ Until the second copy has tried to back up, the first is all that the place can 
 **The cost.** A drill that comes second, and so did no harm before, now also stops prunes and plain restores until the file is deleted.
 
 **The test** is `TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked`. Its forerunner required the real cluster to keep the place, which is the choice that no rule can make.
+That test, `TestCopiesThatBackUpFirstLeaveThePlaceToTheRealCluster`, stays as the expected failure `copy-writes-first`.

@@ -157,3 +157,6 @@ Both cases that were left had been choices of cost, and both costs are now paid.
 
 **The tests.** `TestSmallStoreCompactsItsBacklogOnAFullDisk` replaces `TestBacklogIsCompactedWithoutBallast`. That one switched the ballast off to stand for a small store, and wrote its backlog to a disk with no room.
 The new one has a small store's real options, a deeper backlog, and must get its space back too. `TestBacklogThatIsLargerThanTheBallastIsCompacted` is an ordinary test, and also checks that the ballast covers level 0. Both wait the minute that the others do.
+
+**What is left** is `no-room-to-compact`. Ballast can be made only while there is room, so a store that lacks it when the disk fills is stuck as before. That is a small store of ef3e152a, or one that has just spent its ballast.
+A second reader put `TestBacklogIsCompactedWithoutBallast` back as an expected failure. It now allows ballast once the disk is full.

@@ -136,9 +136,12 @@ func TestWriteThatMayHaveAppliedEndsInACodeThatNoLibraryRepeats(t *testing.T) {
 	_, put := kv.Put(ctx, &pb.PutRequest{Key: []byte("unanswered")})
 	_, deleted := etcdapi.DeleteByRange(ctx, kv, span)
 	_, committed := kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: span}}}})
-	for says, err := range map[string]error{"outcome unknown": put, "may be deleted": deleted, "was committed": committed} {
-		if status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), says) {
-			t.Errorf("got %v, want DataLoss and %q", err, says)
+	_, atOnce := kv.DeleteRange(ctx, span)
+	for says, errs := range map[string][]error{"outcome unknown": {put}, "may be deleted": {deleted}, "was committed": {committed, atOnce}} {
+		for _, err := range errs {
+			if status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), says) {
+				t.Errorf("got %v, want DataLoss and %q", err, says)
+			}
 		}
 	}
 }

@@ -181,9 +181,10 @@ func TestTableOfACopyIsFoundThoughItsFirstBlockIsBad(t *testing.T) {
 func TestTableOfACopyIsFoundThoughItBeginsAlike(t *testing.T) {
 	noise := make([]byte, 2<<10)
 	must(rand.NewChaCha8([32]byte{}).Read(noise))
-	own := vfs.NewCrashableMem()
-	check(t, must(Open(own, "db", Options{})).Close())
-	other := own.CrashClone(vfs.CrashCloneCfg{})
+	first := vfs.NewCrashableMem()
+	check(t, must(Open(first, "db", Options{})).Close())
+	// Both are copies, so that opening uses up as many names in each.
+	own, other := first.CrashClone(vfs.CrashCloneCfg{}), first.CrashClone(vfs.CrashCloneCfg{})
 	for disk, balance := range map[*vfs.MemFS]string{own: "100", other: "999"} {
 		e := must(Open(disk, "db", Options{}))
 		b := e.NewBatch()
