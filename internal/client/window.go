@@ -14,6 +14,9 @@ const (
 	minWindow = 512
 	// yieldingWindow takes the place of minWindow for reads, while writes are held.
 	yieldingWindow = 256
+	// Reads are answered sooner, so even that can leave them most of the node. It shrinks to
+	// leastYielding while the node has lately answered more than readsPerWrite.
+	leastYielding, readsPerWrite = 32, 3
 	// fixWindow takes its place for the steps of a scan, which are tiny, and keep writers
 	// waiting until the last of them has been sent.
 	fixWindow = 8 << 10
@@ -69,7 +72,9 @@ var errHeld = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the node ha
 type window struct {
 	owed int
 	// earned is the window beyond minWindow. Answers add to it, and it decays.
-	earned  float64
+	earned float64
+	// served counts the answers, and decays likewise.
+	served  float64
 	held    []*call
 	reviews reviews
 }
@@ -89,7 +94,7 @@ func (ws *windows) room(kind uint64) int {
 	if kind == fixKind || kind == finishKind || kind == txnKind {
 		least = fixWindow
 	} else if ws.yields(kind) {
-		least = yieldingWindow
+		least = ws.yielding()
 	}
 	return least + int(ws[kind].earned) - ws[kind].owed
 }
@@ -97,6 +102,14 @@ func (ws *windows) room(kind uint64) int {
 // yields reports whether a kind gives way to writes that are held. Reads are cheap, and
 // would take ever more of the node. If it is only the disk that is slow, they need little room.
 func (ws *windows) yields(kind uint64) bool { return kind > txnKind && len(ws[writeKind].held) > 0 }
+
+func (ws *windows) yielding() int {
+	reads, due := ws[currentKind].served+ws[otherKind].served, readsPerWrite*ws[writeKind].served
+	if reads <= due || due < minWindow { // writes that hardly move wait for something other than reads
+		return yieldingWindow
+	}
+	return leastYielding
+}
 
 // answered takes a response. A refusal for overload is quick, but is no reason to
 // send more.
@@ -106,7 +119,7 @@ func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
 	if w.owed = max(w.owed-1, 0); resp.Error.GetCode() == seampb.Error_OVERLOADED {
 		return
 	}
-	if !ws.yields(kind) {
+	if w.served++; !ws.yields(kind) {
 		worth += queueTime
 	}
 	w.earned += min(float64(worth)/float64(rateMemory), 1)
@@ -129,7 +142,7 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 	decay := math.Exp(-float64(passed) / float64(rateMemory))
 	for i := range ws {
 		w := &ws[i]
-		w.earned *= decay
+		w.earned, w.served = w.earned*decay, w.served*decay
 		for len(w.held) > 0 && w.held[0].heldTooLong(now) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}
