@@ -25,6 +25,9 @@ const (
 	firstHold     = 25 * time.Millisecond
 	holdPerSpan   = 100 * time.Microsecond
 	roundsPerHold = 4
+	// A scan takes turns on crowded ranges, unless it has more than narrowRanges or has needed more than longestTurn. It would seldom fit in one.
+	narrowRanges = 12
+	longestTurn  = 300 * time.Millisecond
 	// Seals beyond the first few are spread out, as each costs an entry on three nodes.
 	promptSeals = 16
 	sealGap     = 100 * time.Microsecond
@@ -74,7 +77,8 @@ type attempts struct {
 	first  int64 // when the first began
 	failed int
 	// lasted is how long the last two took from their fences to their seals. One alone may have been stalled by a fault.
-	lasted [2]time.Duration
+	lasted     [2]time.Duration
+	takesTurns bool
 }
 
 func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
@@ -133,8 +137,9 @@ func relay(c Cluster, span keys.Span, fresh bool) (timestamp int64, ok bool, err
 }
 
 func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {
-	began := c.Now()
-	pieces, rest, err := look(c, spans, want.fresh, sofar.first, min(sofar.lasted[0], sofar.lasted[1]))
+	began, needed := c.Now(), min(sofar.lasted[0], sofar.lasted[1])
+	sofar.takesTurns = needed <= longestTurn && isNarrow(c, spans)
+	pieces, rest, err := look(c, spans, want.fresh, *sofar, needed)
 	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
 		return 0, false, err
@@ -150,7 +155,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		}
 	}
 	fenced, hold := c.Now(), firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second)
-	if busy, err = fence(c, busy, sofar.first, hold<<sofar.failed); err != nil {
+	if busy, err = fence(c, busy, *sofar, hold<<sofar.failed); err != nil {
 		return 0, false, err
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first
@@ -168,13 +173,21 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	return timestamp, ok, err
 }
 
+func isNarrow(c Cluster, spans []keys.Span) bool {
+	ranges := 0
+	for i := 0; i < len(spans) && ranges <= narrowRanges; i++ {
+		ranges += max(len(c.Routes(spans[i], narrowRanges+1)), 1)
+	}
+	return ranges <= narrowRanges
+}
+
 // look finds the ranges, and waits for any that cannot serve, or cannot take a fence for as long as
 // is needed, while nothing is fenced. It also returns how long their writers should be left alone.
-func look(c Cluster, spans []keys.Span, fresh bool, began int64, needed time.Duration) (pieces []piece, rest time.Duration, err error) {
+func look(c Cluster, spans []keys.Span, fresh bool, sofar attempts, needed time.Duration) (pieces []piece, rest time.Duration, err error) {
 	lately := c.Now() - int64(busyFor)
 	w := Walk{Width: MaxWidth}
 	w.Read = func(span keys.Span) *seampb.Read {
-		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK, Hold: int64(needed), Began: began})
+		read := step(span, &seampb.Fix{Step: seampb.Fix_LOOK, Hold: int64(needed), Began: sofar.first, TakesTurns: sofar.takesTurns})
 		read.Fresh = fresh && bytes.Equal(span.Start, spans[0].Start) // the largest timestamp counts, so one is enough
 		return read
 	}
@@ -236,10 +249,10 @@ func divide(pieces []piece, all bool) (busy, quiet []piece) {
 
 // fence stops the writes to some pieces, and returns them as they then stand. Each
 // has a fence of its own, as two may be in one range.
-func fence(c Cluster, pieces []piece, began int64, hold time.Duration) (fenced []piece, err error) {
+func fence(c Cluster, pieces []piece, sofar attempts, hold time.Duration) (fenced []piece, err error) {
 	err = visit(c, pieces, func(p *piece) *seampb.Read {
 		p.fence = max(c.Random(), 1)
-		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold), Began: began})
+		return step(p.Span, &seampb.Fix{Step: seampb.Fix_FENCE, Fence: p.fence, Hold: int64(hold), Began: sofar.first, TakesTurns: sofar.takesTurns})
 	}, func(p piece, resp *seampb.Response) {
 		p.closed = max(p.closed, resp.Timestamp) // a deposed leader's may be earlier, and miss what the look had to cover
 		fenced = append(fenced, p)

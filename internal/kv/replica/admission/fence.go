@@ -41,6 +41,8 @@ const (
 	// For the same reason a bar is not served if it can be paid for with time that the range has lately had without one, up
 	// to maxSaved. So stalls that come now and then spoil no other scan, and stalls without end get no more than they did.
 	maxSaved = 30 * time.Second
+	// A limited caller's scan goes first only while so much is saved, which pays for all the bars of a starvedHold.
+	favorCosts = 2*starvedHold + longFactor*(maxHold-longWait)
 
 	// Those figures are for a range whose commits take up to promptCommit.
 	promptCommit = 4 * time.Millisecond
@@ -110,6 +112,7 @@ type fences struct {
 	favored bool
 	// The time since savedFrom can pay for bars. A new leader has none saved, or each would hand out more. 0 saves nothing.
 	savedFrom time.Duration
+	crowd     crowd
 }
 
 type fence struct {
@@ -150,7 +153,7 @@ func (f *fences) longest() time.Duration { return max(maxHold, f.slowHold) }
 // not refused, or whoever filled the list would shut out all scans: the others keep the writes out for it.
 func (f *fences) put(id uint64, unlimited bool, asked, hold, now time.Duration) (first time.Duration) {
 	first = asked
-	if i := slices.IndexFunc(f.list, func(e fence) bool { return e.id == id }); i >= 0 {
+	if i := f.index(id); i >= 0 {
 		first = f.list[i].first
 	}
 	f.list = slices.DeleteFunc(f.list, func(e fence) bool { return e.id == id || e.until <= now })
@@ -158,6 +161,10 @@ func (f *fences) put(id uint64, unlimited bool, asked, hold, now time.Duration) 
 		f.list = append(f.list, fence{id, asked + min(hold, f.longest()), first, unlimited, false})
 	}
 	return first
+}
+
+func (f *fences) index(id uint64) int {
+	return slices.IndexFunc(f.list, func(e fence) bool { return e.id == id })
 }
 
 func (f *fences) lift(id uint64) {
@@ -170,9 +177,13 @@ func (f *fences) any(now time.Duration) bool {
 
 // favor makes a fence a starved scan's.
 func (f *fences) favor(id uint64, asked time.Duration) {
-	if i := slices.IndexFunc(f.list, func(e fence) bool { return e.id == id }); i >= 0 {
+	if i := f.index(id); i >= 0 {
 		f.list[i].starved, f.list[i].until = true, max(f.list[i].until, asked+starvedHold)
 	}
+}
+
+func (f *fences) canAffordFavor(now time.Duration) bool {
+	return f.savedFrom != 0 && now-f.savedFrom >= favorCosts && now >= f.evenAt-maxHold
 }
 
 // anyStarved reports whether such a fence holds.

@@ -33,10 +33,10 @@ func (q *Queue) handleFix(c Call) {
 	}
 }
 
-// isStarved reports whether a step is that of a scan which has waited long, and whose caller could stop the writers anyway.
+// isStarved reports whether a step is that of a scan which has waited long. Unless its caller could stop the writers anyway, that is rationed.
 func (q *Queue) isStarved(c Call) bool {
-	began := c.Request.Read.Fix.Began
-	return c.unlimited() && began != 0 && time.Duration(q.env.Peers.Now()-began) >= starvedAfter
+	began, rationed := c.Request.Read.Fix.Began, !c.unlimited() && !q.leading.fences.canAffordFavor(q.host.Now())
+	return !rationed && began != 0 && time.Duration(q.env.Peers.Now()-began) >= starvedAfter
 }
 
 // fenceAllowedAt is when a step's scan may next have a fence.
@@ -54,7 +54,9 @@ func (q *Queue) handleLook(c Call) {
 	if oldest := q.earliestFor(c.Request.Read, c.arrival(q.env.Peers.Now())); q.machine.Data.Closed < oldest {
 		q.AdvanceTo(oldest)
 		q.park(c, "the leader is behind in applying its log")
-	} else if f.blocking() { // or overlapping scans would keep the writers waiting in turn
+	} else if q.takesTurns(c) && q.awaitsTurn(c) {
+		q.parkBlameless(c, "its scans and writers take turns")
+	} else if f.blocking() && !q.takesTurns(c) { // or overlapping scans would keep the writers waiting in turn
 		q.park(c, "another scan has fenced it")
 	} else if !q.clock.Due(q.fenceAllowedAt(c)) {
 		q.park(c, "its writers have waited long for other fences")
@@ -63,6 +65,9 @@ func (q *Queue) handleLook(c Call) {
 		q.park(c, "its fences are brief for now")
 	} else {
 		rest := f.rest(q.host.Now())
+		if q.takesTurns(c) { // the rest of each period is the writers' anyway
+			rest = max(f.paidUntil-q.host.Now(), 0).Truncate(q.period())
+		}
 		if q.isStarved(c) {
 			rest = min(rest, maxRest)
 		}
@@ -82,6 +87,9 @@ func (q *Queue) handleFence(c Call) {
 	// A scan that gives up leaves its fence behind, so it gets no more of a slow disk's time than it has already waited.
 	age := time.Duration(q.env.Peers.Now() - fix.Began)
 	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))
+	if q.noteFence(fix); q.takesTurns(c) {
+		hold = min(hold, q.holdInCrowd(c))
+	}
 	first := f.put(fix.Fence, c.unlimited(), c.since, hold, q.host.Now())
 	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
 	if q.isStarved(c) {
@@ -93,7 +101,7 @@ func (q *Queue) handleFence(c Call) {
 	switch {
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case q.machine.Data.Locks.Locked() && !q.clock.Due(patientUntil): // their batches finish, or are given up
+	case q.locksMaySpoil(c) && !q.clock.Due(patientUntil): // their batches finish, or are given up
 		q.park(c, "transactions have locked its keys")
 	case changing && !q.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
@@ -107,6 +115,7 @@ func (q *Queue) handleFence(c Call) {
 // do not delay the lifting of its other fences.
 func (q *Queue) handleSeal(c Call) {
 	read, f := c.Request.Read, &q.leading.fences
+	q.noteSeal(read.Fix)
 	f.lift(read.Fix.Fence)
 	q.settleFences()
 	if len(q.writes) == 0 && !c.sealDue && !q.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
