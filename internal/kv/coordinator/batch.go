@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -17,9 +16,6 @@ const (
 	mostBatchBytes = 4<<20 - 128<<10
 	// legBytes is at most what a leg adds to a batch, beside its strings.
 	legBytes = 64
-	// Transactions are too few to take a key further ahead of the clock than mostLead. Beyond that it is more
-	// likely that this node's clock is behind, as after a pause, and that is no reason for a timestamp that is not round.
-	mostLead = int64(250 * time.Millisecond)
 )
 
 // A batch is the transactions that one Commit decides.
@@ -242,7 +238,7 @@ func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {
 	if shared >= ts {
 		return shared
 	}
-	return seampb.CommitAt(ts, max(now, ts-mostLead))
+	return seampb.CommitAt(ts, now)
 }
 
 func (b *batch) use(l *slot, ts int64, shared bool) {

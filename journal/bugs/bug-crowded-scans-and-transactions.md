@@ -1,0 +1,30 @@
+# Crowded scans and transactions starved each other
+
+This bug is open.
+
+It is fixed for scans, and for transactions on keys. What is left is the known issue `crowded-span-transactions`.
+
+**Who found it.** The check of the promises on 306 servers. [That entry](../crowded-ranges.md) has how it showed, the cause and the first attempts.
+
+**The fix.** Ranges on which scans keep meeting take turns by the cluster's clock (`admission/crowd.go`). Scans begin together at the start of a period, and their fences end by five eighths of it.
+So all those ranges are free at the same time. A period is 34 to 537 ms, by how long commits and fences take. [A queue of claims](bug-queue-for-a-span.md) was a second cause.
+
+These are runs of 21 s on three nodes with the callers of 300 and links of 6 ms, on three or four busy cores. About 9% of the Go transfers fail by design.
+
+| | put, ms | etcd reads of several keys that failed | Go transfers that failed | etcd transfers made |
+| --- | --- | --- | --- | --- |
+| before | 197 | 66% | 52% | 0 |
+| turns alone | 39 | 14% | 42% | 9 |
+| **turns, and the fix of claims** | 27, 52 | 5, 24% | 12, 16% | 19, 14 |
+| that, but a late fence waits for the next period | 58 | 39% | 21% | 14 |
+| that, but a fence may last a third of its scan's age | 115, 132 | 51, 45% | 14, 16% | 0, 2 |
+| or a sixteenth | 53, 58 | 37, 40% | 18, 13% | 4, 0 |
+
+When wide scans took turns too, `wide` on seven nodes made 34 counts, where it had made 85. So a scan of over 12 ranges takes none, and nor does one that is slow or starved, or an older client's. It then made 90 against 78.
+
+**The cost.** On a crowded range, each attempt of a scan waits for up to a period.
+
+**What is left.** Transactions whose spans meet go one at a time, and each takes about four commits. Nine in ten of that load's 40 a second still run out of time. Sharing a span's lock within a batch would end that, and was not built.
+Most etcd transfers there fail their compares, since the 24 balances change between their two calls.
+
+**The tests** are `TestCrowdedScansAndTransactionsAllGetThrough`, in which 312 of 500 transactions got through and now 499, and the expected failure `TestCrowdedTransactionsWithSpansAllGetThrough`.

@@ -1,0 +1,15 @@
+# At three times the peak, reads crowded out writes
+
+**Who found it.** [The seventeenth check of the promises](../promise-checks.md#the-seventeenth-check).
+
+**How it showed.** `overload` served 105% of the peak, but only 55% of its writes.
+
+**The cause.** While a client holds writes back, its reads keep a window of 256. That bounds how many are open, and not their rate. A read needs no commit, so its window turns over far more often.
+
+**The fix.** That window shrinks to 32 while the node has lately answered more than three reads for each write. It does not if the writes hardly move, since they then wait for something else.
+
+RUNS
+
+**The cost.** A client that overloads a node with writes gets fewer of its own reads. The share is kept by the Go client, so one client's reads do not yield to another's writes.
+
+**The test** is `TestQuickReadsLeaveHeldWritesTheirShare`, in which there were 13 reads for each write.

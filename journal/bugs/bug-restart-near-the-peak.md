@@ -1,0 +1,30 @@
+# Near its peak, a restart overloads the ledger
+
+This bug is open.
+
+One cause is fixed. What is left is the known issue `restart-near-the-peak`.
+
+**Who found it.** [The run with 60 million accounts](../final-figures.md#sixty-million-accounts) at 550,000 ops/s, in which 0.019% of the requests failed.
+
+**How it showed** in a model with three nodes of one core and 900 MiB, and 4 million accounts in about 1,300 ranges. A closed loop made 146,000 ops/s on a new ledger.
+The machine and its disk were busy, and each row is one run. The first two went on with an earlier run's folders.
+
+| | ops/s | leaders of the other two, in hundreds, while one was out | failed |
+| --- | --- | --- | --- |
+| before; the node was drained, and then refused to stop | 95,000 | 7/7, 3/10, 13/0, 0/12, 8/4, 2/9, 11/0 | 62,804 |
+| before; a build shared the cores after the return | 105,000 | 2/12, 1/11 | 1,769,507 |
+| after, in a first form | 110,000 | 7/6, 6/6 | 430,793 |
+| after | 105,000 | 6/6 | 0 |
+
+**The first cause.** With one of three nodes out, the other two are both nearly full, and the queue gathers at one. It waited 150 ms for its processor against its peer's 8, found itself slow, and gave away all its leaders.
+The other could not carry them, and gave them all back some seconds later. The rule that was meant to prevent that did nothing, for two reasons. It counted a share without the drained node, and it made way for a store three times quicker, which the one without the queue always is.
+
+**The fix.** A store gives no leaders to the only other that could lead, unless its own waits pass half a second. `TestTwoOverworkedStoresGoOnSharingTheLeaders` shows it.
+
+**The cost.** While one of three nodes is drained or catching up, another that really is slow keeps its leaders.
+
+**What is left.** When the node returns, the others must also send it what it missed. Profiles of the 8 s after the return, against those just before, put 5 to 7% of their time in reading old entries.
+The returned node fills its own core with applying them, and may be avoided for that. So it takes 10 to 25 s before it relieves anyone. A load that the two could only just carry then builds a backlog, whose oldest requests run out of their 10 s.
+Pacing those reads by the pressure was not built: it would lengthen the time with two copies. The full size was not run again.
+
+**The node that took itself for hung** was seen once, under the race detector at a low priority. It was not reproduced or traced.
