@@ -8,8 +8,6 @@
 
 **The fix.** That window shrinks to 32 while the node has lately answered more than three reads for each write. It does not if the writes hardly move, since they then wait for something else.
 
-RUNS
-
 **The cost.** A client that overloads a node with writes gets fewer of its own reads. The share is kept by the Go client, so one client's reads do not yield to another's writes.
 
 **The test** is `TestQuickReadsLeaveHeldWritesTheirShare`, in which there were 13 reads for each write.
