@@ -1628,8 +1628,10 @@ type RangeOp struct {
 	System   *SystemOp `protobuf:"bytes,140,opt,name=system,proto3" json:"system,omitempty"`
 	Boundary []byte    `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
 	// An empty one marks a SPLIT as part of a restore.
-	Restore       *RestoreStep `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
-	Store         uint64       `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
+	Restore *RestoreStep `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
+	Store   uint64       `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
+	// Random, and the same in all the attempts of one call, so that the audit trail has each call once. It may be 0.
+	Call          uint64 `protobuf:"fixed64,610,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,6 +1708,13 @@ func (x *RangeOp) GetStore() uint64 {
 	return 0
 }
 
+func (x *RangeOp) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -1722,10 +1731,12 @@ type Response struct {
 	Total      int64 `protobuf:"zigzag64,6,opt,name=total,proto3" json:"total,omitempty"`
 	BelowFloor bool  `protobuf:"varint,7,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
 	// A mutation ran after others were passed over. A record from before version.Strict does not say.
-	RanOtherwise bool    `protobuf:"varint,102,opt,name=ran_otherwise,json=ranOtherwise,proto3" json:"ran_otherwise,omitempty"`
-	Items        []*Item `protobuf:"bytes,8,rep,name=items,proto3" json:"items,omitempty"`
-	Count        uint64  `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
-	Digest       uint64  `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	RanOtherwise bool `protobuf:"varint,102,opt,name=ran_otherwise,json=ranOtherwise,proto3" json:"ran_otherwise,omitempty"`
+	// A span delete was answered from its request ID's record. It is for the audit trail, and never leaves the node.
+	Replayed bool    `protobuf:"varint,610,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Items    []*Item `protobuf:"bytes,8,rep,name=items,proto3" json:"items,omitempty"`
+	Count    uint64  `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	Digest   uint64  `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Where a span operation must go on; empty if it reached its end. After a
 	// limit it is the next live key, and otherwise the range's end.
 	Resume []byte `protobuf:"bytes,11,opt,name=resume,proto3" json:"resume,omitempty"`
@@ -1849,6 +1860,13 @@ func (x *Response) GetBelowFloor() bool {
 func (x *Response) GetRanOtherwise() bool {
 	if x != nil {
 		return x.RanOtherwise
+	}
+	return false
+}
+
+func (x *Response) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
 	}
 	return false
 }
@@ -3449,14 +3467,15 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04Step\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\t\n" +
 	"\x05FENCE\x10\x01\x12\b\n" +
-	"\x04SEAL\x10\x02\"\xdd\x02\n" +
+	"\x04SEAL\x10\x02\"\xf2\x02\n" +
 	"\aRangeOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.RangeOp.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12*\n" +
 	"\x06system\x18\x8c\x01 \x01(\v2\x11.seam.v1.SystemOpR\x06system\x12\x1a\n" +
 	"\bboundary\x18\x03 \x01(\fR\bboundary\x12/\n" +
 	"\arestore\x18\x82\x01 \x01(\v2\x14.seam.v1.RestoreStepR\arestore\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x04R\x05store\"\x85\x01\n" +
+	"\x05store\x18\x04 \x01(\x04R\x05store\x12\x13\n" +
+	"\x04call\x18\xe2\x04 \x01(\x06R\x04call\"\x85\x01\n" +
 	"\x04Kind\x12\f\n" +
 	"\bDESCRIBE\x10\x00\x12\v\n" +
 	"\x06SYSTEM\x10\x8c\x01\x12\t\n" +
@@ -3467,7 +3486,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
 	"\x04KEEP\x10\x05\x12\t\n" +
-	"\x05CHECK\x10\x06\"\xca\a\n" +
+	"\x05CHECK\x10\x06\"\xe7\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3477,7 +3496,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05total\x18\x06 \x01(\x12R\x05total\x12\x1f\n" +
 	"\vbelow_floor\x18\a \x01(\bR\n" +
 	"belowFloor\x12#\n" +
-	"\rran_otherwise\x18f \x01(\bR\franOtherwise\x12#\n" +
+	"\rran_otherwise\x18f \x01(\bR\franOtherwise\x12\x1b\n" +
+	"\breplayed\x18\xe2\x04 \x01(\bR\breplayed\x12#\n" +
 	"\x05items\x18\b \x03(\v2\r.seam.v1.ItemR\x05items\x12\x14\n" +
 	"\x05count\x18\t \x01(\x04R\x05count\x12\x16\n" +
 	"\x06digest\x18\n" +

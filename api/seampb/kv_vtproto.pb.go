@@ -355,6 +355,7 @@ func (m *RangeOp) CloneVT() *RangeOp {
 	r.System = m.System.CloneVT()
 	r.Restore = m.Restore.CloneVT()
 	r.Store = m.Store
+	r.Call = m.Call
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -389,6 +390,7 @@ func (m *Response) CloneVT() *Response {
 	r.Total = m.Total
 	r.BelowFloor = m.BelowFloor
 	r.RanOtherwise = m.RanOtherwise
+	r.Replayed = m.Replayed
 	r.Count = m.Count
 	r.Digest = m.Digest
 	r.More = m.More
@@ -1359,6 +1361,9 @@ func (this *RangeOp) EqualVT(that *RangeOp) bool {
 	if !this.System.EqualVT(that.System) {
 		return false
 	}
+	if this.Call != that.Call {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1502,6 +1507,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if this.Fixed != that.Fixed {
+		return false
+	}
+	if this.Replayed != that.Replayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3215,6 +3223,14 @@ func (m *RangeOp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Call != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Call))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.System != nil {
 		size, err := m.System.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3295,6 +3311,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replayed {
+		i--
+		if m.Replayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Fixed {
 		i--
@@ -5293,6 +5321,9 @@ func (m *RangeOp) SizeVT() (n int) {
 		l = m.System.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Call != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5407,6 +5438,9 @@ func (m *Response) SizeVT() (n int) {
 		}
 	}
 	if m.Fixed {
+		n += 3
+	}
+	if m.Replayed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8620,6 +8654,16 @@ func (m *RangeOp) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			m.Call = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9408,6 +9452,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fixed = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15418,6 +15482,16 @@ func (m *RangeOp) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			m.Call = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Call = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16203,6 +16277,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fixed = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -165,6 +166,9 @@ func (c *Client) Digest(ctx context.Context, start, end []byte, options ...ReadO
 // askRange sends a RangeOp. The answer has a route with a range.
 func (c *Client) askRange(ctx context.Context, op *seampb.RangeOp) (*seampb.ReplicaInfo, error) {
 	k := c.newCall(ctx)
+	if op.Kind != seampb.RangeOp_DESCRIBE {
+		op.Call = rand.Uint64()
+	}
 	k.req.RangeOp, k.target = op, target{leader: true}
 	resp, err := k.wait()
 	if op.Kind != seampb.RangeOp_DESCRIBE && IsRetryable(err) && !errors.Is(err, errRestoring) { // a range goes on with a change, whatever it answers meanwhile

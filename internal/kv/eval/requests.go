@@ -84,7 +84,11 @@ func (a *attempt) byRequestID(out *seampb.Response) error {
 	case err != nil:
 		return err
 	case f == steps.Recorded:
-		return a.answerWith(record, fingerprintOf(a.w), out)
+		err := a.answerWith(record, fingerprintOf(a.w), out)
+		if out != nil {
+			out.Replayed = a.deletesSpan()
+		}
+		return err
 	case f == steps.Forgotten:
 		return refuse(out, &seampb.Error{Code: seampb.Error_FORGOTTEN, Message: seampb.WhyForgotten})
 	case f == steps.Late:

@@ -61,6 +61,7 @@ func TestRequestIDIsFoundWhateverItsDate(t *testing.T) {
 				added, deleted = sum, deletion
 			} else {
 				expectStatus(t, status, steps.Recorded)
+				deleted.Replayed = true
 			}
 			same(t, sum, added)
 			same(t, deletion, deleted)
@@ -253,6 +254,7 @@ func TestPieceOfASpanDeleteIsUnknownOnlyWhileItsTimeIsInDoubt(t *testing.T) {
 	r := newReplica(t)
 	early, late := r.request("early", 0, deleteUpTo("l")), r.request("late", 0, deleteUpTo("l"))
 	added := r.request("pay", 0, add(1))
+	early.Replayed, late.Replayed = true, true
 	r.RaiseDoubt(r.Closed+1, early.Timestamp)
 	same(t, r.request("early", 0, deleteUpTo("l")), early)
 	same(t, r.request("pay", 0, add(1)), added)

@@ -53,6 +53,7 @@ func (s *Server) auditAction(ctx context.Context, action string, req proto.Messa
 		occasion = audit.Occasion(fmt.Sprint(action, req.Store), req.Cancel)
 	case *seampb.RangeOp:
 		trail, action, detail = describeRangeOp(req)
+		occasion = req.Call
 	}
 	audit.Audit(trail, ActorIn(ctx), strings.ToLower(action), detail, occasion)
 }
@@ -133,7 +134,9 @@ type audited struct {
 }
 
 func (a *audited) Respond(resp *seampb.Response) {
-	if resp.Error == nil {
+	if resp.Replayed { // the attempt that deleted it has an entry
+		a.deletes.Spans, resp.Replayed = nil, false
+	} else if resp.Error == nil {
 		a.deletes.Spans[0], a.deletes.Timestamp = a.deletes.Spans[0].Intersect(keys.Span{End: resp.Resume}), resp.Timestamp
 	} else if resp.Error.Code != seampb.Error_UNKNOWN_OUTCOME {
 		a.deletes.Spans = nil

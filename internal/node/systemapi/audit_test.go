@@ -108,6 +108,9 @@ func TestTrailHasEachActionOnceAndNoRepeat(t *testing.T) {
 		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{}))
 		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{Cancel: true}))
 		must(kv.Commit(ctx, client.NewTxn().DeleteSpan([]byte("a"), []byte("b")), client.RequestID("atomic")))
+		must(kv.DeleteSpan(ctx, []byte("c"), []byte("d"), client.RequestID("by pieces")))
+		must(0, kv.Split(ctx, []byte("m")))
+		must(kv.Merge(ctx, []byte("a")))
 	}
 	revision := must(kv.Put(ctx, []byte("k"), nil)).Timestamp
 	must(pb.NewKVClient(c.Conn(0)).Compact(ctx, &pb.CompactionRequest{Revision: revision}))
@@ -119,6 +122,7 @@ func TestTrailHasEachActionOnceAndNoRepeat(t *testing.T) {
 	drain := "drain " + c.Endpoints()[0]
 	for line, want := range map[string]int{
 		drain: 2, drain + " cancel:true": 2, `span delete ["a", "b")`: 1, fmt.Sprint("compact revision ", revision): 1,
+		`span delete ["c", "d")`: 1, `range split "m"`: 2, `range merge "a"`: 2,
 	} {
 		if counts[line] != want {
 			t.Errorf("the trail should have %s %d times: %v", line, want, counts)

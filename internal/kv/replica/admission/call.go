@@ -72,7 +72,7 @@ func (c *Call) unlimited() bool {
 // Respond answers the call. Neither its request nor the response may be used afterwards, so whatever notes a key must copy it.
 // After an error the room is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
-	response.Tag = c.Request.Tag
+	response.Tag, response.Replayed = c.Request.Tag, response.Replayed && c.Request.Actor != nil // only the audit trail may tell a repeat
 	done := c.Room != nil && response.Error == nil
 	if c.To.Respond(response); done {
 		c.Room.Release()
