@@ -9,5 +9,6 @@
 **The fix.** It is one transaction, as `seam del-range` is. Both go range by range only beyond 1,000 ranges, or if the ranges' bounds do not fit in a commit.
 
 **The cost.** The delete locks its span for a moment, and deletes nothing while one of its ranges is unavailable.
+Deletes of spans that overlap go one at a time. The independent test of this fix got 45 to 150 a second on one prefix, where ef3e152a took 1,700 to 20,000, and with 1,000 callers at once some got `Unavailable` after 15 s.
 
 **The test.** `TestDeleteOfSeveralRangesIsOneRevision`.
