@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,18 +12,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/internal/testing/crashfs"
 )
 
 // An outage is what a power cut would leave on some machines' disks, just before one of them takes a step.
 type outage struct {
 	step  string
-	disks []*vfs.MemFS
+	disks []*crashfs.FS
 }
 
 // blankDisks is the outage before any machine has run.
 func blankDisks(count int) (o outage) {
 	for range count {
-		o.disks = append(o.disks, vfs.NewCrashableMem())
+		o.disks = append(o.disks, crashfs.New())
 	}
 	return o
 }
@@ -40,7 +41,7 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 	)
 	s.settings.LogMaxBytes = 1 << 20 // since each outage copies the log's files
 	for i, m := range machines {
-		m.dir, m.fs = "/new/data", errorfs.Wrap(betweenClones{disks[i], &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		m.dir, m.fs = "/new/data", errorfs.Wrap(disks[i], errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock() // which holds up every machine's next step
 			defer mu.Unlock()
 			file := strings.TrimSuffix(filepath.Base(op.Path), ".new")
@@ -68,25 +69,7 @@ func (s *site) powerOn(machines []*machine, from outage) (powerOff func() []outa
 	}
 }
 
-// betweenClones keeps CrashClone out of the calls in which MemFS read-locks one mutex twice, since that deadlocks.
-type betweenClones struct {
-	vfs.FS
-	cloning *sync.Mutex
-}
-
-func (d betweenClones) Lock(name string) (io.Closer, error) {
-	d.cloning.Lock()
-	defer d.cloning.Unlock()
-	return d.FS.Lock(name)
-}
-
-func (d betweenClones) Link(from, to string) error {
-	d.cloning.Lock()
-	defer d.cloning.Unlock()
-	return d.FS.Link(from, to)
-}
-
-func syncedOf(disks []*vfs.MemFS) (left []*vfs.MemFS) {
+func syncedOf(disks []*crashfs.FS) (left []*crashfs.FS) {
 	for _, disk := range disks {
 		left = append(left, disk.CrashClone(vfs.CrashCloneCfg{}))
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/testing/crashfs"
 )
 
 // A racedWriter's commit n writes key n, and says so in the metadata. Every
@@ -47,7 +49,7 @@ func (w *racedWriter) verify(t *testing.T, e *Engine, synced int64) {
 
 // Drains, syncs, clearings and changes of log all overlap when the power goes.
 func TestCrashAmongRacingWritersLosesOnlyUnsyncedSuffixes(t *testing.T) {
-	fs, rnd := vfs.NewCrashableMem(), rand.New(rand.NewPCG(rand.Uint64(), 1))
+	fs, rnd := crashfs.New(), rand.New(rand.NewPCG(rand.Uint64(), 1))
 	e := must(Open(fs, "db", Options{MemTableBytes: 64 << 10, Go: inBackground}))
 	writers := make([]racedWriter, 3)
 	var over atomic.Bool

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/internal/testing/crashfs"
 )
 
 // busyRun opens an engine, and writes, installs and compacts until something fails.
@@ -55,7 +57,7 @@ func TestCrashAfterCrashIsNeverTakenForDamage(t *testing.T) {
 	t.Parallel()
 	chunks := exportAll(t, sender(t, sizes["large"]), 64<<10)
 	for seed := range uint64(8) {
-		rnd, disk, vouched := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), uint64(0)
+		rnd, disk, vouched := rand.New(rand.NewPCG(seed, 0)), crashfs.New(), uint64(0)
 		for run := range 12 {
 			var ops atomic.Int32
 			var durable atomic.Uint64
@@ -80,7 +82,7 @@ func TestCrashAfterCrashIsNeverTakenForDamage(t *testing.T) {
 
 // A power cut may keep any of a folder's unsynced entries, and lose the others.
 func TestMarkerNamesOnlyADurableManifest(t *testing.T) {
-	disk, markers := vfs.NewCrashableMem(), 0
+	disk, markers := crashfs.New(), 0
 	must(writeTwice(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if _, number, ok := strings.Cut(op.Path, ".MANIFEST-"); ok && op.Kind == errorfs.OpCreate {
 			markers++

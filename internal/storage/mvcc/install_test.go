@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/internal/testing/crashfs"
 )
 
 // sizes are numbers of keys on either side of the limits for batches and for
@@ -39,11 +41,11 @@ func sender(t testing.TB, n int) *View {
 
 // crashingFS, while armed, keeps what a power cut before each write would leave.
 type crashingFS struct {
-	mem    *vfs.MemFS
+	mem    *crashfs.FS
 	mu     sync.Mutex
 	rnd    *rand.Rand
 	armed  bool
-	images []*vfs.MemFS
+	images []*crashfs.FS
 }
 
 func (c *crashingFS) before(op errorfs.Op) error {
@@ -71,7 +73,7 @@ func TestInstallIsAtomicInACrash(t *testing.T) {
 }
 
 func testInstallCrashes(t *testing.T, old, incoming int, flushed bool) {
-	fs := &crashingFS{mem: vfs.NewCrashableMem(), rnd: rand.New(rand.NewPCG(1, 2))}
+	fs := &crashingFS{mem: crashfs.New(), rnd: rand.New(rand.NewPCG(1, 2))}
 	e := openEngine(t, errorfs.Wrap(fs.mem, errorfs.InjectorFunc(fs.before)))
 	fill(t, e, "a", 3, 1)
 	fill(t, e, "l", old, 1)

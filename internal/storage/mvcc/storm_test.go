@@ -17,6 +17,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/testing/crashfs"
 )
 
 // tenant owns one span of an engine that others use at the same time, as a range does.
@@ -225,7 +226,7 @@ func TestSpansUsedAtOnceMatchTheirModels(t *testing.T) {
 
 func storm(t *testing.T, seed uint64) {
 	rnd := rand.New(rand.NewPCG(seed, 99))
-	mem := vfs.NewCrashableMem()
+	mem := crashfs.New()
 	fs, dir := vfs.FS(mem), "db"
 	if seed%3 == 0 {
 		mem, fs, dir = nil, vfs.Default, t.TempDir()+"/db"
