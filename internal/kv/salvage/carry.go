@@ -121,3 +121,12 @@ func (s *Source) lentBytes() (bytes int64) {
 	}
 	return bytes
 }
+
+func lentEntries(recipes []*Recipe) (entries uint64) {
+	for _, recipe := range recipes {
+		for _, loan := range recipe.Loans {
+			entries += loan.Last.Index + 1 - loan.First
+		}
+	}
+	return entries
+}

@@ -136,6 +136,7 @@ func TestStoresThatCannotOpenLendTheirLogsAndHaveNoVote(t *testing.T) {
 	}
 	expectPlan(t, "it may have lost more", "- MINORITY s3 r1 @10", broken(1, copyOf(all, 2)), store(3, copyOf(all, 2)))
 	expectPlan(t, "two others agree", "- SOUND s2 r1 @10", broken(1, copyOf(all, 2)), store(2, copyOf(all, 2)), store(3, copyOf(all, 2)))
+	expectPlan(t, "it has less to borrow", "- MINORITY s1 r1 @20", broken(1, copyOf(all, 2, nil)).with(lends(1, 9, 20, 2)), store(3, copyOf(all, 2)))
 	gapped := broken(1).with(lends(1, 9, 12, 2)).with(lends(1, 14, 20, 2))
 	expectPlan(t, "an entry is lost", "- MINORITY s3 r1 @12", gapped, store(3, copyOf(all, 2)))
 	expectPlan(t, "another has it", "- MINORITY s3 r1 @20", gapped, broken(2).with(lends(1, 13, 13, 2)), store(3, copyOf(all, 2)))

@@ -90,7 +90,8 @@ func (p *planner) elect(rangeID uint64) {
 				c.known = max(c.known, r.Committed)
 			}
 		}
-		c.wrong, c.inexact = p.failedCheck(c), !exact(p.recipes(c, c.Usable))
+		recipes := p.recipes(c, c.Usable)
+		c.wrong, c.inexact, c.borrowed = p.failedCheck(c), !exact(recipes), lentEntries(recipes)
 		c.verdict = p.judge(c, rivals)
 	}
 	rivals = slices.DeleteFunc(slices.Clone(rivals), func(c *candidate) bool { return !p.readable(c) })
@@ -101,7 +102,7 @@ func (p *planner) elect(rangeID uint64) {
 		return cmp.Or(
 			cmp.Compare(a.support, b.support), cmp.Compare(bit(!a.wrong), bit(!b.wrong)),
 			compareLogs(a.position(a.known), b.position(b.known)), compareLogs(a.position(a.Usable), b.position(b.Usable)),
-			cmp.Compare(bit(!a.inexact), bit(!b.inexact)), cmp.Compare(bit(a.on.Broken == ""), bit(b.on.Broken == "")), cmp.Compare(bit(a.Recipe == nil), bit(b.Recipe == nil)),
+			cmp.Compare(bit(!a.inexact), bit(!b.inexact)), cmp.Compare(b.borrowed, a.borrowed), cmp.Compare(bit(a.on.Broken == ""), bit(b.on.Broken == "")),
 			cmp.Compare(bit(!a.on.Damaged), bit(!b.on.Damaged)), cmp.Compare(p.work[b.on.Store], p.work[a.on.Store]))
 	})
 	p.elected[rangeID] = best

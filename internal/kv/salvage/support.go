@@ -18,6 +18,8 @@ type candidate struct {
 	wrong bool
 	// inexact is set if its log needs keys that its store cannot read.
 	inexact bool
+	// borrowed counts the entries that its store must be brought.
+	borrowed uint64
 	verdict
 }
 

@@ -22,7 +22,7 @@ func readIdentity(engine *mvcc.Engine) (*wire.Identity, error) {
 	return identity, engine.ScanMeta(identityKey, func(_, value []byte) error {
 		switch err := identity.UnmarshalVT(value); {
 		case err != nil, identity.Store == 0:
-			return fmt.Errorf("%w: its identity is unreadable", ErrCorrupt)
+			return fmt.Errorf("%w: its identity is unreadable", ErrUndecodable)
 		case identity.Format != format && identity.Format != legacy.Format:
 			return fmt.Errorf("%w: it has format %d, and this version reads only %d and %d", ErrOtherFormat, identity.Format, legacy.Format, format)
 		}

@@ -75,6 +75,7 @@ func (r *Remains) readEngine(cfg Config) (err error) {
 		return fmt.Errorf("%w: its state is not one of this cluster and format", ErrCorrupt)
 	}
 	r.Cluster, r.rebuilt, r.survivor.Store = want.Cluster, identity.Rebuilt, identity.Store
+	r.survivor.Past, r.survivor.RewoundAt = identity.Past, identity.RewoundAt
 	states, err := apply.LoadStates(r.engine)
 	if err != nil {
 		return err

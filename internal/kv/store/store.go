@@ -250,7 +250,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 		s.index.add(r)
 		if v := r.View(); v.State.HasData() {
 			if len(s.index.overlapping(v.Span)) > 0 {
-				return fmt.Errorf("%w: range %d overlaps another", ErrCorrupt, r.RangeID())
+				return fmt.Errorf("%w: range %d overlaps another", ErrUndecodable, r.RangeID())
 			}
 			s.index.assign(nil, holding{Span: v.Span, Value: r})
 		}

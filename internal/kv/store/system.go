@@ -49,7 +49,7 @@ func (s *Store) loadSystem() error {
 	}
 	saved, err := system.Decode(records)
 	if err != nil {
-		return fmt.Errorf("%w: its copy of the settings and policies is unreadable", ErrCorrupt)
+		return fmt.Errorf("%w: its copy of the settings and policies is unreadable", ErrUndecodable)
 	}
 	s.env.System.Copy.Store(saved)
 	s.env.SetSettings(new(s.ownSettings.Over(saved.Settings)))

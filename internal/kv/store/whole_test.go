@@ -12,8 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/rangestate"
+	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 func copyOf(t *testing.T, from vfs.FS, paths ...string) vfs.FS {
@@ -134,6 +138,32 @@ func TestLogIsMarkedOnlyWhileARangeHasNoOtherVoter(t *testing.T) {
 	for i, s := range c.stores {
 		if _, err := s.fs.Stat("store/" + markFile); s.env.VotesAlone() || (err == nil) != (i == 0) {
 			t.Errorf("store %d votes alone: %v; and of its mark: %v", i, s.env.VotesAlone(), err)
+		}
+	}
+}
+
+// Under good checksums the disk is not to blame, and every store may hold the same.
+func TestRecordsThatMakeNoSenseCondemnNoStore(t *testing.T) {
+	c := newStepped(t)
+	c.run(time.Second)
+	for name, spoil := range map[string]func(*mvcc.Batch){
+		"its identity": func(b *mvcc.Batch) { b.SetMeta(identityKey, []byte{0xff}) },
+		"overlaps another": func(b *mvcc.Batch) {
+			state, twin := c.stores[0].index.get(rangestate.FirstRange).View().RangeState.CloneVT(), apply.New(2)
+			state.Range.Id = 2
+			twin.Install(rangestate.State{RangeState: state}, eval.State{})
+			twin.Save(b, new(apply.Scratch), rangestate.Origin)
+		},
+	} {
+		disk := copyOf(t, c.stores[0].fs, "store")
+		engine, err := mvcc.Open(disk, "store/state", mvcc.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		b := engine.NewBatch()
+		spoil(b)
+		if err := errors.Join(b.Commit(), engine.Close(), c.tryToOpen(disk)); !errors.Is(err, ErrUndecodable) || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

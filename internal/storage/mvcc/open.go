@@ -76,13 +76,16 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
 	e.dropLeftovers()
-	e.tuning.ErrorIfNotExists = opts.Vouched > 0 // a new manifest would hide the one that has lost its marker
 	e.fs.Leap(opts.Seed)
 	if opts.replaying {
 		e.unwedger.attach(e.tuning)
 	}
 	e.recallBallast()
-	if err = enginefs.SyncRecoverable(disk, dir); err == nil {
+	// Pebble writes a new manifest as it opens, under which a log that is only mislaid would be obsolete. So the proof comes first.
+	if err = enginefs.SyncRecoverable(disk, dir); err == nil && opts.Vouched > 0 {
+		_, err = prove(disk, dir, key, opts)
+	}
+	if err == nil {
 		e.db, err = e.openPebble()
 	}
 	if err != nil {
@@ -147,17 +150,24 @@ func Prove(disk vfs.FS, dir string, vouched uint64) (stamp uint64, err error) {
 	if err != nil {
 		return 0, openError(dir, err)
 	}
-	e := newEngine(disk, dir, key, Options{Vouched: vouched})
+	if stamp, err = prove(disk, dir, key, Options{Vouched: vouched}); err != nil {
+		return 0, openError(dir, err)
+	}
+	return stamp, nil
+}
+
+func prove(disk vfs.FS, dir string, key enginefs.Key, opts Options) (stamp uint64, err error) {
+	e := newEngine(disk, dir, key, opts)
+	if opts.Damaged != nil {
+		e.failure.Survive(opts.Damaged)
+	}
 	defer e.tuning.Cache.Unref()
 	e.tuning.ReadOnly = true
 	if e.db, err = e.openPebble(); err == nil {
 		_, err = e.checkReceipts()
 		err = errors.Join(cmp.Or(e.err(), err), e.closePebble())
 	}
-	if err != nil {
-		return 0, openError(dir, err)
-	}
-	return e.RecoveredStamp(), nil
+	return e.RecoveredStamp(), err
 }
 
 // openError calls a bad table damage whoever met it, which may be one of Pebble's goroutines.

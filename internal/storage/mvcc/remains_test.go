@@ -50,3 +50,19 @@ func TestLostTableCostsRemainsOnlyItsKeys(t *testing.T) {
 		check(t, e.CloseRemains())
 	}
 }
+
+func TestEngineThatWasRefusedOpensOnceItsFileIsBack(t *testing.T) {
+	t.Parallel()
+	whole, want, vouched := history(t, true, flush)
+	for _, name := range must(whole.List("db")) {
+		disk := whole.CrashClone(vfs.CrashCloneCfg{})
+		check(t, disk.Rename("db/"+name, "mislaid"))
+		if _, opens := recovered(t, disk, name, vouched); opens {
+			continue
+		}
+		check(t, disk.Rename("mislaid", "db/"+name))
+		if got, _ := recovered(t, disk, name, vouched); got != want {
+			t.Errorf("with %s back, it holds %q", name, got)
+		}
+	}
+}
