@@ -1,5 +1,7 @@
 # Why the promise check runs out of time on a fleet
 
+> Crowded ranges [now take turns by the clock](bugs/bug-crowded-scans-and-transactions.md).
+
 On 306 servers [the check](fleet.md) failed `recovery` and `sufficient`, and over half of its etcd transactions timed out.
 
 The question was written before the machines were rented: **which of the check's requests time out under the full load, and when? Which node is busiest, and with what?**

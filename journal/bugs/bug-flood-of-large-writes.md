@@ -118,3 +118,8 @@ These are runs of the expected failure, which passes only if status names no una
 
 None was kept. The one that passed would hold an honest limited caller to about 3 MiB a second whenever the node's work waits for 10 ms, and three runs do not show it to be a cure.
 The pace goes by the node's pressure, whoever causes that. The next thing to try is to pace by the caller's own share of it.
+
+## A pace that remembers
+
+A caller's rests end as soon as they have lowered the pressure, so its flood comes back at once. In this attempt each caller kept the highest price that it had lately paid for a MiB, which fell to nothing over 10 s.
+The expected failure passed 0 of 3 runs, each with one range unavailable within 8 s. It was not kept.

@@ -13,6 +13,7 @@ The machine and its disk were busy, and each row is one run. The first two went 
 | --- | --- | --- | --- |
 | before; the node was drained, and then refused to stop | 95,000 | 7/7, 3/10, 13/0, 0/12, 8/4, 2/9, 11/0 | 62,804 |
 | before; a build shared the cores after the return | 105,000 | 2/12, 1/11 | 1,769,507 |
+| before, with a busier disk | 105,000 | 6/6 | 657,528 |
 | after, in a first form | 110,000 | 7/6, 6/6 | 430,793 |
 | after | 105,000 | 6/6 | 0 |
 
@@ -23,8 +24,9 @@ The other could not carry them, and gave them all back some seconds later. The r
 
 **The cost.** While one of three nodes is drained or catching up, another that really is slow keeps its leaders.
 
-**What is left.** When the node returns, the others must also send it what it missed. Profiles of the 8 s after the return, against those just before, put 5 to 7% of their time in reading old entries.
+**What is left.** Two of those runs failed with the leaders shared evenly, from the moment of the return. When the node returns, the others must also send it what it missed. Profiles of the 8 s after the return, against those just before, put 5 to 7% of their time in reading old entries.
 The returned node fills its own core with applying them, and may be avoided for that. So it takes 10 to 25 s before it relieves anyone. A load that the two could only just carry then builds a backlog, whose oldest requests run out of their 10 s.
 Pacing those reads by the pressure was not built: it would lengthen the time with two copies. The full size was not run again.
+`TestLedgerNearItsPeakOutlastsARestart` is the expected failure.
 
 **The node that took itself for hung** was seen once, under the race detector at a low priority. It was not reproduced or traced.
