@@ -111,8 +111,10 @@ func keptScript() Script {
 				return err
 			}
 		}
-		r.kill(away)
-		if err := r.loseTables(victim); err != nil {
+		r.kill(away, victim)
+		// No node sets a store aside while its ranges lack a majority. But they can lose one just after.
+		store := filepath.Join(victim.Dir, "store")
+		if err := errors.Join(os.Rename(store, fmt.Sprint(store, ".aside.", newerOnes+1)), r.start(victim)); err != nil {
 			return err
 		}
 		kept := setAside(victim)
