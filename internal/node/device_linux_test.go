@@ -258,7 +258,7 @@ func TestFailedSyncThenPowerCutLosesNoWrite(t *testing.T) {
 	for _, tc := range []struct {
 		file    string
 		restart bool
-	}{{"state/MANIFEST", false}, {"state/MANIFEST", true}, {"store/log/", false}, {"store/log/", true}, {"store/state/0", true}} {
+	}{{"state/MANIFEST", false}, {"state/MANIFEST", true}, {"store/log/", false}, {"store/log/", true}, {"store/state/1", true}} {
 		t.Run(fmt.Sprint(strings.ReplaceAll(tc.file, "/", "-"), " restart=", tc.restart), func(t *testing.T) {
 			c := startOnDevices(t, 1, true)
 			d := c.devices[0]
