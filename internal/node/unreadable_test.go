@@ -131,7 +131,7 @@ func (f *scarredFile) SyncData() (err error) {
 
 func TestFailedWriteThatCannotBeReadBackCostsNoStore(t *testing.T) {
 	t.Parallel()
-	for name, aim := range map[string]string{"raft log": "store/log/", "engine log": "store/state/0"} {
+	for name, aim := range map[string]string{"raft log": "store/log/", "engine log": "store/state/1"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			disk := &scarredDisk{FS: vfs.Default}
