@@ -1602,6 +1602,10 @@ A second reader went through every test, script and mutant that lost or changed 
 | The waits for a whole cluster, in the storms, `testcluster` and `node` | They pass over ranges that lack only a third node. | **As strict**: `seam status` did not count those before. |
 | The tests on loop devices | A remount takes a new device. | **As strict.** It has the same image. |
 | The simulator's bands | Seeds from 100,000,000,000 on repeat them at the newest version. | **Stricter.** The earlier seeds have the set-ups that they had. |
+| The storm `kept` | It sets the fourth store aside itself, where it had deleted that store's tables. | **As strict** on which folders are kept, and three stores are still set aside by the node. It no longer has a damaged store without a majority. `TestDamagedStoresAreKeptWhileTheirRangesHaveNoMajority` has, without load. |
+| `TestFailedSyncThenPowerCutLosesNoWrite`, `TestFailedWriteThatCannotBeReadBackCostsNoStore` | They aim at the engine's new file names. | **As strict.** Both fail if they hit nothing. |
+| The tests that now cut the power through `crashfs` | A cut waits for a `Lock`, `Link` or `ReuseForWrite`. | **As strict**: a cut inside one of those could deadlock. |
+| `TestLimitedScanGetsThroughThoughItsSealsTakeOverASecond`, `TestTrailHasEachActionOnceAndNoRepeat`, two tests of span deletes in `kv/eval` | The first lost only its mark. The others have new demands. | **Stricter.** |
 | The mutants | Some follow their code or have new words, and some are new. | All were run. Only the one above survived. |
 
 The reader's own changes only add cases and demands, except for the two copies above. Nobody else has read them.
