@@ -106,6 +106,7 @@ func (n *Node) serveClients() error {
 			}
 			return 0, 0
 		},
+		Caller:    func(ctx context.Context) string { return server.ActorIn(ctx).Name },
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
 		History:   n.system, Stopping: n.server.Stopping(), CutOff: n.server.CutOff, SureTime: n.sureTime,
 	})

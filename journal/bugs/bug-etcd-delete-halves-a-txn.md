@@ -10,5 +10,6 @@
 
 **The cost.** The delete locks its span for a moment, and deletes nothing while one of its ranges is unavailable.
 Deletes of spans that overlap go one at a time. The independent test of this fix got 45 to 150 a second on one prefix, where ef3e152a took 1,700 to 20,000, and with 1,000 callers at once some got `Unavailable` after 15 s.
+Deletes of the same span [now share transactions](bug-deletes-of-one-prefix.md).
 
 **The test.** `TestDeleteOfSeveralRangesIsOneRevision`.

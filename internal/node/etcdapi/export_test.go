@@ -11,7 +11,9 @@ import (
 
 // NewKV returns the KV service, on top of a client that is in no node.
 func NewKV(c *client.Client) pb.KVServer {
-	return &kvServer{c: c, budget: &budget{most: 1 << 30}, node: Node{History: allHistory{}, IDs: func() (cluster, store uint64) { return 1, 1 }}}
+	return &kvServer{c: c, budget: &budget{most: 1 << 30}, node: Node{
+		History: allHistory{}, IDs: func() (cluster, store uint64) { return 1, 1 }, Caller: func(context.Context) string { return "" },
+	}}
 }
 
 // allHistory has never been compacted.

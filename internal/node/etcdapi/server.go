@@ -40,6 +40,8 @@ type Node struct {
 	SureTime func() int64
 	// CutOff says why the node cannot serve, where another might, or returns nil.
 	CutOff func() error
+	// Caller names the certificate behind a call, as the audit trail does.
+	Caller func(context.Context) string
 }
 
 // Register adds the KV and Watch services to a server, and the parts of the Maintenance,
@@ -63,9 +65,10 @@ func Register(s *rpc.Server, c *client.Client, node Node) *Watches {
 
 type kvServer struct {
 	pb.UnimplementedKVServer
-	c      *client.Client
-	node   Node
-	budget *budget
+	c       *client.Client
+	node    Node
+	budget  *budget
+	deletes deleteLines
 }
 
 // raftTerm stands in for what each range has its own of. Clients expect a term

@@ -110,13 +110,22 @@ func (s *kvServer) deleteSpan(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	if !r.PrevKv && s.c.TooWideToLock(ctx, r.Key, endOf(r.Key, r.RangeEnd)) {
 		return s.deleteByRange(ctx, r)
 	}
-	resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}}})
+	gone := new(pb.DeleteRangeResponse) // nothing, if another call's delete serves this one
+	revision, err := s.deletes.serve(ctx, lineName{s.node.Caller(ctx), string(r.Key), string(r.RangeEnd)}, func() (int64, error) {
+		resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}}})
+		if err != nil {
+			return 0, err
+		}
+		gone = resp.Responses[0].GetResponseDeleteRange()
+		return resp.Header.Revision, nil
+	})
 	if !r.PrevKv && status.Code(err) == codes.InvalidArgument { // as it is if its ranges' bounds do not fit in a commit
 		return s.deleteByRange(ctx, r)
 	} else if err != nil {
 		return nil, err
 	}
-	return resp.Responses[0].GetResponseDeleteRange(), nil
+	gone.Header = s.node.header(revision)
+	return gone, nil
 }
 
 // deleteByRange returns no values, since a piece's would be lost if another failed. A range does not visit the keys
