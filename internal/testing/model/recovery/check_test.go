@@ -89,7 +89,7 @@ func (m *model) judgeLiveness(s *state) violation {
 }
 
 // recoverOrWait allows a range to wait for good if some disk has returned, and the newest descriptor
-// that survives has a member that is gone, unless that leaves four voters.
+// that survives has a member that is gone, unless that leaves four voters. A range that is still growing from three needs those three.
 func (m *model) recoverOrWait(s state, up set) violation {
 	v := m.recover(s, up)
 	returned, newest := false, s.origin
@@ -102,7 +102,8 @@ func (m *model) recoverOrWait(s state, up set) violation {
 		}
 	}
 	for _, d := range newest {
-		if v == stuck && returned && d.members&s.gone != 0 && (d.in&^s.gone).size() < 4 {
+		short := d.members&s.gone != 0 && (d.in&^s.gone).size() < 4 || d.out&s.gone != 0 && d.out.size() == 3
+		if v == stuck && returned && short {
 			return none
 		}
 	}
