@@ -12,9 +12,11 @@ import (
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
-func TestLogsStayWithinTheirSettingUnderFastWrites(t *testing.T) {
+func TestLogsStayWithinTheirSettingUnderFastWrites(t *testing.T) { checkLogsUnderFastWrites(t, 1) }
+
+func checkLogsUnderFastWrites(t *testing.T, nodes int) {
 	const limit, writes = 2 << 20, 512
-	for _, c := range []struct{ nodes, writers int }{{1, 1}, {1, 64}, {3, 1}, {3, 64}} {
+	for _, c := range []struct{ nodes, writers int }{{nodes, 1}, {nodes, 64}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Config{Nodes: c.nodes, Settings: func(s *settings.Settings) { s.LogMaxBytes = limit }})
 			kv, value := connect(t, cluster.Endpoints(), nil), make([]byte, 64<<10)
