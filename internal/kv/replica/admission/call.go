@@ -32,6 +32,8 @@ type Call struct {
 	arrived int64
 	// sealDue is set once a seal may be put off no longer.
 	sealDue bool
+	// phaseTried is set once a load has been let go on, though the range seemed to be in another phase.
+	phaseTried bool
 	// rides is set while a write is admitted for the entry that unlocks its key.
 	rides bool
 	// blameless is set once it has had a wait that callers can bring about in a sound range.

@@ -90,6 +90,10 @@ func (q *Queue) Handle(c Call) {
 	request, v := c.Request, q.gate.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	closed := q.machine.State.WhyClosed(request)
+	if closed != "" && request.Write.Kind() == seampb.LoadWrite && !c.phaseTried {
+		// A deposed leader may have missed the start of the restore, and a refusal is final. The log applies no load in another phase.
+		closed, c.phaseTried = "", true
+	}
 	switch {
 	case q.gate.State() >= lifecycle.Destroyed, q.gate.State().HasData() && !q.machine.Span().Contains(request.Key()):
 		q.host.Resubmit(c)
