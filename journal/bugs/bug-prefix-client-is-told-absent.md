@@ -9,6 +9,6 @@ This bug is open.
 **The cause.** The transaction's record lies outside the prefix, so the look for it is refused. The client then answers for the key's own writes alone, and so does the HTTP API.
 
 **No fix was tried.** To answer "unknown" would take "absent" from every such certificate that asks about a single write as the guide says.
-A fix needs a new question, which a certificate may ask outside its prefix, and which tells only whether the record names a key of its own.
+A fix needs a new question, which a certificate may ask outside its prefix, and which tells only whether the record names a key of its own. The record's hashes would first have to be stronger than CRC-32, or a chosen key of its own could stand for another's.
 
 **The test** is `TestTransferIsNotCalledAbsentToACertificateWithAPrefix`, which is expected to fail.
