@@ -96,6 +96,7 @@ func (s strike) swapFolders() error {
 
 // foreignFolder brings a node over from a cluster whose ranges have changed more often. When
 // that is refused the operator moves only the store, and then deletes the file that objects.
+// The node joins only once the operator has moved that store away.
 func (s strike) foreignFolder() error {
 	n := s.nodes[0]
 	dir, err := s.anotherClustersFolder()
@@ -117,12 +118,38 @@ func (s strike) foreignFolder() error {
 	if err := os.Remove(filepath.Join(dir, "CLUSTER")); err != nil {
 		return err
 	}
+	if err := s.keepsStore(n, dir); err != nil {
+		return errors.Join(refusal, err)
+	}
+	s.note("set its store aside by hand")
+	if err := os.Rename(filepath.Join(dir, "store"), filepath.Join(dir, "store.aside")); err != nil {
+		return err
+	}
 	stray, err := s.stray(n, dir, false)
 	if err != nil {
 		return err
 	}
 	defer stray.Close()
 	return errors.Join(refusal, s.wait(), s.lose(stray))
+}
+
+// keepsStore runs a node on the only copy of some ranges, which it must neither serve nor set aside.
+func (s strike) keepsStore(n *local.Node, dir string) error {
+	stray, err := s.stray(n, dir, false)
+	if err != nil {
+		return err
+	}
+	defer stray.Close()
+	held := func(context.Context) error { return stray.Logged("the store serves nobody") }
+	if err := errors.Join(await(s.ctx, settleLimit, held), s.wait()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 200*time.Millisecond)
+	defer cancel()
+	if aside := setAside(stray.Node); len(aside) > 0 || stray.WaitReady(ctx) == nil {
+		return fmt.Errorf("%v is ready, or has set a store aside: %v", stray, aside)
+	}
+	return nil
 }
 
 func (s strike) anotherClustersFolder() (string, error) {
