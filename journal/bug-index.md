@@ -316,17 +316,17 @@ Some of these were limits that the manual or the journal had admitted.
 | [The Go client dropped options in silence](bugs/bug-options-dropped-in-silence.md) | |
 | [RequestStatus called a write that paid declined, and gave a decline no time](bugs/bug-status-of-a-branch.md) | |
 | [RequestStatus called half a span delete applied](bugs/bug-status-of-half-a-span-delete.md) | |
-| [A transfer's status was absent under one of its accounts](bugs/bug-status-under-the-wrong-key.md) | `old-transfer-is-absent` |
+| [A transfer's status was absent under one of its accounts](bugs/bug-status-under-the-wrong-key.md) | |
 | [A single write and a transaction were refused differently](bugs/bug-two-evaluators.md) | |
 | [Following backups kept pins from expiring, and history from being collected](bugs/bug-following-backups-stopped-upkeep.md) | |
 | [A backup to a seventeenth place dropped another place's pin](bugs/bug-new-place-dropped-a-pin.md) | |
 | [A backup with `--pin 0` was not always full](bugs/bug-nightly-backup-not-full.md) | |
 | [One more backup shortened a following backup's pin](bugs/bug-one-backup-shortened-a-pin.md) | |
 | [A restore dropped all the backup's policies if the new cluster had one](bugs/bug-one-policy-dropped-the-others.md) | |
-| [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | |
+| [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | `record-before-a-lost-part` |
 | [The command dropped arguments in silence](bugs/bug-arguments-dropped-in-silence.md) | |
 | [The feed spelled text unlike an export](bugs/bug-feed-spelled-unlike-export.md) | |
-| [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | `undelete-from-a-backup` |
+| [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | |
 | [One write of two kinds crashed every replica, at each start](bugs/bug-mixed-write.md) | |
 | [Three calls of one certificate stopped all other transactions](bugs/bug-one-certificate-filled-the-coordinator.md) | |
 | [The answer of a branch that was not taken filled a node's memory](bugs/bug-untaken-branch-memory.md) | |
@@ -366,7 +366,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A split that was "unavailable" could still happen](bugs/bug-unavailable-split-happened.md) | |
 | [A burst of new watches was half canceled](bugs/bug-burst-of-watches.md) | |
 | [A request for progress was answered ahead of an acknowledged write](bugs/bug-progress-ahead-of-a-write.md) | |
-| [A watch of a range with no majority held up a client's other watches](bugs/bug-watch-behind-a-lost-range.md) | `watch-starts-by-the-clock` |
+| [A watch of a range with no majority held up a client's other watches](bugs/bug-watch-behind-a-lost-range.md) | |
 | [A watch was confirmed at a revision long before its start](bugs/bug-watch-confirmed-too-early.md) | |
 | [Watches of one large revision kept knocking each other out](bugs/bug-watches-of-a-large-revision.md) | |
 | [A drained node stopped repair](bugs/bug-drain-stopped-repair.md) | |
@@ -382,7 +382,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A forced removal took the new store](bugs/bug-forced-removal-took-the-new-store.md) | |
 | [An upgrade began with a node down](bugs/bug-upgrade-began-with-a-node-down.md) | |
 | [A salvage without the first range dropped the settings and policies in silence](bugs/bug-lost-first-range-drops-settings.md) | |
-| [One bad page cost a salvage a whole range](bugs/bug-one-bad-page-empties-a-salvaged-range.md) | `salvaged-log-needs-a-bad-page` |
+| [One bad page cost a salvage a whole range](bugs/bug-one-bad-page-empties-a-salvaged-range.md) | |
 | [A salvage could lend a log to a node that would not apply it](bugs/bug-log-lent-to-an-old-node.md) | |
 | [Backups kept a wrong value after its replica was mended](bugs/bug-backups-keep-a-mended-wrong-value.md) | |
 | [Copies of a cluster added their old state to its backups](bugs/bug-copies-back-up-to-the-real-place.md) | |
@@ -390,34 +390,34 @@ Some of these were limits that the manual or the journal had admitted.
 | [A new mount never cured the backups](bugs/bug-remount-never-cures-backups.md) | |
 | [Revisions did not survive a double](bugs/bug-revision-in-a-double.md) | `revision-in-a-double` |
 | [etcd's count stopped 1,000 keys past the limit](bugs/bug-etcd-count-stops-early.md) | |
-| [A Txn's events come in the order of their keys](bugs/bug-etcd-event-order.md) | `etcd-event-order` |
+| [A Txn's events came in the order of their keys](bugs/bug-etcd-event-order.md) | |
 | [etcd's health check failed with a prefix](bugs/bug-etcd-health-with-prefix.md) | |
 | [A Txn on one key could not nest nine deletes](bugs/bug-etcd-nine-nested.md) | |
 | [An import took a scan's escapes for text](bugs/bug-import-garbles-a-scan.md) | |
 | [A span delete that was refused deleted a part of its span](bugs/bug-refused-span-delete-deleted.md) | |
 | [`seam check` reported a problem in a salvaged cluster that was not yet open](bugs/bug-check-failed-before-open.md) | |
-| [A node that had missed a restore said that its keys had not existed](bugs/bug-empty-node-denied-a-restore.md) | `used-node-misses-a-restore` |
+| [A node that had missed a restore said that its keys had not existed](bugs/bug-empty-node-denied-a-restore.md) | |
 | [A restored cluster gave out timestamps that the old one had used](bugs/bug-feed-resumed-across-a-restore.md) | |
 | [A restored cluster repeated a refusal from after its time](bugs/bug-refusal-from-the-lost-future.md) | |
 | [A restore counted a time ago by the operator's clock](bugs/bug-restore-ago-by-the-wrong-clock.md) | |
 | [A restore to an earlier time had later settings and policies](bugs/bug-restore-took-later-settings.md) | |
 | [One node's hung mount held up a restore for good](bugs/bug-restore-waited-for-a-hung-mount.md) | |
 | [A node that was cut off held up a restore for a minute](bugs/bug-restore-waited-for-a-cut-off-node.md) | |
-| [A call of several requests ran past `Config.Timeout`](bugs/bug-timeout-of-each-request.md) | `timeout-of-each-request` |
-| [The audit trail could miss or misstate a span delete](bugs/bug-audit-missed-span-deletes.md) | `audit-entry-lost-with-a-disk` |
+| [A call of several requests ran past `Config.Timeout`](bugs/bug-timeout-of-each-request.md) | |
+| [The audit trail could miss or misstate a span delete](bugs/bug-audit-missed-span-deletes.md) | |
 | [The packs of a busy range were in no share of a node's memory](bugs/bug-large-packs.md) | |
 | [A snapshot of a long key took more memory than the node had](bugs/bug-long-key-snapshot-memory.md) | |
 | [An archival never ended if its span took over six seconds to read](bugs/bug-archival-never-ended.md) | |
 | [A write that gave no birth could apply again, however late it came](bugs/bug-birthless-write.md) | |
 | [A replica applied an entry that it knew to be damaged](bugs/bug-damaged-entry-was-applied.md) | |
 | [A current scan could starve for good on three nodes](bugs/bug-starved-scans.md) | |
-| [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `entry-before-verdict-uneven`, `wrong-replica-refills-others` |
+| [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `wrong-replica-refills-others` |
 | [A span delete took the ID of a write that had spilled](bugs/bug-span-delete-took-a-spilled-id.md) | |
 | [A forced removal went by members that the log had changed](bugs/bug-forced-removal-on-stale-members.md) | |
-| [A table from a copy of the same store can pass for its own](bugs/bug-table-of-a-copy.md) | `table-of-a-copy` |
-| [A range needs one zone while it changes between three and five replicas](bugs/bug-zone-lost-while-replicas-change.md) | `zone-lost-while-replicas-change` |
+| [A table from a copy of the same store could pass for its own](bugs/bug-table-of-a-copy.md) | |
+| [A range needs one zone while it changes between three and five replicas](bugs/bug-zone-lost-while-replicas-change.md) | |
 | [Commands failed through forwarded ports](bugs/bug-commands-fail-through-forwarded-ports.md) | |
-| [Copies that back up first take the place](bugs/bug-copy-writes-first.md) | `copy-writes-first` |
+| [The backups of copies that wrote first were restored as the real ones](bugs/bug-copy-writes-first.md) | `copy-writes-first` |
 | [No first backup could be made through a node without the mount](bugs/bug-first-endpoint-lacks-the-mount.md) | |
 | [A following backup went with a link that an earlier backup had used](bugs/bug-follow-goes-by-another-name.md) | |
 | [An S3 place that hung stalled the backups to another](bugs/bug-hung-s3-place-stalls-another.md) | |
@@ -425,3 +425,39 @@ Some of these were limits that the manual or the journal had admitted.
 | [A backup outwaited its five minutes when S3 refused only its data](bugs/bug-s3-busy-for-data.md) | |
 | [Readers that had stopped reading kept healthy ones from their feeds](bugs/bug-stalled-readers-starved-the-rest.md) | |
 | [Two jobs in one place took each other for copies of the cluster](bugs/bug-two-old-jobs-of-one-place.md) | |
+| [An audit entry was lost with its node's disk](bugs/bug-audit-entry-lost-with-a-disk.md) | `audit-entry-comes-late` |
+| [The audit trail merged actions, named a repeater, and lacked compactions](bugs/bug-audit-merged-actions.md) | |
+| [A following backup stood still while nodes restarted in turn](bugs/bug-backup-stood-still-through-restarts.md) | |
+| [One client's transactions stopped a range for good](bugs/bug-batch-outgrew-its-limit.md) | |
+| [A copy that only waited made the newest disk seem old](bugs/bug-copy-outran-the-newest-disk.md) | |
+| [Crowded scans and transactions starved each other](bugs/bug-crowded-scans-and-transactions.md) | `crowded-span-transactions` |
+| [A crowd that deleted one prefix through etcd got `Unavailable`](bugs/bug-deletes-of-one-prefix.md) | |
+| [A read found half of what an etcd `DeleteRange` deleted](bugs/bug-etcd-delete-halves-a-txn.md) | |
+| [A `Txn` cannot put a key that it also deletes by an open span](bugs/bug-etcd-wipe-and-put.md) | `etcd-wipe-and-put` |
+| [A transaction on healthy keys waits for the range of its request ID](bugs/bug-id-in-a-lost-range.md) | |
+| [A transaction with no request ID is held to the bound for those that have one](bugs/bug-large-puts-beside-large-reads.md) | `large-puts-beside-large-reads` |
+| [A limited certificate's slow scan never got through](bugs/bug-limited-scans-starved.md) | |
+| [A transaction that read a span for over three seconds was begun again](bugs/bug-long-survey-begun-again.md) | |
+| [A full range refused an archival that had a request ID](bugs/bug-named-archival-on-a-full-disk.md) | |
+| [Records that made no sense had a store set aside](bugs/bug-nonsense-condemned-a-store.md) | |
+| [etcd deletes of spans that overlap go one at a time](bugs/bug-overlapping-etcd-deletes.md) | `overlapping-etcd-deletes` |
+| [A paused owner recorded a fork where there was no copy](bugs/bug-pause-forked-a-place.md) | |
+| [A certificate with a prefix is told that another's transfer is absent](bugs/bug-prefix-client-is-told-absent.md) | `prefix-client-is-told-absent` |
+| [A prune deleted what a running restore needed](bugs/bug-prune-beside-a-restore.md) | |
+| [A queue of transactions with spans kept transfers out](bugs/bug-queue-for-a-span.md) | |
+| [At three times the peak, reads crowded out writes](bugs/bug-reads-crowded-out-writes.md) | |
+| [A refused start gave up an engine's log that was only mislaid](bugs/bug-refused-open-gave-up-a-mislaid-log.md) | |
+| [A test's remount brought back the failed file system](bugs/bug-remount-kept-the-failed-file-system.md) | |
+| [Near its peak, a restart overloads the ledger](bugs/bug-restart-near-the-peak.md) | `restart-near-the-peak` |
+| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | `revision-in-a-double` |
+| [After a salvage, a busy key's request IDs lost their answers](bugs/bug-salvage-hid-spilled-answers.md) | |
+| [A salvage replayed a long log for each of many splits](bugs/bug-salvage-of-many-splits.md) | |
+| [A lone survivor refuses etcd's serializable reads](bugs/bug-serializable-on-a-survivor.md) | |
+| [A leader that was out of date ended a restore](bugs/bug-stale-leader-ended-a-restore.md) | |
+| [Stalled calls of `RangeStream` kept other large reads waiting](bugs/bug-stalled-range-streams.md) | |
+| [A cluster that had lost one of three nodes was called healthy](bugs/bug-two-replicas-called-healthy.md) | |
+| [No restore of a prefix undid a delete that went range by range](bugs/bug-undelete-from-a-backup.md) | |
+| [An upgrade called a ready node down](bugs/bug-upgrade-refused-after-ready.md) | |
+| [A node of a used cluster missed a restore, and denied its keys](bugs/bug-used-node-missed-a-restore.md) | |
+| [A watch that started by the clock could miss a write](bugs/bug-watch-starts-by-the-clock.md) | |
+| [A payment with the header `X-Idempotency-Key` was made twice](bugs/bug-x-idempotency-key.md) | |
