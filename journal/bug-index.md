@@ -149,13 +149,13 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [Fast writes take the Raft logs past their setting](bugs/bug-logs-outrun-their-limit.md) | `logs-outrun-their-limit` |
 | [After a reboot, a lone node gave up the damaged end of its log](bugs/bug-lone-node-gave-up-its-tail.md) | |
 | [Three more ways for a lost range to shut a healthy one](bugs/bug-lost-range-still-shut-others.md) | |
-| [A store that has rebooted 30,000 times is shut out](bugs/bug-many-reboots.md) | `many-reboots` |
+| [A store that has rebooted 30,000 times is shut out](bugs/bug-many-reboots.md) | |
 | [Mending wrote zeros over an acknowledged write](bugs/bug-mending-ignored-the-sync-counter.md) | |
 | [Merges made quiet keys forget their dated request IDs early](bugs/bug-merge-spread-early-forgetting.md) | |
 | [TestAgainstModel failed when a replica lagged](bugs/bug-model-test-and-a-lagging-replica.md) | |
 | [A node stayed apart after every address had changed](bugs/bug-moved-node-stays-apart.md) | |
 | [The word for old disks left newer disks serving beside it](bugs/bug-newer-disks-beside-a-restore.md) | |
-| [The newest disks seemed old, once their copies had run](bugs/bug-newest-disks-seemed-old.md) | `copy-outran-the-newest-disk` |
+| [The newest disks seemed old, once their copies had run](bugs/bug-newest-disks-seemed-old.md) | |
 | [News did not cross the one link that worked](bugs/bug-news-found-no-link.md) | |
 | [A nil condition meant that the value is empty](bugs/bug-nil-condition.md) | |
 | [A replica with no room for its copy was stuck, and status did not say why](bugs/bug-no-room-for-a-copy.md) | |
@@ -255,11 +255,11 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A backup that was put back under a running client confirmed half transfers](bugs/bug-votes-outlived-a-restore.md) | |
 | [The client lost its cluster while idle, and hung behind a forwarded port](bugs/bug-client-could-not-reach-its-cluster.md) | |
 | [The client's clock fell when a paused node resumed](bugs/bug-falling-clock.md) | |
-| [Wedged engines kept their memory, and could pile up](bugs/bug-wedged-engines-piled-up.md) | `wedged-engine-memory` |
+| [Wedged engines kept their memory, and could pile up](bugs/bug-wedged-engines-piled-up.md) | |
 | [The defence against hostile fences starved honest scans](bugs/bug-wide-counts.md) | |
 | [A crash during an upgrade left a replica with stale holds](bugs/bug-holds-of-old-entries.md) | |
 | [Current scans of many ranges could keep failing](bugs/bug-wide-scans-after-a-stall.md) | |
-| [The newest disks keep out a rebooted node that last heard their copies](bugs/bug-witness-of-copies-kept-out.md) | `witness-of-copies-kept-out` |
+| [The newest disks keep out a rebooted node that last heard their copies](bugs/bug-witness-of-copies-kept-out.md) | |
 | [The word for old disks went ahead without nodes that were serving](bugs/bug-word-left-nodes-out.md) | |
 | [The word for old disks revived a range beside what it had become](bugs/bug-word-revived-a-split-range.md) | |
 | [Writes to two bad pages still took the majority from every range](bugs/bug-writes-to-two-bad-pages.md) | |
@@ -289,7 +289,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [One small transaction could ask a node for an answer of a gigabyte](bugs/bug-one-value-read-many-times.md) | |
 | [A backup to a dead mount never ended](bugs/bug-backup-to-a-dead-mount.md) | |
 | [A transaction in doubt could be called invalid](bugs/bug-too-large-in-doubt.md) | |
-| [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | `starved-wide-scans` |
+| [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | |
 | [The recovery of many dead locks choked itself](bugs/bug-flood-of-dead-locks.md) | |
 | [A coordinator tried homes that had no majority](bugs/bug-home-without-a-majority.md) | |
 | [A voter that had missed a split waited for gossip](bugs/bug-missed-split-waited-for-gossip.md) | |
@@ -449,7 +449,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A refused start gave up an engine's log that was only mislaid](bugs/bug-refused-open-gave-up-a-mislaid-log.md) | |
 | [A test's remount brought back the failed file system](bugs/bug-remount-kept-the-failed-file-system.md) | |
 | [Near its peak, a restart overloads the ledger](bugs/bug-restart-near-the-peak.md) | `restart-near-the-peak` |
-| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | `revision-in-a-double` |
+| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | |
 | [After a salvage, a busy key's request IDs lost their answers](bugs/bug-salvage-hid-spilled-answers.md) | |
 | [A salvage replayed a long log for each of many splits](bugs/bug-salvage-of-many-splits.md) | |
 | [A lone survivor refuses etcd's serializable reads](bugs/bug-serializable-on-a-survivor.md) | |
