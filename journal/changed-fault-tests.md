@@ -1571,7 +1571,7 @@ The reader's own changes only add cases and demands, except that the strange wri
 
 ## The differences from 7a50d192
 
-A second reader went through every test, script and mutant that lost or changed a line, and ran the old form of each that looked weaker. No checker, oracle, seed or storm's limit changed.
+A second reader went through every test, script and mutant that lost or changed a line, and ran the old forms that are said here to fail or pass. The other verdicts are by reading. No checker, oracle, seed or storm's limit changed, except as said here.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -1593,7 +1593,7 @@ A second reader went through every test, script and mutant that lost or changed 
 | `TestBadPageCostsNoWriteThatALogStillHas`, `TestDamageCostsOnlyWhatNoSurvivorCanRead` and the other tests of lent logs | The first is now the case "only the page is lost". Three cases expect a later entry, and the inputs have a new form. | **Stricter**: the whole plan is compared, and `TestSalvageKeepsTheWritesBehindABadPage` plays it on nodes. |
 | `TestOneRestoreUndoesADeleteBesideWriters`, `TestRangeOutlastsAnyZoneWhileItsReplicasChange`, `TestLargeReadIsServedBehindStalledStreams` | They lost their marks, and use what the fix added: `--deleted-from`, version 3, and `ComposeStream`. | **As strict** where that is used, and each has a new demand. A cluster at version 2 still passes through four voters. |
 | `TestLogsStayWithinTheirSettingUnderFastWrites`, `TestCoveringScanHasOneTimeoutForAllItsSteps`, `TestOldTransferIsNotCalledAbsentAtOneOfItsAccounts`, `TestWatchOfASilentRangeGetsEveryWriteAfterItsConfirmation`, the order of a `Txn`'s events | They lost their marks, and most have more cases. | **As strict** or **stricter.** |
-| `TestHalvesOfAStoreVouchForEachOther`, `TestReplayShowsTheBatchesThatAMergeBringsIn`, `TestRestoreHasTheSettingsAndPoliciesOfItsTime`, `TestMistakesAreRefusedAndChangeNothing`, `TestAppliedWriteDoesNotExitAsAFailure`, `TestAnOldCopyOfAClusterAddsNothingToItsBackups`, the models of recovery and placement | Each has a new case or demand. | **Stricter.** |
+| `TestHalvesOfAStoreVouchForEachOther`, `TestReplayShowsTheBatchesThatAMergeBringsIn`, `TestRestoreHasTheSettingsAndPoliciesOfItsTime`, `TestMistakesAreRefusedAndChangeNothing`, `TestAppliedWriteDoesNotExitAsAFailure`, `TestAnOldCopyOfAClusterAddsNothingToItsBackups`, the searches of the model of recovery, and the model of placement | Each has a new case or demand. | **Stricter.** |
 | `TestWatch`, `TestImageHasNoLaterSettings` | They expect what a fix now does. | As exact as before, about other behavior. |
 | The older tests of twins and of room, `TestNobodyIsAnsweredForAPartThatNeverApplied`, `TestChangeThatFindsNoRoomIsRefused`, `TestRestoreRefusesBadFilesAndThenTakesGoodOnes`, `TestOnlyTheJobsCurrentRoundRecordsAFork`, and those that now wait for a damaged node's new store | Only their set-up changed. | **As strict.** |
 | `TestStormsWithPins` | If no pin held collection back in its four seeds, it plays more, up to 48. | **As strict** on safety: the four still run, and every further seed is judged. **Looser** on how soon the case must come about. It had failed for that alone. |
@@ -1606,6 +1606,9 @@ A second reader went through every test, script and mutant that lost or changed 
 | `TestFailedSyncThenPowerCutLosesNoWrite`, `TestFailedWriteThatCannotBeReadBackCostsNoStore` | They aim at the engine's new file names. | **As strict.** Both fail if they hit nothing. |
 | The tests that now cut the power through `crashfs` | A cut waits for a `Lock`, `Link` or `ReuseForWrite`. | **As strict**: a cut inside one of those could deadlock. |
 | `TestLimitedScanGetsThroughThoughItsSealsTakeOverASecond`, `TestTrailHasEachActionOnceAndNoRepeat`, two tests of span deletes in `kv/eval` | The first lost only its mark. The others have new demands. | **Stricter.** |
+| The fault `foreign-folder` | A foreign store with no `CLUSTER` file must now be kept, and its node not be ready. The fault then sets it aside, where the node had to. | The old demand was **wrong** once a node keeps the only copy of a range. **As strict** on safety: both refusals, the start on that store and the join remain, and two demands are new. |
+| The model of recovery's check of progress | After a new search failed, it lets a range wait if a disk has returned and one of three outgoing voters is gone. | **Looser**, but by reading only on the way from three voters straight to five, which no older search takes. The way through four was already allowed that wait. Its checks of safety are unchanged. |
+| `TestLogsStayWithinTheirSettingUnderFastWrites`, again | Its new cases with three nodes failed, and are the expected failure `logs-outrun-their-limit`. | **As strict** as the old form, which had one node. The moved cases keep their bound. |
 | The mutants | Some follow their code or have new words, and some are new. | All were run. Only the one above survived. |
 
 The reader's own changes only add cases and demands, except for the two copies above. Nobody else has read them.
