@@ -166,9 +166,9 @@ func mergeTrusts(a, b []*Trust) []*Trust {
 // A peer that is known already, or whose copy runs on this side, is never vetted, and so would not be asked.
 func (m *Membership) askForProof(p Peer, own *Record) error {
 	m.mu.Lock()
-	known := m.protocol.record(m.self.store)
+	known, told := syncsOf(m.protocol.record(m.self.store).counts()), syncsOf(cmp.Or(own, &Record{}).counts())
 	news := m.protocol.kin(p) && slices.ContainsFunc(m.protocol.tenure.Ended, func(e *Ended) bool {
-		return e.Syncs > 0 && own.reached(e.Incarnation) > known.reached(e.Incarnation)
+		return e.Syncs > 0 && told[e.Incarnation] > known[e.Incarnation]
 	})
 	m.mu.Unlock()
 	if !news {
