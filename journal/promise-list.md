@@ -32,7 +32,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 
 | | promise | checked by |
 | --- | --- | --- |
-| P14 | A current scan, count or batch get, through any API, is one snapshot, across ranges and pages, which its keys really passed through during the call. So are reads at the timestamp that `Instant` returns, and scans that a relay seals for many callers. | `snapshot`, `across-keys`; replay; relays: only `wide` at full size. Often refused: `starved-wide-scans`. |
+| P14 | A current scan, count or batch get, through any API, is one snapshot, across ranges and pages, which its keys really passed through during the call. So are reads at the timestamp that `Instant` returns, and scans that a relay seals for many callers. | `snapshot`, `across-keys`; replay; relays: only `wide` at full size. |
 | P15 | A snapshot scan is the state at one timestamp, holds every write acknowledged before it began, and never holds back a write. | `snapshot`; replay |
 | P16 | A scan is in key order, or in reverse if that was asked for. It is within its span and limit, and says truly whether there is more, and which key is next. A count is exact at its timestamp. | `shape`; replay |
 | P17 | A recent read is exact at the timestamp that it reports. That is a few seconds old at most on a connected node, and never over a minute. | `exact-at`, `fresh`; "a few seconds": nothing yet |
