@@ -18,3 +18,15 @@ The two builds ran in turn on one idle virtual machine of 32 cores, with fsync o
 | the machine's wait for its host, s | 6.9, 0.6, 1.5 | 1.2, 1.5, 0.9 |
 
 No request failed, and no answer was wrong. CPU and the median write are about 4% higher. The slowest writes may be slower too, but three runs that vary so much cannot show it.
+
+## Transfers
+
+    bench/transfers.sh seam 0
+
+| | ef3e152a | 7a50d192 |
+| --- | --- | --- |
+| paid each second | 21,361, 24,144, 23,137 | 22,125, 24,194, 22,911 |
+| p99, ms | 55.5, 35.1, 36.4 | 39.4, 36.0, 36.1 |
+| CPU for each, µs | 239, 184, 190 | 200, 182, 191 |
+
+They show no cost. This is the driver's usual number of callers, which is far from the peak. The fixes after 7a50d192 were not measured on transfers.

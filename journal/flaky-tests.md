@@ -29,6 +29,10 @@ The client's tests were not seen to fail. But they counted attempts against time
 
 An upgrade of several nodes on one machine may still leave ranges in doubt after an old recovery, if an election comes before the gossip. That errs on the safe side, and `seam doubt clear` ends it.
 
+`TestLongStorms` failed once on five nodes, beside other tests in other network namespaces. A node's sync counter vanished, though no fault had cleared it, just after another store was lost for good. Three ranges then waited, as they must.
+A local cluster names that folder for its port, and empties it as it starts. Ports are reserved only within a namespace, so another test has probably drawn the same one. That was not shown, and CI runs these tests in one namespace.
+The checker also reported wrong balances and reads, because it could not read back which unknown transactions had applied. Both gaps in balances that were traced equal such a transfer, and each of eight missing keys has such a delete.
+
 ## A wrong step
 
 At first the client's tests crashed the race detector. Under `synctest`, Go 1.26 runs a timer that is already due on its caller's thread, with one race context for all. The race build of that package now has one thread at a time.
