@@ -19,6 +19,20 @@ The two builds ran in turn on one idle virtual machine of 32 cores, with fsync o
 
 No request failed, and no answer was wrong. CPU and the median write are about 4% higher. The slowest writes may be slower too, but three runs that vary so much cannot show it.
 
+The same was run again after the later fixes:
+
+| | ef3e152a | adc6c222 |
+| --- | --- | --- |
+| CPU for each operation, µs | 31.3, 30.9, 30.1 | 30.8, 31.5, 30.1 |
+| write p50, ms | 3.21, 3.39, 3.10 | 3.17, 3.23, 3.13 |
+| write p99, ms | 14.7, 34.5, 11.8 | 26.7, 21.0, 15.8 |
+| write p99.9, ms | 65, 57, 58 | 66, 81, 60 |
+| read p99, ms | 6.2, 6.2, 5.4 | 6.3, 6.3, 5.3 |
+| disk, MiB | 2,538, 2,725, 2,469 | 3,256, 3,140, 3,336 |
+| the machine's wait for its host, s | 4.9, 7.4, 1.6 | 0.7, 1.7, 0.6 |
+
+Again no request failed, and no answer was wrong. The 4% did not recur. The disk takes a quarter more, which is probably [the ballast](bugs/bug-no-room-to-compact.md) that small stores now keep too.
+
 ## Transfers
 
     bench/transfers.sh seam 0
