@@ -57,7 +57,7 @@ func (r *round) requireAlone(ctx context.Context) error {
 	}
 	for _, n := range slices.Backward(later) {
 		if n != r.name {
-			return r.recordFork(ctx, later, r.explain(ctx, n))
+			return r.recordFork(ctx, after, later, r.explain(ctx, n))
 		}
 	}
 	r.chain.nextLook.Store(new(time.Now().Add(min(patrolRest*time.Since(began), longestRest))))
@@ -65,11 +65,11 @@ func (r *round) requireAlone(ctx context.Context) error {
 }
 
 // recordFork keeps a restore from taking another writer's manifests for this cluster's, which may be the real one.
-func (r *round) recordFork(ctx context.Context, later []backup.Name, verdict error) error {
-	if status.Code(verdict) != codes.AlreadyExists || r.after == 0 { // nobody takes a place for that of a job which has never written there
+func (r *round) recordFork(ctx context.Context, after int64, later []backup.Name, verdict error) error {
+	if status.Code(verdict) != codes.AlreadyExists {
 		return verdict
 	}
-	shared := min(r.after, cmp.Or(r.latest, r.after))
+	shared := min(after, cmp.Or(r.latest, after))
 	for _, n := range later {
 		if !n.Full() {
 			shared = min(shared, n.Since)

@@ -54,7 +54,7 @@ func TestFirstBackupGivesWayToALaterOne(t *testing.T) {
 	job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
 	r := roundBesideALaterBackup(t, job, backup.Name{Timestamp: 20})
 	err := r.requireAlone(t.Context())
-	if fork, _ := backup.ReadFork(t.Context(), r.bucket); status.Code(err) != codes.AlreadyExists || fork != 0 {
+	if fork, _ := backup.ReadFork(t.Context(), r.bucket); status.Code(err) != codes.AlreadyExists || fork != 20 {
 		t.Errorf("it ends in %v, and leaves the fork %d", err, fork)
 	}
 }
