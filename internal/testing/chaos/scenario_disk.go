@@ -168,11 +168,12 @@ func neededDiskScript() Script {
 			})
 			r.measure("%d ranges took a delete and a current read in %v", n, rounded(r.now()-began))
 			began = r.now()
-			_, added := r.cluster.Add(r.ctx)
-			err = errors.Join(err, added, r.writeAll(n))
+			ready := make(chan error, 1) // a new node is not ready until every range is whole
+			go func() { _, err := r.cluster.Add(r.ctx); ready <- err }()
+			err = errors.Join(err, r.writeAll(n))
 			r.measure("they took a put %v after a fourth node began to join", rounded(r.now()-began))
 			t.stop()
-			return errors.Join(err, expect(r.metric(full, reopens) == 0, "the full store failed"), r.dropBallast(full), r.start(dead))
+			return errors.Join(err, expect(r.metric(full, reopens) == 0, "the full store failed"), r.dropBallast(full), r.start(dead), <-ready)
 		})
 	}}
 }
