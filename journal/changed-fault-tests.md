@@ -1612,3 +1612,10 @@ A second reader went through every test, script and mutant that lost or changed 
 | The mutants | Some follow their code or have new words, and some are new. | All were run. Only the one above survived. |
 
 The reader's own changes only add cases and demands, except for the two copies above. Nobody else has read them.
+
+## Two late changes
+
+`disk-needed` waited for a fourth node to be ready while another was dead, which `/readyz` now rules out. It waits for that once the dead one is back.
+A second reader found it as strict: the puts must still succeed during the fault, and their limit now includes the node's start.
+
+`TestFirstBackupGivesWayToALaterOne` demands a fork, where it had demanded none. That reader found it as strict too.

@@ -1253,3 +1253,84 @@ These runs are in no lane:
 No lane was made to write tables of over a megabyte while the power is cut, so this check says little about [spare tables](reusing-tables.md) in a power cut.
 
 That seed of `overload` was later played twice more on each build, on eight cores each with no other lane running. 317f6aee served 83 and 100% of its peak's writes, and the final code 109 and 103%.
+
+## The eighteenth check
+
+This follows the fixes since ef3e152a. All lanes ran once, from a fresh clone of adc6c222 and with new seeds, and 59 of 64 runs passed. All but `wide` ran at once, beside other tests, at a load of up to 140 on 32 cores.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `alone` | 469690361 | 10,757 | passed |
+| `feed` | 217763161 | 37 | passed |
+| `overload` | 70997812 | 28 | **failed** |
+| `bank` | 834993257 | 16,407 | passed |
+| `five-mixed` | 582975685 | 19,536 + 15,455 | passed |
+| `feed-copy` | 104066442 | 79,453 | passed |
+| `restored` | 757529087 | 23,038 + 8,144 | passed |
+| `salvage` | 402439106 | 25,601 + 8,693 | passed |
+| `dated-ids` | 809951656 | 8,055 | passed |
+| `five` | 118336756 | 74,927 | passed |
+| `every-fault` | 20355321 | 217,509 | passed |
+| `dead-coordinators` | 316346500 | 2,194 | passed |
+| `mixed` | 90626097 | 34,365 + 19,451 | passed |
+| `pins` | 597176186 | 33,942 + 20,578 | passed |
+| `five-ledger` | 694732810 | 55 | passed |
+| `deposed` | 683711107 | 17,275 | passed |
+| `stranded-1` | 717752056 | 22,288 + 5,356 | passed |
+| `etcd-watch` | 733468353 | 130,440 | passed |
+| `access` | 355120724 | 37,360 | passed |
+| `policies` | 459072912 | 76,603 | passed |
+| `power` | 687997834 | 4,980 + 12,673 | **failed** |
+| `backup` | 837418296 | 37 | passed |
+| `limited` | 999657976 | 33,064 + 14,811 | passed |
+| `stranded-2` | 143641640 | 21,246 + 6,072 | passed |
+| `salvage-reboot` | 410139577 | 28 | passed |
+| `every-fault-tls` | 386011637 | 264,371 | passed |
+| `elastic` | 793420943 | 274,743 | passed |
+| `salvage-two-of-five` | 292160606 | 28 | passed |
+| `salvage-two-of-three` | 244665719 | 28 | passed |
+| `salvage-three-of-five` | 646828429 | 28 | passed |
+| `fold-one-down` | 135052962 | 44,065 | passed |
+| `restored-odd` | 34906867 | 27,296 + 8,123 | passed |
+| `salvage-old-disk` | 440984979 | 28 | passed |
+| `overload-etcd-crowd` | 901146023 | 28 | passed |
+| `slow-syncs` | 638812764 | 12,677 + 10,066 | passed |
+| `clocks` | 978239599 | 24,064 + 12,184 | passed |
+| `intruder` | 267486300 | 196,769 | passed |
+| `forgetful-reboot` | 32679525 | 20,441 | passed |
+| `salvage-old-disks` | 737044456 | 28 | passed |
+| `fsync` | 818424230 | 438 | passed |
+| `overload-large` | 34459371 | 28 | **failed** |
+| `salvage-clock` | 935167947 | 28 | passed |
+| `reboot-in-turn` | 585889091 | 59,782 | passed |
+| `copies` | 738586585 | 157,687 | passed |
+| `swamped` | 712671826 | 228 | passed |
+| `forger` | 215181739 | 76,193 | passed |
+| `corrupt` | 770512255 | 4,038 | passed |
+| `undecided` | 854160650 | 2,238 | passed |
+| `salvage-twice` | 73727860 | 28 | passed |
+| `restored-five` | 812028598 | 19,491 + 5,466 | passed |
+| `large-values` | 119375969 | 30,304 + 15,462 | passed |
+| `spilled-ids` | 97226316 | 44,379 | passed |
+| `tangle` | 311273616 | 64,817 | passed |
+| `upgrade` | 900731517 | 114,587 | passed |
+| `held-scan` | 306075767 | 97 | passed |
+| `five-power` | 491917296 | 12,103 + 21,039 + 4 | **failed** |
+| `bank-load` | 28448818 | 37 | passed |
+| `disk-needed` | 588666268 | 251 | **failed** |
+| `disk-all-full` | 296166732 | 780 | passed |
+| `space` | 811891158 | 76,711 | passed |
+| `kept` | 38500795 | 24,287 | passed |
+| `unmended` | 440898868 | 131,382 | passed |
+| `disputed` | 197275067 | 128 | passed |
+| `wide` | 197907847 | 175,900 | passed |
+
+| run | failure | the same seed, on a quieter machine |
+| --- | --- | --- |
+| `power`, `five-power` | The harness could not detach a disk after a power cut, probably because another test's mount namespace held it. Nodes could not start on such a disk, so the checks that need a final reading failed too. | Both passed. |
+| `disk-needed` | It hung, as [it waited for a node that is rightly not ready](changed-fault-tests.md#two-late-changes). | The mended scenario passed. |
+| `overload` | The driver could not offer three times the peak. | It failed in the same way on eight cores, where the nodes served 136% of their peak and 112% of its writes. **So it has no verdict.** |
+| `overload-large` | A node took 564 MiB under 2,048 callers of large puts, which is more than `node.memory`. **Not traced.** | It passed, with 361 MiB. |
+
+The independent test of the last fixes also repeated four of [the records of clients' requests](promise-verdicts.md) on adc6c222, with 232,677 calls and 91 faults. Each kept every promise that it checks. A fifth was stopped before its check.
+1,914 new seeds of the simulator passed at the newest cluster version, on code from just before 999b29c3.
