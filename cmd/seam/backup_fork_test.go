@@ -10,12 +10,8 @@ import (
 	"github.com/seamkv/seam/internal/ops/local"
 )
 
-func TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked(t *testing.T) {
-	t.Parallel()
-	c, s := startCluster(t, local.Config{Nodes: 3})
-	dir := t.TempDir()
-	s.ok("put", "a", "100")
-	s.backup(dir, "--follow", "--detach")
+// drill runs fn on copies of the nodes' folders, and then starts the real ones again. The cluster must have the key "a".
+func drill(t *testing.T, c *local.Cluster, s shell, fn func()) {
 	reboot := func(change func(*local.Node) error) {
 		for _, n := range c.Nodes() {
 			n.Kill()
@@ -25,12 +21,50 @@ func TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked(t *testing.T) {
 		}
 		eventually(t, "the cluster served", func() bool { _, _, code := s.run("get", "a"); return code == 0 })
 	}
-	reboot(func(n *local.Node) error { // a drill
+	reboot(func(n *local.Node) error {
 		return errors.Join(os.Rename(n.Dir, n.Dir+".real"), os.CopyFS(n.Dir, os.DirFS(n.Dir+".real")))
 	})
-	s.ok("put", "a", "drill")
-	s.backup(dir, "--full")
+	fn()
 	reboot(func(n *local.Node) error { return errors.Join(n.Wipe(), os.Rename(n.Dir+".real", n.Dir)) })
+}
+
+func TestNewJobKnowsItsClustersBackupsFromThoseOfCopies(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	stopped, unused, untouched := t.TempDir(), t.TempDir(), t.TempDir()
+	s.ok("put", "a", "100")
+	for _, dir := range []string{stopped, untouched} {
+		s.backup(dir)
+		s.ok("backup", "stop", dir)
+	}
+	shared := s.stretches(stopped)[0].To
+	drill(t, c, s, func() {
+		s.ok("put", "a", "drill")
+		for _, dir := range []string{stopped, stopped, unused} {
+			s.backup(dir)
+		}
+	})
+	for _, dir := range []string{stopped, unused} {
+		if _, stderr, code := s.run("backup", "--to", dir); code != 1 || !strings.Contains(stderr, "a copy of this cluster") {
+			t.Fatalf("exit %d: %s", code, stderr)
+		}
+		s.fails(1, "two copies of the cluster", "restore", "--from", dir, "--prefix", "a", "--as", "b")
+	}
+	must(t, os.Remove(filepath.Join(stopped, "fork-"+shared)))
+	s.backup(untouched)
+	s.restores(untouched, "a", "100")
+}
+
+func TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	dir := t.TempDir()
+	s.ok("put", "a", "100")
+	s.backup(dir, "--follow", "--detach")
+	drill(t, c, s, func() {
+		s.ok("put", "a", "drill")
+		s.backup(dir, "--full")
+	})
 	s.ok("put", "a", "250")
 	eventually(t, "the job failed", func() bool { out, _, _ := s.run("status"); return strings.Contains(out, "a copy of this cluster") })
 	elsewhere := t.TempDir()

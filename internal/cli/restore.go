@@ -159,7 +159,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	var reach backup.Reach
 	bucket, err := place.Open(from)
 	if err == nil {
-		reach, err = backup.ReadReach(ctx, bucket)
+		reach, err = backup.ReadReach(ctx, bucket, at)
 	}
 	if err == nil {
 		if err := cmp.Or(checkTimeAgo(c, o.at, reach.Latest), checkTimeAgo(c, o.deletedFrom, reach.Latest)); err != nil {
@@ -171,8 +171,11 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 			image, err = backup.FindDeleted(ctx, bucket, deletedFrom, at)
 		}
 	}
-	if err == nil {
+	if err == nil && at == 0 { // the place may have gone on meanwhile
 		at = image.Outline().Timestamp
+		reach, err = backup.ReadReach(ctx, bucket, at)
+	}
+	if err == nil {
 		err = o.checkFork(reach.Fork.Before(at))
 	}
 	if err == nil {

@@ -64,7 +64,7 @@ func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
 		}
 		if l.Image, err = backup.Find(s.n.ctx, bucket, req.At); err == nil {
 			l.Backup, l.Send = l.Outline().ID(), s.send
-			l.Reach, err = backup.ReadReach(s.n.ctx, bucket)
+			l.Reach, err = backup.ReadReach(s.n.ctx, bucket, l.Outline().Timestamp)
 		}
 		return l, err
 	})

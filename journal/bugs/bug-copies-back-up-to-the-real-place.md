@@ -8,6 +8,6 @@
 
 **The fix.** A job notes the latest time of any round that it has begun. A round that finds a later manifest than that, other than its own, writes nothing and reports it. So of two writers, the one that is behind ends its job.
 
-**What it costs.** A cluster whose folders were put back needs a new place, or `seam backup stop`. If the copy writes first, it is the real cluster that stops and reports, so [the place records the fork](bug-copy-writes-first.md). A copy that has no job for the place cannot tell, if someone tells it to back up there; the real job then reports that.
+**What it costs.** A cluster whose folders were put back needs a new place. If the copy writes first, it is the real cluster that stops and reports, so [the place records the fork](bug-copy-writes-first.md). A copy that had no job for the place could not tell, [until manifests had authors](bug-new-job-accepted-a-copy.md).
 
 **The tests.** `TestAnOldCopyOfAClusterAddsNothingToItsBackups` and `TestAJobThatHasMetAnotherWriterKeepsMeetingIt`.

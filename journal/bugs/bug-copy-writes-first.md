@@ -14,7 +14,7 @@
 The independent test of this fix found a gap. A copy that had no job yet could slip a slow first backup among the real ones, since a first round did not look for other writers.
 It now fails if the place has any later manifest (`TestFirstBackupGivesWayToALaterOne`).
 At first such a round recorded no fork. Another independent test copied the folders during the first backup, so that the real job was the one to fail, and a restore gave the copy's data unasked. It now records one like any other, and that test demands it.
-By a second reader's reasoning, two jobs that begin at once under two names of one slow place could now leave a false fork. That would refuse restores until its file is deleted. It was not reproduced.
+Two more gaps were [a new job, and a race](bug-new-job-accepted-a-copy.md). There was also [a false fork](bug-slow-alias-forked-a-place.md).
 
 Until the second copy has tried to back up, the first is all that the place can know of, just as after a move.
 

@@ -18,6 +18,8 @@ import (
 const (
 	// BackupsKey is polled for too.
 	BackupsKey = "backups"
+	// AuthorsKey has a backup.Authors, which outlasts the jobs.
+	AuthorsKey = "authors"
 	// MaxBackups bounds the jobs under way, and the idle ones that have a pin. That keeps the record small.
 	MaxBackups = 16
 

@@ -1,20 +1,16 @@
 package backupapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -29,7 +25,7 @@ type chainWatch struct {
 	suspect atomic.Bool
 	// shared is set once other nodes have seen a probe of this owner's.
 	shared atomic.Bool
-	// nextLook is when a round that no command waits for next looks for another writer's manifests.
+	// nextLook is when a round that no command waits for next looks for another writer's manifests before it writes.
 	nextLook atomic.Pointer[time.Time]
 }
 
@@ -38,63 +34,20 @@ func (r *round) checkPlace(ctx context.Context) error {
 	if err := r.requireFiles(ctx); err != nil {
 		return err
 	}
+	if next := r.chain.nextLook.Load(); next != nil && time.Now().Before(*next) && !r.awaited && !r.name.Full() {
+		return nil
+	}
 	return r.requireAlone(ctx)
 }
 
-// requireAlone fails with AlreadyExists if the place has gone on without the job. Copies of the nodes' folders have the
-// cluster's ID and its jobs, and must not add their old state to the real backups.
-func (r *round) requireAlone(ctx context.Context) error {
-	began, after := time.Now(), r.after
-	if after == 0 && r.latest == 0 { // a new job may follow any earlier backups, but no later one
-		after = r.name.Timestamp
+// lookAgain follows the writing of a manifest, and is never left out.
+func (r *round) lookAgain(ctx context.Context) error {
+	began := time.Now()
+	err := r.requireAlone(ctx)
+	if err == nil {
+		r.chain.nextLook.Store(new(time.Now().Add(min(patrolRest*time.Since(began), longestRest))))
 	}
-	if next := r.chain.nextLook.Load(); after == 0 || next != nil && began.Before(*next) && !r.awaited && !r.name.Full() {
-		return nil
-	}
-	later, err := backup.ListLater(ctx, r.bucket, after)
-	if err != nil {
-		return err
-	}
-	for _, n := range slices.Backward(later) {
-		if n != r.name {
-			return r.recordFork(ctx, after, later, r.explain(ctx, n))
-		}
-	}
-	r.chain.nextLook.Store(new(time.Now().Add(min(patrolRest*time.Since(began), longestRest))))
-	return nil
-}
-
-// recordFork keeps a restore from taking another writer's manifests for this cluster's, which may be the real one.
-func (r *round) recordFork(ctx context.Context, after int64, later []backup.Name, verdict error) error {
-	if status.Code(verdict) != codes.AlreadyExists {
-		return verdict
-	}
-	shared := min(after, cmp.Or(r.latest, after))
-	for _, n := range later {
-		if !n.Full() {
-			shared = min(shared, n.Since)
-		}
-	}
-	return cmp.Or(backup.Fork(shared).Record(ctx, r.bucket), verdict)
-}
-
-// explain accepts a manifest if the cluster has another job in the place that may have written it, until a command joins the two.
-func (r *round) explain(ctx context.Context, n backup.Name) error {
-	jobs, err := r.ListBackups(ctx, nil)
-	if err != nil {
-		return err
-	}
-	switch j := jobs.To(r.to); {
-	case j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }):
-		return status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
-	case slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return own.After >= n.Timestamp }):
-		return nil // they have just been joined
-	}
-	names, err := r.aliases(ctx, r.bucket, r.to, jobs)
-	if err != nil || slices.ContainsFunc(names, func(name string) bool { return system.BackupReach(jobs.To(name)) >= n.Timestamp }) {
-		return err
-	}
-	return status.Errorf(codes.AlreadyExists, `a copy of this cluster has written %s there, or this is the copy; back the real one up to a new place`, n.File())
+	return err
 }
 
 func (r *round) requireFiles(ctx context.Context) error {

@@ -109,7 +109,12 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 			c.Schedule(j, now)
 			noteBegun(j)
 		}
-		return c.PutBackup(j, now)
+		author, err := noteAuthor(c, j)
+		if err != nil {
+			return nil, err
+		}
+		puts, err := c.PutBackup(j, now)
+		return append(puts, author...), err
 	})
 	if err != nil {
 		return nil, err

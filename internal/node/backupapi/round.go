@@ -299,7 +299,7 @@ func (r *round) release(addr string) {
 }
 
 // notBackedUp are the system records that mean nothing to another cluster.
-var notBackedUp = []string{system.PinsKey, system.BackupsKey, system.UsedKey, system.RestoredKey}
+var notBackedUp = []string{system.PinsKey, system.BackupsKey, system.AuthorsKey, system.UsedKey, system.RestoredKey}
 
 // finish writes the manifest, with the system records as they are now.
 func (r *round) finish(ctx context.Context) error {
@@ -310,19 +310,29 @@ func (r *round) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
+	authors, err := authorsIn(c)
+	if err != nil {
+		return err
+	}
+	author := authors.For(r.to, r.name.Timestamp)
+	if author == nil {
+		return status.Error(codes.Unavailable, errDeposed.Error())
+	}
+	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans, Author: author.Id, Authors: authors.Latest()}
 	m.System = slices.DeleteFunc(slices.Clone(c.Records), func(record *seampb.SystemRecord) bool {
 		return slices.Contains(notBackedUp, record.Key) || !r.name.Full() && r.audit.has(record.Key)
 	})
-	switch err := backup.WriteManifest(ctx, r.bucket, m); {
-	case errors.Is(err, fs.ErrExist): // an earlier owner's holds the same data, if it is whole
-		return r.confirm(ctx, true)
-	case err != nil:
+	err = backup.WriteManifest(ctx, r.bucket, m)
+	existed := errors.Is(err, fs.ErrExist) // an earlier owner's holds the same data, if it is whole
+	if err != nil && !existed {
 		return err
-	case !r.name.Full():
+	} else if err == nil && !r.name.Full() {
 		r.audit.note(c.Records)
 	}
-	return r.confirm(ctx, false)
+	if err := r.lookAgain(ctx); err != nil {
+		return err
+	}
+	return r.confirm(ctx, existed)
 }
 
 // auditTrail is the entries that an owner's manifests of changes have had.

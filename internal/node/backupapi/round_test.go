@@ -25,7 +25,7 @@ func TestRoundOutlastsAPruneAndNotALoss(t *testing.T) {
 	first, parent, second := backup.Name{Timestamp: 1}, backup.Name{Since: 1, Timestamp: 2}, backup.Name{Timestamp: 2}
 	for left, want := range map[backup.Name]codes.Code{second: codes.OK, first: codes.DataLoss, parent: codes.DataLoss} {
 		r := &round{
-			Service: New(Config{ClusterID: func() string { return "c" }, Nodes: func() []*seampb.Address { return nil }}), bucket: backup.InMemory(), chain: new(chainWatch), from: 1,
+			Service: New(Config{ClusterID: func() string { return "c" }, Nodes: func() []*seampb.Address { return nil }}), bucket: backup.InMemory(), chain: new(chainWatch), from: 1, latest: 2,
 			name: backup.Name{Since: 2, Timestamp: 3}, restsOn: []string{first.File(), parent.File()},
 		}
 		spans := []*backup.Span{{Since: left.Since, Timestamp: left.Timestamp}}

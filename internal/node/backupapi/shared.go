@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -124,7 +125,7 @@ func (s *Service) claim(ctx context.Context, to string, jobs *seampb.BackupJobs)
 		return s.aliases(ctx, bucket, to, jobs)
 	})
 	switch {
-	case err == nil, ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to):
+	case err == nil, errors.Is(err, errAliasUnknown), ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to):
 		return aliases, nil
 	case errors.Is(err, errNoAnswer):
 		return nil, fmt.Errorf("%w %s", err, s.cfg.Addr)
@@ -158,29 +159,34 @@ func (s *Service) askToSee(ctx context.Context, addr string, req *SeeRequest) er
 	return err
 }
 
-// aliases returns the names of the jobs that back up to the same place as another name.
+var errAliasUnknown = status.Error(codes.Aborted, "it has a manifest that may be another job's, whose place does not answer")
+
+// aliases returns the names of the jobs that back up to the same place as another name. With errAliasUnknown there may be more.
 func (s *Service) aliases(ctx context.Context, bucket backup.Bucket, to string, jobs *seampb.BackupJobs) (names []string, _ error) {
 	others := slices.DeleteFunc(slices.Clone(jobs.GetJobs()), func(j *seampb.BackupJob) bool { return j.To == to })
 	if len(others) == 0 {
 		return nil, nil
 	}
-	err := withProbe(ctx, bucket, func(file string) error {
-		found := make(chan []string, len(others))
-		for _, j := range others {
-			go func() {
-				name, _ := bounded(ctx, aliasWithin, func(ctx context.Context) ([]string, error) {
-					if _, err := s.See(ctx, &SeeRequest{Cluster: s.cfg.ClusterID(), To: j.To, File: file}); err != nil {
-						return nil, err
-					}
-					return []string{j.To}, nil
+	err := withProbe(ctx, bucket, func(file string) (unknown error) {
+		answers := make([]error, len(others))
+		var wg sync.WaitGroup
+		for i, j := range others {
+			wg.Go(func() {
+				_, answers[i] = bounded(ctx, aliasWithin, func(ctx context.Context) ([]string, error) {
+					_, err := s.See(ctx, &SeeRequest{Cluster: s.cfg.ClusterID(), To: j.To, File: file})
+					return nil, err
 				})
-				found <- name
-			}()
+			})
 		}
-		for range others {
-			names = append(names, <-found...)
+		wg.Wait()
+		for i, err := range answers {
+			if err == nil {
+				names = append(names, others[i].To)
+			} else if status.Code(err) != codes.NotFound {
+				unknown = errAliasUnknown
+			}
 		}
-		return nil
+		return unknown
 	})
 	return names, err
 }

@@ -18,11 +18,12 @@ import (
 
 type clusterWith struct {
 	systemapi.Cluster
-	job *seampb.BackupJob
+	jobs    []*seampb.BackupJob
+	authors *backup.Authors
 }
 
 func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
-	return system.Records{{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: []*seampb.BackupJob{c.job}})}}, nil
+	return system.Records{{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})}, {Key: system.AuthorsKey, Value: wire.Encode(c.authors)}}, nil
 }
 
 func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {
@@ -59,11 +60,14 @@ func TestFirstBackupGivesWayToALaterOne(t *testing.T) {
 	}
 }
 
+func roundIn(cluster clusterWith, name backup.Name) *round {
+	keyspace := systemapi.New(systemapi.Config{Cluster: cluster, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
+	s := New(Config{System: keyspace, ClusterID: func() string { return "c" }, Nodes: func() []*seampb.Address { return nil }})
+	return &round{Service: s, to: "/p", name: name, epoch: 1, after: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
+}
+
 func roundBesideALaterBackup(t *testing.T, job *seampb.BackupJob, name backup.Name) *round {
-	keyspace := systemapi.New(systemapi.Config{Cluster: clusterWith{job: job}, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
-	r := &round{Service: New(Config{System: keyspace}), to: "/p", name: name, epoch: 1, after: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
-	if err := backup.WriteManifest(t.Context(), r.bucket, &backup.Manifest{Cluster: "c", Timestamp: 30, Spans: []*backup.Span{{Timestamp: 30}}}); err != nil {
-		t.Fatal(err)
-	}
+	r := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}}, name)
+	writeFull(t, r.bucket, 30, 0)
 	return r
 }

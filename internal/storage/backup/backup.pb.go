@@ -38,7 +38,10 @@ type Manifest struct {
 	// Set if the files were written by a salvage.
 	Salvage *Salvage `protobuf:"bytes,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// The cluster's settings, policies and audit trail, unless the first range was lost.
-	System        []*seampb.SystemRecord `protobuf:"bytes,5,rep,name=system,proto3" json:"system,omitempty"`
+	System []*seampb.SystemRecord `protobuf:"bytes,5,rep,name=system,proto3" json:"system,omitempty"`
+	// The ID under which it was written, and the cluster's latest authors at that time. A salvage and an earlier release have neither.
+	Author        uint32   `protobuf:"fixed32,8,opt,name=author,proto3" json:"author,omitempty"`
+	Authors       *Authors `protobuf:"bytes,9,opt,name=authors,proto3" json:"authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +118,138 @@ func (x *Manifest) GetSystem() []*seampb.SystemRecord {
 	return nil
 }
 
+func (x *Manifest) GetAuthor() uint32 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Manifest) GetAuthors() *Authors {
+	if x != nil {
+		return x.Authors
+	}
+	return nil
+}
+
+// Authors is how a cluster knows its own manifests from those of its copies.
+type Authors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their times.
+	Authors []*Author `protobuf:"bytes,1,rep,name=authors,proto3" json:"authors,omitempty"`
+	// The latest time of any that has been left out.
+	Forgotten     int64 `protobuf:"fixed64,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Authors) Reset() {
+	*x = Authors{}
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authors) ProtoMessage() {}
+
+func (x *Authors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authors.ProtoReflect.Descriptor instead.
+func (*Authors) Descriptor() ([]byte, []int) {
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Authors) GetAuthors() []*Author {
+	if x != nil {
+		return x.Authors
+	}
+	return nil
+}
+
+func (x *Authors) GetForgotten() int64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
+type Author struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0.
+	Id uint32 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A hash of the place's name.
+	Place uint32 `protobuf:"fixed32,2,opt,name=place,proto3" json:"place,omitempty"`
+	// None of its manifests ends later.
+	Through       int64 `protobuf:"fixed64,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Author) Reset() {
+	*x = Author{}
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Author) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Author) ProtoMessage() {}
+
+func (x *Author) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Author.ProtoReflect.Descriptor instead.
+func (*Author) Descriptor() ([]byte, []int) {
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Author) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Author) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Author) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 type Salvage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the salvage could not vouch for, as JSON.
@@ -129,7 +264,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[1]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +276,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[1]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +289,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Salvage) GetReport() []byte {
@@ -211,7 +346,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[2]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +358,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[2]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +371,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Span) GetStart() []byte {
@@ -362,7 +497,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[3]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +509,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[3]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +522,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -446,7 +581,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[4]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +593,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[4]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +606,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetVersions() []*seampb.Item {
@@ -498,7 +633,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[5]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +645,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[5]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +658,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Index) GetSpans() []*Span {
@@ -545,7 +680,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[6]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +692,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_backup_backup_proto_msgTypes[6]
+	mi := &file_internal_storage_backup_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +705,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_backup_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Count) GetKeys() uint64 {
@@ -598,14 +733,23 @@ var File_internal_storage_backup_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\n" +
-	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xec\x01\n" +
+	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xb7\x02\n" +
 	"\bManifest\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05since\x18\a \x01(\x10R\x05since\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12*\n" +
 	"\x05spans\x18\x03 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\x121\n" +
 	"\asalvage\x18\x04 \x01(\v2\x17.seam.backup.v1.SalvageR\asalvage\x12-\n" +
-	"\x06system\x18\x05 \x03(\v2\x15.seam.v1.SystemRecordR\x06systemJ\x04\b\x01\x10\x02\"a\n" +
+	"\x06system\x18\x05 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x16\n" +
+	"\x06author\x18\b \x01(\aR\x06author\x121\n" +
+	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthorsJ\x04\b\x01\x10\x02\"Y\n" +
+	"\aAuthors\x120\n" +
+	"\aauthors\x18\x01 \x03(\v2\x16.seam.backup.v1.AuthorR\aauthors\x12\x1c\n" +
+	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\"H\n" +
+	"\x06Author\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\aR\x02id\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\aR\x05place\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x10R\athrough\"a\n" +
 	"\aSalvage\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12 \n" +
@@ -656,32 +800,36 @@ func file_internal_storage_backup_backup_proto_rawDescGZIP() []byte {
 	return file_internal_storage_backup_backup_proto_rawDescData
 }
 
-var file_internal_storage_backup_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_storage_backup_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_storage_backup_backup_proto_goTypes = []any{
 	(*Manifest)(nil),             // 0: seam.backup.v1.Manifest
-	(*Salvage)(nil),              // 1: seam.backup.v1.Salvage
-	(*Span)(nil),                 // 2: seam.backup.v1.Span
-	(*Extent)(nil),               // 3: seam.backup.v1.Extent
-	(*Chunk)(nil),                // 4: seam.backup.v1.Chunk
-	(*Index)(nil),                // 5: seam.backup.v1.Index
-	(*Count)(nil),                // 6: seam.backup.v1.Count
-	(*seampb.SystemRecord)(nil),  // 7: seam.v1.SystemRecord
-	(*seampb.Item)(nil),          // 8: seam.v1.Item
-	(*seampb.RequestRecord)(nil), // 9: seam.v1.RequestRecord
+	(*Authors)(nil),              // 1: seam.backup.v1.Authors
+	(*Author)(nil),               // 2: seam.backup.v1.Author
+	(*Salvage)(nil),              // 3: seam.backup.v1.Salvage
+	(*Span)(nil),                 // 4: seam.backup.v1.Span
+	(*Extent)(nil),               // 5: seam.backup.v1.Extent
+	(*Chunk)(nil),                // 6: seam.backup.v1.Chunk
+	(*Index)(nil),                // 7: seam.backup.v1.Index
+	(*Count)(nil),                // 8: seam.backup.v1.Count
+	(*seampb.SystemRecord)(nil),  // 9: seam.v1.SystemRecord
+	(*seampb.Item)(nil),          // 10: seam.v1.Item
+	(*seampb.RequestRecord)(nil), // 11: seam.v1.RequestRecord
 }
 var file_internal_storage_backup_backup_proto_depIdxs = []int32{
-	2, // 0: seam.backup.v1.Manifest.spans:type_name -> seam.backup.v1.Span
-	1, // 1: seam.backup.v1.Manifest.salvage:type_name -> seam.backup.v1.Salvage
-	7, // 2: seam.backup.v1.Manifest.system:type_name -> seam.v1.SystemRecord
-	3, // 3: seam.backup.v1.Span.chunks:type_name -> seam.backup.v1.Extent
-	8, // 4: seam.backup.v1.Chunk.versions:type_name -> seam.v1.Item
-	9, // 5: seam.backup.v1.Chunk.records:type_name -> seam.v1.RequestRecord
-	2, // 6: seam.backup.v1.Index.spans:type_name -> seam.backup.v1.Span
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4,  // 0: seam.backup.v1.Manifest.spans:type_name -> seam.backup.v1.Span
+	3,  // 1: seam.backup.v1.Manifest.salvage:type_name -> seam.backup.v1.Salvage
+	9,  // 2: seam.backup.v1.Manifest.system:type_name -> seam.v1.SystemRecord
+	1,  // 3: seam.backup.v1.Manifest.authors:type_name -> seam.backup.v1.Authors
+	2,  // 4: seam.backup.v1.Authors.authors:type_name -> seam.backup.v1.Author
+	5,  // 5: seam.backup.v1.Span.chunks:type_name -> seam.backup.v1.Extent
+	10, // 6: seam.backup.v1.Chunk.versions:type_name -> seam.v1.Item
+	11, // 7: seam.backup.v1.Chunk.records:type_name -> seam.v1.RequestRecord
+	4,  // 8: seam.backup.v1.Index.spans:type_name -> seam.backup.v1.Span
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_backup_backup_proto_init() }
@@ -695,7 +843,7 @@ func file_internal_storage_backup_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_backup_backup_proto_rawDesc), len(file_internal_storage_backup_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

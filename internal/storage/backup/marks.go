@@ -62,7 +62,7 @@ func (f Fork) Err() error {
 	if f == 0 {
 		return nil
 	}
-	return fmt.Errorf("two copies of the cluster went on from %s, and the later backups here may be of the wrong one; if they are the real cluster's, delete the file %s", describeTime(int64(f)), f.file())
+	return fmt.Errorf("two copies of the cluster went on from %s, and the later backups here may be of the wrong one, as \"seam backup verify\" reports; if they are the real cluster's, delete the file %s", describeTime(int64(f)), f.file())
 }
 
 func requireNoFork(ctx context.Context, b Bucket) error {

@@ -113,6 +113,9 @@ func planPrune(ctx context.Context, b Bucket, keepFrom int64) (plan prunePlan, _
 			plan.oldest = bases[n]
 		}
 	}
+	if err := requireNoRival(ctx, b, names, plan.oldest); err != nil {
+		return plan, err
+	}
 	plan.unneeded = slices.DeleteFunc(names, func(n Name) bool {
 		if base, linked := bases[n]; linked {
 			n = base

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 )
 
@@ -21,10 +23,13 @@ type Reach struct {
 	Fork Fork
 }
 
-// ReadReach goes by the files' names and times alone.
-func ReadReach(ctx context.Context, b Bucket) (r Reach, _ error) {
+// ReadReach is for a restore of a time, or of the latest if that is 0.
+func ReadReach(ctx context.Context, b Bucket, at int64) (r Reach, _ error) {
 	names, err := ListManifests(ctx, b)
 	if err != nil || len(names) == 0 {
+		return r, err
+	}
+	if r.Fork, err = forkAround(ctx, b, names, cmp.Or(at, names[len(names)-1].Timestamp)); err != nil {
 		return r, err
 	}
 	names = names[max(len(names)-leadSamples, 0):]
@@ -38,6 +43,18 @@ func ReadReach(ctx context.Context, b Bucket) (r Reach, _ error) {
 			r.Lead = max(r.Lead, time.Duration(n.Timestamp-file.Modified))
 		}
 	}
-	r.Fork, err = ReadFork(ctx, b)
-	return r, err
+	return r, nil
+}
+
+// forkAround returns the place's recorded fork, or an earlier one that the manifests around a time show.
+func forkAround(ctx context.Context, b Bucket, names []Name, at int64) (Fork, error) {
+	recorded, err := ReadFork(ctx, b)
+	if t := timelineOf(names); err == nil && t.covers(at) {
+		chain, _ := t.chain(at)
+		err = requireNoRival(ctx, b, names, chain[len(chain)-1])
+	}
+	if found, ok := errors.AsType[*Rivals](err); ok {
+		return min(found.Fork, cmp.Or(recorded, found.Fork)), nil
+	}
+	return recorded, err
 }

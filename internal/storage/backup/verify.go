@@ -27,7 +27,7 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	if err != nil {
 		return nil, err
 	}
-	var first *Manifest
+	var first, last *Manifest
 	for i, n := range t {
 		progress(i, len(t))
 		m, err := check(ctx, b, n)
@@ -42,8 +42,10 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 			first = m
 		} else if err := sameCluster(first, m); err != nil {
 			return nil, err
+		} else if rivals(last, m) {
+			return nil, &Rivals{A: last.Name(), B: n}
 		}
-		checked = append(checked, n)
+		checked, last = append(checked, n), m
 	}
 	if first == nil {
 		return nil, errors.New("its backups were deleted while they were checked")
@@ -168,6 +170,9 @@ func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files
 
 // ListLater returns the manifests that end after a time.
 func ListLater(ctx context.Context, b Bucket, after int64) ([]Name, error) {
+	if after == 0 { // a survey would look at each file
+		return ListManifests(ctx, b)
+	}
 	files, err := b.Survey(ctx, manifestPrefix, manifestPrefix+justBefore(after+1))
 	return manifestsAmong(slices.Collect(maps.Keys(files))), err
 }

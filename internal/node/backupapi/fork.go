@@ -1,0 +1,143 @@
+package backupapi
+
+// Copies of the nodes' folders have the cluster's ID and its jobs, and must not mix their state with the real backups.
+// A round looks for their manifests before it writes its own, and again afterwards. So of two that race, one sees the other (R42).
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+func authorsIn(c *system.Copy) (*backup.Authors, error) {
+	authors := new(backup.Authors)
+	return authors, authors.UnmarshalVT(c.Records.Get(system.AuthorsKey))
+}
+
+// noteAuthor returns the put, if one is needed, after which the cluster vouches for the manifests of a job's rounds.
+// An owner that only takes over a round needs none, so a job that goes from node to node pushes out no author.
+func noteAuthor(c *system.Copy, j *seampb.BackupJob) ([]*seampb.SystemUpdate_Put, error) {
+	authors, err := authorsIn(c)
+	if err != nil || len(j.Rounds()) == 0 || authors.For(j.To, system.BackupReach(j)) != nil {
+		return nil, err
+	}
+	authors.Note(uint32(j.Epoch), j.To, system.BackupReach(j))
+	return []*seampb.SystemUpdate_Put{c.Records.Replace(system.AuthorsKey, wire.Encode(authors))}, nil
+}
+
+// requireAlone fails with AlreadyExists unless the cluster has written the manifests that follow the job's latest.
+// If the job has none, that goes for the place's newest, whose author has looked further back.
+func (r *round) requireAlone(ctx context.Context) error {
+	if r.after == 0 && r.latest != 0 { // a full backup of a time that the changes have reached
+		return nil
+	}
+	later, err := backup.ListLater(ctx, r.bucket, r.latest)
+	if err != nil || !slices.ContainsFunc(later, func(n backup.Name) bool { return n != r.name }) {
+		return err
+	}
+	q, err := r.inquire(ctx)
+	if err != nil {
+		return err
+	}
+	stranger := -1
+	for i, n := range slices.Backward(later) {
+		by, err := q.originOf(ctx, n)
+		if r.moved(); err != nil {
+			return err
+		} else if by == aCopy {
+			stranger = i
+		} else if by == forgotten && stranger < 0 {
+			return status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File())
+		} else if by != nobody && r.latest == 0 {
+			break
+		}
+	}
+	if stranger < 0 {
+		return nil
+	}
+	fork := backup.ForkBefore(later[:stranger], later[stranger:])
+	if err := min(fork, backup.Fork(cmp.Or(r.latest, r.after, r.name.Timestamp))).Record(ctx, r.bucket); err != nil {
+		return err
+	}
+	return status.Errorf(codes.AlreadyExists, "a copy of this cluster has written %s there, or this is the copy; back the real one up to a new place", later[stranger].File())
+}
+
+// An inquiry has what the cluster knew after a round had listed its place.
+type inquiry struct {
+	*round
+	authors *backup.Authors
+	// reach is a time after which none of the job's other manifests ends.
+	reach int64
+	// aliasReach returns the same for the cluster's other jobs in the place, which a command has yet to join.
+	aliasReach func() (int64, error)
+}
+
+func (r *round) inquire(ctx context.Context) (*inquiry, error) {
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey)
+	if err != nil {
+		return nil, err
+	}
+	j, q := c.Backup(r.to), &inquiry{round: r, reach: cmp.Or(r.after, r.name.Timestamp)}
+	if j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }) {
+		return nil, status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
+	}
+	for _, own := range j.Rounds() {
+		q.reach = max(q.reach, own.After) // it may just have been joined with another
+	}
+	q.aliasReach = sync.OnceValues(func() (reach int64, _ error) {
+		ahead := slices.DeleteFunc(slices.Clone(c.Backups), func(j *seampb.BackupJob) bool { return system.BackupReach(j) <= q.reach })
+		names, err := r.aliases(ctx, r.bucket, r.to, &seampb.BackupJobs{Jobs: ahead})
+		for _, name := range names {
+			reach = max(reach, system.BackupReach(c.Backup(name)))
+		}
+		return reach, err
+	})
+	q.authors, err = authorsIn(c)
+	return q, err
+}
+
+// An origin is who has written a manifest.
+type origin int
+
+const (
+	// nobody is that of the round's own, and of one that has been lost.
+	nobody origin = iota
+	thisCluster
+	aCopy
+	forgotten
+)
+
+func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
+	if n == q.name {
+		return nobody, nil
+	}
+	m, err := backup.ReadNamed(ctx, q.bucket, n)
+	if backup.Lost(err) {
+		return nobody, nil
+	} else if err != nil {
+		return nobody, err
+	}
+	switch w := q.authors.Of(m); {
+	case q.authors.Disown(m), w != nil && w.WritesTo(q.to) && n.Timestamp > q.reach: // a copy of a running machine has the same author
+		return aCopy, nil
+	case w == nil && m.Author != 0:
+		return forgotten, nil
+	case w != nil, n.Timestamp <= q.reach:
+		return thisCluster, nil
+	}
+	// An earlier release names no author, so only the times can tell.
+	reach, err := q.aliasReach()
+	if n.Timestamp <= reach {
+		return thisCluster, nil
+	}
+	return aCopy, err
+}

@@ -1,0 +1,85 @@
+package backupapi
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+func writeFull(t *testing.T, b backup.Bucket, at int64, author uint32) {
+	if err := backup.WriteManifest(t.Context(), b, &backup.Manifest{Cluster: "c", Timestamp: at, Spans: []*backup.Span{{Timestamp: at}}, Author: author}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// firstRound is a new job's, at the time 20 and under the author 1.
+func firstRound(authors *backup.Authors, others ...*seampb.BackupJob) *round {
+	authors.Note(1, "/p", 20)
+	job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
+	return roundIn(clusterWith{jobs: append(others, job), authors: authors}, backup.Name{Timestamp: 20})
+}
+
+func (r *round) requireEnd(t *testing.T, err error, code codes.Code, fork backup.Fork) {
+	t.Helper()
+	if left, _ := backup.ReadFork(t.Context(), r.bucket); status.Code(err) != code || left != fork {
+		t.Errorf("it ends in %v and leaves the fork %d, and not %v and %d", err, left, code, fork)
+	}
+}
+
+type overtaken struct {
+	backup.Bucket
+	file string
+	by   func()
+}
+
+func (b overtaken) Create(ctx context.Context, name string, write func(io.Writer) error) error {
+	if name == b.file {
+		b.by()
+	}
+	return b.Bucket.Create(ctx, name, write)
+}
+
+func TestCopyThatWritesBetweenTheLookAndTheManifestIsSeen(t *testing.T) {
+	for _, at := range []int64{15, 25} {
+		r, place := firstRound(new(backup.Authors)), backup.InMemory()
+		if err := backup.Claim(t.Context(), place, "c"); err != nil {
+			t.Fatal(err)
+		}
+		r.spans, r.bucket = []*backup.Span{{Timestamp: 20}}, overtaken{place, r.name.File(), func() { writeFull(t, place, at, 3) }}
+		r.requireEnd(t, r.finish(t.Context()), codes.AlreadyExists, backup.Fork(min(at-1, 20)))
+	}
+}
+
+func TestPlaceOfAForgottenAuthorIsRefusedAndNotForked(t *testing.T) {
+	r := firstRound(&backup.Authors{Forgotten: 10})
+	writeFull(t, r.bucket, 10, 3)
+	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 0)
+}
+
+func TestCopyOfARunningOwnerIsSeen(t *testing.T) {
+	r := firstRound(new(backup.Authors))
+	r.latest, r.after = 10, 10
+	writeFull(t, r.bucket, 15, 1)
+	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
+}
+
+func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
+	const earlierRelease = 0
+	for author, want := range map[uint32]codes.Code{3: codes.OK, earlierRelease: codes.Aborted} {
+		synctest.Test(t, func(t *testing.T) {
+			authors, link := new(backup.Authors), t.TempDir()
+			authors.Note(3, link, 30)
+			r := firstRound(authors, &seampb.BackupJob{To: link, Latest: 30})
+			r.calls.Store(link, new(calls)) // which has no slot for a call
+			writeFull(t, r.bucket, 30, author)
+			r.requireEnd(t, r.requireAlone(t.Context()), want, 0)
+		})
+	}
+}

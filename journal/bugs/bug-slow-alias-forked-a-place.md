@@ -1,0 +1,13 @@
+# Two jobs of one slow place recorded a fork where there was no copy
+
+**Found by** a second reader of [the record of forks](bug-copy-writes-first.md), as a lead.
+
+**How it showed.** In a unit test, a place had two jobs under two names, and took over 3 s to answer under one. The other job recorded a fork and ended. Restores and prunes would then refuse the place.
+
+**The cause.** A probe that failed counted as "this is another place".
+
+**The fix.** [A manifest names its author](bug-new-job-accepted-a-copy.md), so the verdict needs no probe. For a manifest of ef3e152a it still does, and only "no such file" now counts as another place. After any other answer the round waits and tries again.
+
+**The cost.** A copy's manifest of ef3e152a is not called a fork while another job's place hangs, if that job may have written it. The round writes nothing meanwhile.
+
+**The test.** `TestSlowPlaceUnderAnotherNameIsNotForked`.
