@@ -28,3 +28,17 @@ func (n *Node) Founded() (replicas int, doubt string, founded bool) {
 	in := n.instance.Load()
 	return len(in.store.Replicas()), in.members().Doubt(), in.members().ClusterID() != ""
 }
+
+// SavePeers has the node save what it has heard, as it does at each change of its peers.
+func (n *Node) SavePeers() error {
+	in := n.instance.Load()
+	return in.members().Mark(in.id, 0)
+}
+
+// Held returns why the node holds a store that it does not run, or nil.
+func (n *Node) Held() error {
+	if b := n.broken.Load(); b != nil {
+		return b.cause
+	}
+	return nil
+}

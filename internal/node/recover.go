@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -103,13 +102,6 @@ func (n *Node) setAside(verdict *quarantine.Verdict) error {
 	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
 	if err != nil {
 		return err
-	}
-	peers := saved.Peers()
-	if len(peers) == 0 { // the list of peers is damaged too
-		peers = n.company()
-	}
-	if !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr }) {
-		return fmt.Errorf("%w; %w", cause, errNoPeers)
 	}
 	if err := n.awaitSpared(saved, cause); err != nil {
 		return err
@@ -220,6 +212,10 @@ func (n *Node) replace(old *instance, cause error) error {
 	// The first time it is opened again at once, since it cannot vote while the ranges are asked.
 	if store.StoppedEarly(cause) && (n.badPage == nil || old.needed(n.ctx, old.id, spans) != nil) {
 		n.badPage, cause = cause, nil
+	}
+	// So is the only node's, whose parity may have mended it. After that it is held for a salvage.
+	if errors.Is(cause, store.ErrCorrupt) && n.reopened.Load() == 0 && len(old.cluster().IDs()) == 1 {
+		cause = nil
 	}
 	n.takingOver = errors.Is(cause, errTakesOver)
 	if errors.Is(cause, store.ErrUndecodable) {

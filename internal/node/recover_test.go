@@ -173,9 +173,22 @@ func TestOnlyCopyIsNeverSetAside(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
 	c.Stop(0)
 	scribble(t, filepath.Join(c.Dir(0), "store"))
-	_, err := node.Start(node.Config{Dir: c.Dir(0), Listen: c.Endpoints()[0], Insecure: true, Logger: slog.New(slog.DiscardHandler)})
-	if err == nil || !strings.Contains(err.Error(), "no other nodes") {
-		t.Errorf("got %v", err)
+	expectHeldAlone(t, node.Config{Dir: c.Dir(0), Listen: c.Endpoints()[0]})
+}
+
+// expectHeldAlone starts a cluster's only node, which must neither run its store nor set it aside, and closes it.
+func expectHeldAlone(t *testing.T, cfg node.Config) {
+	t.Helper()
+	log := newSite(t)
+	cfg.Insecure, cfg.Logger = true, slog.New(slog.NewTextHandler(log, nil))
+	n, err := node.Start(cfg)
+	must(t, err)
+	defer n.Close()
+	eventually(t, "the node to hold its store", func() bool { return n.Held() != nil && log.warned("no other nodes") != "" })
+	ready := n.Ready() == nil
+	n.Close()
+	if _, err := os.Stat(filepath.Join(cfg.Dir, "store.aside")); err == nil || ready || n.StoreID() != 0 {
+		t.Fatal("the node has set its store aside, was ready, or has run a store")
 	}
 }
 

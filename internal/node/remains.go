@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
@@ -39,22 +40,51 @@ type broken struct {
 	remains  *store.Remains
 }
 
-// awaitSpared returns nil once a store that will not run again may be set aside.
+const aloneWarning = `the store serves nobody, and there are no other nodes to rebuild it from: put its files back and restart the node, restore a backup, or run "seam salvage"`
+
+// alone reports whether the node knows of no other.
+func (n *Node) alone(saved *membership.Saved) bool {
+	peers := saved.Peers()
+	if len(peers) == 0 { // the list of peers is damaged too
+		peers = n.company()
+	}
+	return !slices.ContainsFunc(peers, func(addr string) bool { return addr != n.addr })
+}
+
+// awaitSpared returns nil once a store that will not run again may be set aside. The only node's never may.
 func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
+	var irreplaceable error
+	if n.alone(saved) {
+		irreplaceable = fmt.Errorf("%w; %w", cause, errNoPeers)
+	}
 	if _, unbound := errors.AsType[*store.UnboundError](cause); membership.Fences(cause) && !unbound {
-		return nil // it was held while it ran, or has no part in this cluster's history
+		return irreplaceable // it was held while it ran, or has no part in this cluster's history
 	}
 	b, cluster := &broken{n: n, saved: saved, cause: cause, boot: rand.Uint64()}, saved.Identity().GetCluster()
 	if cluster == "" {
 		cluster = b.ownCluster()
 	}
 	if cluster == "" && len(saved.Peers()) < 2 { // nothing shows that it ever joined one
-		return nil
+		return irreplaceable
 	} else if !n.supervised {
 		return fmt.Errorf("%w; %w", cause, errHeld)
 	}
 	n.broken.Store(b)
 	defer n.broken.Store(nil)
+	if irreplaceable != nil {
+		n.cfg.Logger.Error(aloneWarning, "cause", cause)
+	} else {
+		n.askUntilSpared(saved, cluster, cause)
+	}
+	if irreplaceable != nil || !b.release(false) {
+		<-n.ctx.Done()
+		b.release(true)
+	}
+	return n.ctx.Err()
+}
+
+// askUntilSpared returns once every range can do without the folder's store, or the node closes.
+func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause error) {
 	peers := slices.DeleteFunc(slices.Concat(saved.Peers(), n.company()), func(addr string) bool { return addr == n.addr })
 	pending := []keys.Span{{}}
 	for warned := false; len(pending) > 0 && n.ctx.Err() == nil; {
@@ -67,11 +97,6 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
 		}
 		peers = append(peers[1:], peers[0]) // the first may know of no range
 	}
-	if !b.release(false) {
-		<-n.ctx.Done()
-		b.release(true)
-	}
-	return n.ctx.Err()
 }
 
 // unspared returns the parts of some spans that may need a store. It takes no more writes, so a range that has once done without it always can.
@@ -138,7 +163,22 @@ func (b *broken) describe() (d *salvage.Description, _ error) {
 		if d.Cluster == "" || d.Survivor.Store == 0 {
 			return status.Errorf(codes.FailedPrecondition, "its store cannot open, and nothing shows whose it is: %v", b.cause)
 		}
+		b.testify(d.Survivor)
 		return nil
 	})
 	return d, err
+}
+
+// testify adds what the node knows of old copies, without which a history that has a hole would pass for one that is merely behind.
+func (b *broken) testify(v *salvage.Survivor) {
+	evidence, kept := b.saved.Evidence()
+	if !kept { // its ranges may have taken the disk for sound after any reboot
+		for _, left := range v.Past {
+			evidence.Alone = append(evidence.Alone, &wire.Reach{Store: v.Store, Incarnation: left.Incarnation, Syncs: left.Syncs})
+		}
+	}
+	addEvidence(v, evidence)
+	if stopped := b.n.instance.Load(); stopped != nil { // it may have heard more than it saved
+		addEvidence(v, stopped.members().Evidence())
+	}
 }

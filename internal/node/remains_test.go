@@ -222,3 +222,41 @@ func (w *wreck) awaitApplied(node int) {
 		})
 	}
 }
+
+func TestOnlyNodeIsSalvagedThoughItsStoreCannotRun(t *testing.T) {
+	const size = 16 << 10
+	losing := func(name string) func(*wreck) {
+		return func(w *wreck) { must(w.t, os.RemoveAll(filepath.Join(w.Dir(0), name))) }
+	}
+	for name, c := range map[string]struct {
+		harm    func(*wreck)
+		mayLose int
+	}{
+		"its log":            {harm: losing("store/log")},
+		"the cluster's name": {harm: losing("CLUSTER")},
+		"a page":             {harm: func(w *wreck) { flipBitOf(w.t, w.Dir(0), blobOf(10, 1, size)) }, mayLose: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lone := testcluster.Start(t, testcluster.Config{Nodes: 1})
+			w := &wreck{Cluster: lone, t: t, kv: connect(t, lone.Endpoints(), nil), written: map[string][]byte{}}
+			w.write(0, 20, 1, size)
+			w.Stop(0)
+			w.Restart(0) // which flushes
+			w.Stop(0)
+			c.harm(w)
+			w.Restart(0)
+			eventually(t, "the node to hold its store", func() bool {
+				_, _ = w.kv.Get(briefly(t), statementKey(10)) // which meets the page
+				return w.Node(0).Held() != nil
+			})
+			if w.Node(0).Ready() == nil {
+				t.Error("the node is ready")
+			}
+			result, lost := w.salvage(0)
+			if len(lost) > c.mayLose || slices.ContainsFunc(result.Sources, func(s *salvage.Source) bool { return !s.Doubtful() }) {
+				t.Errorf("it lost %v, or vouches for a span", lost)
+			}
+		})
+	}
+}

@@ -16,8 +16,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/node/server"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
@@ -70,9 +70,7 @@ func (s salvageService) describeRunning() (*salvage.Description, error) {
 	if d.Survivor, err = in.store.Survivor(); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
-	var heard []*wire.Reach
-	d.Survivor.Trusted, d.Survivor.TrustedAlone, heard = in.members().Evidence()
-	d.Survivor.Heard = append(d.Survivor.Heard, heard...)
+	addEvidence(d.Survivor, in.members().Evidence())
 	view := in.members().View()
 	for _, m := range view.Members {
 		if addr := m.Facts.GetAddr(); addr != "" && m.Status != placement.Gone {
@@ -86,6 +84,10 @@ func (s salvageService) describeRunning() (*salvage.Description, error) {
 	}
 	d.Survivor.Outdated = view.Outdated != nil
 	return d, nil
+}
+
+func addEvidence(v *salvage.Survivor, e membership.Evidence) {
+	v.Trusted, v.TrustedAlone, v.Heard = append(v.Trusted, e.Trusted...), append(v.TrustedAlone, e.Alone...), append(v.Heard, e.Heard...)
 }
 
 func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*salvage.ProbeResponse, error) {

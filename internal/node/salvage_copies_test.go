@@ -68,6 +68,11 @@ func TestSalvageDoubtsARangeThatSplitAfterItsBackups(t *testing.T) {
 // The three voters are put back, record each other and serve. Only the fourth node, which they never meet, has heard them get further.
 func TestSalvageDoubtsOldCopiesThatNoNodeAloneKnowsToBeOld(t *testing.T) {
 	t.Parallel()
+	s, voters, witness := servingOnOldCopies(t)
+	s.expectNoSpanVouchedFor(append(voters, witness)...)
+}
+
+func servingOnOldCopies(t *testing.T) (s *site, voters []*machine, witness *machine) {
 	s, voters, witnesses, backups := stoppedWithWitnesses(t, 1)
 	all := slices.Concat(voters, witnesses)
 	s.start(all...)
@@ -77,7 +82,11 @@ func TestSalvageDoubtsOldCopiesThatNoNodeAloneKnowsToBeOld(t *testing.T) {
 	s.isolate(witnesses...)
 	s.restoreTogether(voters, backups)
 	s.expect("old", voters...)
+	return s, voters, witnesses[0]
+}
 
+func (s *site) expectNoSpanVouchedFor(all ...*machine) {
+	t := s.t
 	for _, run := range []string{"the first run", "a second run"} {
 		found, err := s.operator(all...).FindSurvivors(t.Context(), t.TempDir())
 		must(t, err)

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -178,13 +177,8 @@ func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 				disk.addScar(path, from, math.MaxInt64)
 			}
 		}
-		n, err := node.Start(node.Config{FS: disk, Dir: c.Dir(0), Listen: c.Endpoints()[0], Insecure: true, Logger: slog.New(slog.DiscardHandler)})
-		if err == nil {
-			n.Close()
-		}
-		if err == nil || !strings.Contains(err.Error(), "no other nodes") {
-			t.Fatalf("with %v unreadable: got %v", scars, err)
-		}
+		t.Logf("with %v unreadable", scars)
+		expectHeldAlone(t, node.Config{FS: disk, Dir: c.Dir(0), Listen: c.Endpoints()[0]})
 		c.Restart(0) // as after the disk's repair
 		check()
 	}
@@ -234,11 +228,6 @@ func checkUnreadableEndIsKept(t *testing.T, forget func(*node.Config)) {
 	disk.addScar(path, int64(at+1024), math.MaxInt64)
 	forget(&cfg)
 
-	n, err := node.Start(node.Config{FS: disk, Dir: cfg.Dir, Listen: c.Endpoints()[0], SyncCounterDir: cfg.SyncCounterDir, Insecure: true, Logger: slog.New(slog.DiscardHandler)})
-	if err == nil {
-		n.Close()
-	}
-	if findValue(); err == nil || !strings.Contains(err.Error(), "no other nodes") {
-		t.Fatalf("got %v", err)
-	}
+	expectHeldAlone(t, node.Config{FS: disk, Dir: cfg.Dir, Listen: c.Endpoints()[0], SyncCounterDir: cfg.SyncCounterDir})
+	findValue()
 }

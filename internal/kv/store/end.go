@@ -29,11 +29,16 @@ func (s *Store) readEnded(cfg Config, identity *wire.Identity) error {
 	if RemainsEnded(cfg.FS, cfg.Dir) { // and it has been mended since
 		s.endedIn = identity.Incarnation
 	}
-	return s.env.Engine.ScanMeta(endedKey, func(_, value []byte) error {
-		if len(value) < 8 || proto.Unmarshal(value[8:], s.hearsayAtEnd) != nil {
+	return readEnd(s.env.Engine, &s.endedIn, s.hearsayAtEnd)
+}
+
+// readEnd changes nothing unless the engine has the record.
+func readEnd(engine *mvcc.Engine, endedIn *uint64, hearsay *salvage.Survivor) error {
+	return engine.ScanMeta(endedKey, func(_, value []byte) error {
+		if len(value) < 8 || (proto.UnmarshalOptions{Merge: true}).Unmarshal(value[8:], hearsay) != nil {
 			return fmt.Errorf("%w: the record of its end", ErrUndecodable)
 		}
-		s.endedIn = binary.BigEndian.Uint64(value)
+		*endedIn = binary.BigEndian.Uint64(value)
 		return nil
 	})
 }
@@ -102,7 +107,7 @@ func (s *Store) Survivor() (*salvage.Survivor, error) {
 				return err
 			}
 		}
-		v.System, _ = s.savedSystem() // another store's copy will do
+		v.System, _ = savedSystem(s.env.Engine) // another store's copy will do
 		return apply.EachReplicaTombstone(s.env.Engine, v.AddTombstone)
 	})
 }

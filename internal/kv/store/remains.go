@@ -76,6 +76,11 @@ func (r *Remains) readEngine(cfg Config) (err error) {
 	}
 	r.Cluster, r.rebuilt, r.survivor.Store = want.Cluster, identity.Rebuilt, identity.Store
 	r.survivor.Past, r.survivor.RewoundAt = identity.Past, identity.RewoundAt
+	r.survivor.System, _ = savedSystem(r.engine) // another store's copy will do
+	// Either may be the one sign that a range went on beyond the replicas that are left.
+	if err := errors.Join(readEnd(r.engine, new(uint64), r.survivor), apply.EachReplicaTombstone(r.engine, r.survivor.AddTombstone)); err != nil {
+		return err
+	}
 	states, err := apply.LoadStates(r.engine)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
 // The store saves some records, to start with them. It need not save the pins: until its
@@ -29,9 +30,9 @@ type savedRecord struct {
 // longestHorizonStep bounds how far the horizon lags. Each step is an entry in the first range's log.
 const longestHorizonStep = 5 * time.Second
 
-func (s *Store) savedSystem() (records system.Records, _ error) {
+func savedSystem(engine *mvcc.Engine) (records system.Records, _ error) {
 	for _, r := range savedRecords {
-		if err := s.env.Engine.ScanMeta(r.under, func(_, value []byte) error {
+		if err := engine.ScanMeta(r.under, func(_, value []byte) error {
 			records = append(records, &seampb.SystemRecord{Key: r.key, Value: bytes.Clone(value)})
 			return nil
 		}); err != nil {
@@ -43,7 +44,7 @@ func (s *Store) savedSystem() (records system.Records, _ error) {
 
 // loadSystem puts the saved records in force.
 func (s *Store) loadSystem() error {
-	records, err := s.savedSystem()
+	records, err := savedSystem(s.env.Engine)
 	if err != nil {
 		return err
 	}

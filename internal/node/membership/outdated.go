@@ -92,26 +92,45 @@ func (r *roster) outdated() (stores []uint64) {
 	return stores
 }
 
-// Evidence returns where the disks ended that quorums took for sound, those of them that no others could
-// make up for, and how far every known incarnation was heard to get. A salvage pools it with that of other nodes.
-func (m *Membership) Evidence() (trusted, alone, heard []*wire.Reach) {
+// Evidence is what a node knows of old copies. A salvage pools it with that of other nodes.
+type Evidence struct {
+	// Trusted is where the disks ended that quorums took for sound, and Alone those of them that no others could make up for.
+	Trusted, Alone []*wire.Reach
+	// Heard is how far every known incarnation was heard to get.
+	Heard []*wire.Reach
+}
+
+func (e *Evidence) add(r *Record, overheard []*Ended) {
+	for _, t := range r.Trusts {
+		end := &wire.Reach{Store: r.Store, Incarnation: t.Incarnation, Syncs: t.Syncs}
+		if t.Kind == Trust_SHARED || t.Kind == Trust_SOLE {
+			e.Trusted = append(e.Trusted, end)
+		}
+		if t.Kind == Trust_SOLE {
+			e.Alone = append(e.Alone, end)
+		}
+	}
+	for _, count := range slices.Concat(r.counts(), overheard) {
+		e.Heard = append(e.Heard, &wire.Reach{Store: r.Store, Incarnation: count.Incarnation, Syncs: count.Syncs})
+	}
+}
+
+// Evidence returns the node's, even after Close.
+func (m *Membership) Evidence() (e Evidence) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for store, r := range m.roster.entries {
-		for _, t := range r.Trusts {
-			end := &wire.Reach{Store: store, Incarnation: t.Incarnation, Syncs: t.Syncs}
-			if t.Kind == Trust_SHARED || t.Kind == Trust_SOLE {
-				trusted = append(trusted, end)
-			}
-			if t.Kind == Trust_SOLE {
-				alone = append(alone, end)
-			}
-		}
-		for _, e := range slices.Concat(r.counts(), m.protocol.overheard[store]) {
-			heard = append(heard, &wire.Reach{Store: store, Incarnation: e.Incarnation, Syncs: e.Syncs})
-		}
+		e.add(r.Record, m.protocol.overheard[store])
 	}
-	return trusted, alone, heard
+	return e
+}
+
+// Evidence returns the folder's. It reports false if the list of peers is lost, which held that.
+func (s *Saved) Evidence() (e Evidence, kept bool) {
+	for _, r := range s.records.Records {
+		e.add(r, nil)
+	}
+	return e, len(s.records.Records) > 0
 }
 
 // Refusal says why the node answers no client, and what ends that, or returns "".

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -28,6 +29,8 @@ const (
 	meetWithin = 8 * time.Second
 	// endWithin is how long a store has to stop and open again.
 	endWithin = 2 * time.Minute
+	// aliveWithin is how long a node that is at work has to show that it still runs.
+	aliveWithin = time.Minute
 	// filesAtOnce is how many files each node works on.
 	filesAtOnce = 4
 	pieceBytes  = 1 << 20
@@ -64,8 +67,11 @@ func (c *Client) FindSurvivors(ctx context.Context, to string) (*Salvage, error)
 			return nil, fmt.Errorf("nothing was changed: the endpoints include old copies of folders, and %s have a majority of every range without them; "+
 				"to end them too, name them in --endpoints", strings.Join(healthy, ", "))
 		}
-		apart := s.unlinked()
-		if len(apart) == 0 {
+		apart, broken := s.unlinked(), s.unnamedBroken()
+		if len(broken) > 0 {
+			return nil, fmt.Errorf("nothing was changed: the stores at %s cannot open, so nothing shows whether the endpoints are their peers or copies of those; "+
+				"to end and read them too, name them in --endpoints", strings.Join(broken, ", "))
+		} else if len(apart) == 0 {
 			return s, nil
 		} else if time.Since(began) > meetWithin || !sleep.For(ctx, meetWithin/20) {
 			return nil, fmt.Errorf("nothing was changed: the endpoints do not hear from %s, which answer, so one side is cut off or runs on copies; "+
@@ -87,6 +93,16 @@ func (s *Salvage) originals() (addrs []string) {
 	}
 	if !throughCopy || slices.ContainsFunc(salvage.Plan(others, nil), func(s *salvage.Source) bool { return s.Support < salvage.Support_UNRECORDED }) {
 		return nil
+	}
+	return addrs
+}
+
+// unnamedBroken returns the addresses of the stores that cannot open, and were neither named nor ended before. No endpoint can hear from those.
+func (s *Salvage) unnamedBroken() (addrs []string) {
+	for _, v := range s.Survivors {
+		if addr := s.reachedAt[v.Store]; v.Broken != "" && !v.Ended && !slices.Contains(s.client.endpoints, addr) {
+			addrs = append(addrs, addr)
+		}
 	}
 	return addrs
 }
@@ -380,7 +396,10 @@ func (s *Salvage) send(ctx context.Context, store uint64, method piecewise, req 
 	if err != nil {
 		return nil, err
 	}
-	return call(s.client, s.reachedAt[store], func(conn *grpc.ClientConn) (*salvage.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(s.awaitSilence(ctx, s.reachedAt[store])) }()
+	resp, err := call(s.client, s.reachedAt[store], func(conn *grpc.ClientConn) (*salvage.Response, error) {
 		stream, err := method(salvage.NewSalvageClient(conn), ctx)
 		if err != nil {
 			return nil, err
@@ -390,4 +409,22 @@ func (s *Salvage) send(ctx context.Context, store uint64, method piecewise, req 
 		}
 		return stream.CloseAndRecv()
 	})
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return resp, nil
+}
+
+// awaitSilence returns once a node has stopped answering, or ctx ends. A refusal is an answer. The work itself may take any time.
+func (s *Salvage) awaitSilence(ctx context.Context, addr string) error {
+	for sleep.For(ctx, aliveWithin/10) {
+		ctx, cancel := context.WithTimeout(ctx, aliveWithin)
+		_, err := call(s.client, addr, func(conn *grpc.ClientConn) (*seampb.StatusResponse, error) {
+			return seampb.NewAdminClient(conn).Status(ctx, &seampb.StatusRequest{})
+		})
+		if cancel(); Code(err) == codes.DeadlineExceeded {
+			return err
+		}
+	}
+	return ctx.Err()
 }
