@@ -118,5 +118,8 @@ func (w *Write) HasUnknownFields() bool {
 			}
 		}
 	}
+	if w.Subject != nil {
+		unknown += len(w.Subject.unknownFields)
+	}
 	return unknown > 0 || w.Step != nil && w.Step.hasUnknownFields()
 }

@@ -38,6 +38,14 @@ func (w *Write) Kind() WriteKind {
 	return MixedWrite
 }
 
+// AsksAboutTransaction reports whether a write asks for the whole status of a transaction's request ID.
+func (w *Write) AsksAboutTransaction() bool {
+	return w.GetAsks() && len(w.RequestId) == 0 && w.Subject == nil
+}
+
+// AsksAboutEffect reports whether a write asks if its key has what a transaction did to it.
+func (w *Write) AsksAboutEffect() bool { return w.GetSubject().GetTimestamp() != 0 }
+
 // Mixed reports whether a request is of several kinds.
 func (r *Request) Mixed() bool {
 	return r != nil && count(r.Write != nil, r.Read != nil, r.RangeOp != nil, r.Txn != nil, r.Reminder != nil) > 1

@@ -85,7 +85,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Read_Mode int32
@@ -137,7 +137,7 @@ func (x Read_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Mode.Descriptor instead.
 func (Read_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Read_Shape int32
@@ -205,7 +205,7 @@ func (x Read_Shape) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Shape.Descriptor instead.
 func (Read_Shape) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9, 1}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 1}
 }
 
 type Fix_Step int32
@@ -259,7 +259,7 @@ func (x Fix_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fix_Step.Descriptor instead.
 func (Fix_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type RangeOp_Kind int32
@@ -339,7 +339,7 @@ func (x RangeOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeOp_Kind.Descriptor instead.
 func (RangeOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type RequestStatus_State int32
@@ -398,7 +398,7 @@ func (x RequestStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RequestStatus_State.Descriptor instead.
 func (RequestStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Error_Code int32
@@ -487,7 +487,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type RequestBatch struct {
@@ -1095,7 +1095,9 @@ type Write struct {
 	Date int64 `protobuf:"fixed64,100,opt,name=date,proto3" json:"date,omitempty"`
 	// Only asks what became of request_id or, if that is empty, of the transaction whose request ID is key.
 	// Its mutation is empty.
-	Asks          bool `protobuf:"varint,101,opt,name=asks,proto3" json:"asks,omitempty"`
+	Asks bool `protobuf:"varint,101,opt,name=asks,proto3" json:"asks,omitempty"`
+	// May come with asks, if there is no request_id. It needs cluster version 3.
+	Subject       *Subject `protobuf:"bytes,102,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1209,87 @@ func (x *Write) GetAsks() bool {
 	return false
 }
 
+func (x *Write) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
+// Subject narrows a question about a transaction. It has either a key or a timestamp.
+type Subject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks only whether the transaction names this key. One that does not is treated as absent.
+	// The caller's certificate must cover this key, and need not cover the request ID.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Asks whether the write's key has what a transaction did to it at this timestamp. Only nodes may ask.
+	// The answer is APPLIED or UNKNOWN, or PARTIAL for a span that goes on past the range.
+	Timestamp int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The transaction deleted the key, or with end a span. An empty end is that of the keyspace.
+	Deleted       bool   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	End           []byte `protobuf:"bytes,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subject) Reset() {
+	*x = Subject{}
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subject) ProtoMessage() {}
+
+func (x *Subject) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subject.ProtoReflect.Descriptor instead.
+func (*Subject) Descriptor() ([]byte, []int) {
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Subject) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Subject) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Subject) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Subject) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.Mutation_Kind" json:"kind,omitempty"`
@@ -1225,7 +1308,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1320,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[8]
+	mi := &file_api_seampb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1333,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -1355,7 +1438,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1450,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[9]
+	mi := &file_api_seampb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1463,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1541,7 +1624,7 @@ type Fix struct {
 
 func (x *Fix) Reset() {
 	*x = Fix{}
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1636,7 @@ func (x *Fix) String() string {
 func (*Fix) ProtoMessage() {}
 
 func (x *Fix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[10]
+	mi := &file_api_seampb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1649,7 @@ func (x *Fix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fix.ProtoReflect.Descriptor instead.
 func (*Fix) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fix) GetStep() Fix_Step {
@@ -1638,7 +1721,7 @@ type RangeOp struct {
 
 func (x *RangeOp) Reset() {
 	*x = RangeOp{}
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1733,7 @@ func (x *RangeOp) String() string {
 func (*RangeOp) ProtoMessage() {}
 
 func (x *RangeOp) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[11]
+	mi := &file_api_seampb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1746,7 @@ func (x *RangeOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeOp.ProtoReflect.Descriptor instead.
 func (*RangeOp) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeOp) GetKind() RangeOp_Kind {
@@ -1780,7 +1863,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1875,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[12]
+	mi := &file_api_seampb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1888,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2026,15 +2109,17 @@ type RequestStatus struct {
 	Timestamp int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// With PARTIAL: where the next piece starts.
 	Resume []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
-	// Of a transaction: the KeyHash of each key that it names. If there are none, they are not known.
-	Keys          []uint32 `protobuf:"fixed32,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// To a question with a Subject's key: the transaction names it. The state is then UNKNOWN.
+	NamesKey bool `protobuf:"varint,5,opt,name=names_key,json=namesKey,proto3" json:"names_key,omitempty"`
+	// Those of a transaction's Outcome. The node checks them, and tells no caller.
+	Effects       []byte `protobuf:"bytes,6,opt,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestStatus) Reset() {
 	*x = RequestStatus{}
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2131,7 @@ func (x *RequestStatus) String() string {
 func (*RequestStatus) ProtoMessage() {}
 
 func (x *RequestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[13]
+	mi := &file_api_seampb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2144,7 @@ func (x *RequestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatus.ProtoReflect.Descriptor instead.
 func (*RequestStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestStatus) GetState() RequestStatus_State {
@@ -2083,9 +2168,16 @@ func (x *RequestStatus) GetResume() []byte {
 	return nil
 }
 
-func (x *RequestStatus) GetKeys() []uint32 {
+func (x *RequestStatus) GetNamesKey() bool {
 	if x != nil {
-		return x.Keys
+		return x.NamesKey
+	}
+	return false
+}
+
+func (x *RequestStatus) GetEffects() []byte {
+	if x != nil {
+		return x.Effects
 	}
 	return nil
 }
@@ -2116,7 +2208,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2220,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[14]
+	mi := &file_api_seampb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2233,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2230,7 +2322,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2334,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[15]
+	mi := &file_api_seampb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2347,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Descriptor) GetId() uint64 {
@@ -2367,7 +2459,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2471,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[16]
+	mi := &file_api_seampb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2484,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetStore() uint64 {
@@ -2444,7 +2536,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2548,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[17]
+	mi := &file_api_seampb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2561,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -2552,7 +2644,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2656,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[18]
+	mi := &file_api_seampb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2669,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaInfo) GetRoute() *Route {
@@ -2797,7 +2889,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2901,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[19]
+	mi := &file_api_seampb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2914,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoutesRequest) GetStart() []byte {
@@ -2906,7 +2998,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3010,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[20]
+	mi := &file_api_seampb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3023,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Process) GetStore() uint64 {
@@ -2971,7 +3063,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3075,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[21]
+	mi := &file_api_seampb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3088,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RoutesResponse) GetRoutes() []*Route {
@@ -3077,7 +3169,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3181,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[22]
+	mi := &file_api_seampb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3194,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HighWater) GetStore() uint64 {
@@ -3160,7 +3252,7 @@ type VoterSets struct {
 
 func (x *VoterSets) Reset() {
 	*x = VoterSets{}
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3264,7 @@ func (x *VoterSets) String() string {
 func (*VoterSets) ProtoMessage() {}
 
 func (x *VoterSets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[23]
+	mi := &file_api_seampb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3277,7 @@ func (x *VoterSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSets.ProtoReflect.Descriptor instead.
 func (*VoterSets) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VoterSets) GetSets() []*VoterSet {
@@ -3219,7 +3311,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3323,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[24]
+	mi := &file_api_seampb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3336,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VoterSet) GetStores() []uint64 {
@@ -3274,7 +3366,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_api_seampb_kv_proto_msgTypes[25]
+	mi := &file_api_seampb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3378,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_kv_proto_msgTypes[25]
+	mi := &file_api_seampb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3391,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_api_seampb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_seampb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Address) GetStore() uint64 {
@@ -3386,7 +3478,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x12\n" +
 	"\x04here\x18\x04 \x01(\bR\x04here\x12%\n" +
-	"\x0esurvey_timeout\x18\x05 \x01(\x03R\rsurveyTimeout\"\xd7\x02\n" +
+	"\x0esurvey_timeout\x18\x05 \x01(\x03R\rsurveyTimeout\"\x83\x03\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -3399,7 +3491,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"request_id\x18\a \x01(\fR\trequestId\x12)\n" +
 	"\x04step\x18\xc0\x02 \x01(\v2\x14.seam.v1.SessionStepR\x04step\x12\x12\n" +
 	"\x04date\x18d \x01(\x10R\x04date\x12\x12\n" +
-	"\x04asks\x18e \x01(\bR\x04asksJ\x04\b2\x103J\x04\bF\x10GJ\x04\bG\x10H\"\xca\x02\n" +
+	"\x04asks\x18e \x01(\bR\x04asks\x12*\n" +
+	"\asubject\x18f \x01(\v2\x10.seam.v1.SubjectR\asubjectJ\x04\b2\x103J\x04\bF\x10GJ\x04\bG\x10H\"r\n" +
+	"\aSubject\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x15\n" +
+	"\x03end\x18\x04 \x01(\fH\x00R\x03end\x88\x01\x01B\x06\n" +
+	"\x04_end\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3520,19 +3619,20 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
-	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\xd7\x01\n" +
+	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\x80\x02\n" +
 	"\rRequestStatus\x122\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1c.seam.v1.RequestStatus.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\aR\x04keys\"H\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x1b\n" +
+	"\tnames_key\x18\x05 \x01(\bR\bnamesKey\x12\x18\n" +
+	"\aeffects\x18\x06 \x01(\fR\aeffects\"H\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ABSENT\x10\x00\x12\v\n" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
-	"\aPARTIAL\x10\x04\"\xd2\x03\n" +
+	"\aPARTIAL\x10\x04J\x04\b\x04\x10\x05\"\xd2\x03\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3688,7 +3788,7 @@ func file_api_seampb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_seampb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_seampb_kv_proto_goTypes = []any{
 	(Mutation_Kind)(0),       // 0: seam.v1.Mutation.Kind
 	(Read_Mode)(0),           // 1: seam.v1.Read.Mode
@@ -3705,110 +3805,112 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Request)(nil),          // 12: seam.v1.Request
 	(*TxnRequest)(nil),       // 13: seam.v1.TxnRequest
 	(*Write)(nil),            // 14: seam.v1.Write
-	(*Mutation)(nil),         // 15: seam.v1.Mutation
-	(*Read)(nil),             // 16: seam.v1.Read
-	(*Fix)(nil),              // 17: seam.v1.Fix
-	(*RangeOp)(nil),          // 18: seam.v1.RangeOp
-	(*Response)(nil),         // 19: seam.v1.Response
-	(*RequestStatus)(nil),    // 20: seam.v1.RequestStatus
-	(*Error)(nil),            // 21: seam.v1.Error
-	(*Descriptor)(nil),       // 22: seam.v1.Descriptor
-	(*Member)(nil),           // 23: seam.v1.Member
-	(*Route)(nil),            // 24: seam.v1.Route
-	(*ReplicaInfo)(nil),      // 25: seam.v1.ReplicaInfo
-	(*RoutesRequest)(nil),    // 26: seam.v1.RoutesRequest
-	(*Process)(nil),          // 27: seam.v1.Process
-	(*RoutesResponse)(nil),   // 28: seam.v1.RoutesResponse
-	(*HighWater)(nil),        // 29: seam.v1.HighWater
-	(*VoterSets)(nil),        // 30: seam.v1.VoterSets
-	(*VoterSet)(nil),         // 31: seam.v1.VoterSet
-	(*Address)(nil),          // 32: seam.v1.Address
-	(*SpanDelete)(nil),       // 33: seam.v1.SpanDelete
-	(*Actor)(nil),            // 34: seam.v1.Actor
-	(*Reminder)(nil),         // 35: seam.v1.Reminder
-	(*Txn)(nil),              // 36: seam.v1.Txn
-	(*Load)(nil),             // 37: seam.v1.Load
-	(*SessionStep)(nil),      // 38: seam.v1.SessionStep
-	(*Condition)(nil),        // 39: seam.v1.Condition
-	(*ChangesQuery)(nil),     // 40: seam.v1.ChangesQuery
-	(*SystemOp)(nil),         // 41: seam.v1.SystemOp
-	(*RestoreStep)(nil),      // 42: seam.v1.RestoreStep
-	(*Item)(nil),             // 43: seam.v1.Item
-	(*SystemRecord)(nil),     // 44: seam.v1.SystemRecord
-	(*RestoreStatus)(nil),    // 45: seam.v1.RestoreStatus
-	(*StepReply)(nil),        // 46: seam.v1.StepReply
-	(*Lock)(nil),             // 47: seam.v1.Lock
-	(*TxnResult)(nil),        // 48: seam.v1.TxnResult
-	(*Changes)(nil),          // 49: seam.v1.Changes
-	(Decline_Reason)(0),      // 50: seam.v1.Decline.Reason
-	(*Feed)(nil),             // 51: seam.v1.Feed
+	(*Subject)(nil),          // 15: seam.v1.Subject
+	(*Mutation)(nil),         // 16: seam.v1.Mutation
+	(*Read)(nil),             // 17: seam.v1.Read
+	(*Fix)(nil),              // 18: seam.v1.Fix
+	(*RangeOp)(nil),          // 19: seam.v1.RangeOp
+	(*Response)(nil),         // 20: seam.v1.Response
+	(*RequestStatus)(nil),    // 21: seam.v1.RequestStatus
+	(*Error)(nil),            // 22: seam.v1.Error
+	(*Descriptor)(nil),       // 23: seam.v1.Descriptor
+	(*Member)(nil),           // 24: seam.v1.Member
+	(*Route)(nil),            // 25: seam.v1.Route
+	(*ReplicaInfo)(nil),      // 26: seam.v1.ReplicaInfo
+	(*RoutesRequest)(nil),    // 27: seam.v1.RoutesRequest
+	(*Process)(nil),          // 28: seam.v1.Process
+	(*RoutesResponse)(nil),   // 29: seam.v1.RoutesResponse
+	(*HighWater)(nil),        // 30: seam.v1.HighWater
+	(*VoterSets)(nil),        // 31: seam.v1.VoterSets
+	(*VoterSet)(nil),         // 32: seam.v1.VoterSet
+	(*Address)(nil),          // 33: seam.v1.Address
+	(*SpanDelete)(nil),       // 34: seam.v1.SpanDelete
+	(*Actor)(nil),            // 35: seam.v1.Actor
+	(*Reminder)(nil),         // 36: seam.v1.Reminder
+	(*Txn)(nil),              // 37: seam.v1.Txn
+	(*Load)(nil),             // 38: seam.v1.Load
+	(*SessionStep)(nil),      // 39: seam.v1.SessionStep
+	(*Condition)(nil),        // 40: seam.v1.Condition
+	(*ChangesQuery)(nil),     // 41: seam.v1.ChangesQuery
+	(*SystemOp)(nil),         // 42: seam.v1.SystemOp
+	(*RestoreStep)(nil),      // 43: seam.v1.RestoreStep
+	(*Item)(nil),             // 44: seam.v1.Item
+	(*SystemRecord)(nil),     // 45: seam.v1.SystemRecord
+	(*RestoreStatus)(nil),    // 46: seam.v1.RestoreStatus
+	(*StepReply)(nil),        // 47: seam.v1.StepReply
+	(*Lock)(nil),             // 48: seam.v1.Lock
+	(*TxnResult)(nil),        // 49: seam.v1.TxnResult
+	(*Changes)(nil),          // 50: seam.v1.Changes
+	(Decline_Reason)(0),      // 51: seam.v1.Decline.Reason
+	(*Feed)(nil),             // 52: seam.v1.Feed
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
 	9,  // 1: seam.v1.RequestBatch.questions:type_name -> seam.v1.Question
-	19, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
-	27, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
+	20, // 2: seam.v1.ResponseBatch.responses:type_name -> seam.v1.Response
+	28, // 3: seam.v1.ResponseBatch.process:type_name -> seam.v1.Process
 	10, // 4: seam.v1.ResponseBatch.words:type_name -> seam.v1.Word
 	14, // 5: seam.v1.Request.write:type_name -> seam.v1.Write
-	16, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
-	18, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
-	33, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
-	34, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
+	17, // 6: seam.v1.Request.read:type_name -> seam.v1.Read
+	19, // 7: seam.v1.Request.range_op:type_name -> seam.v1.RangeOp
+	34, // 8: seam.v1.Request.part_of:type_name -> seam.v1.SpanDelete
+	35, // 9: seam.v1.Request.actor:type_name -> seam.v1.Actor
 	13, // 10: seam.v1.Request.txn:type_name -> seam.v1.TxnRequest
-	35, // 11: seam.v1.Request.reminder:type_name -> seam.v1.Reminder
-	36, // 12: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
-	15, // 13: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	37, // 14: seam.v1.Write.load:type_name -> seam.v1.Load
-	38, // 15: seam.v1.Write.step:type_name -> seam.v1.SessionStep
-	0,  // 16: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	39, // 17: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	15, // 18: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 19: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 20: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	17, // 21: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	40, // 22: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
-	3,  // 23: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 24: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	41, // 25: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	42, // 26: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
-	21, // 27: seam.v1.Response.error:type_name -> seam.v1.Error
-	43, // 28: seam.v1.Response.item:type_name -> seam.v1.Item
-	43, // 29: seam.v1.Response.items:type_name -> seam.v1.Item
-	25, // 30: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	44, // 31: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	45, // 32: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
-	11, // 33: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	46, // 34: seam.v1.Response.step:type_name -> seam.v1.StepReply
-	47, // 35: seam.v1.Response.locks:type_name -> seam.v1.Lock
-	48, // 36: seam.v1.Response.result:type_name -> seam.v1.TxnResult
-	20, // 37: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	49, // 38: seam.v1.Response.changes:type_name -> seam.v1.Changes
-	5,  // 39: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 40: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	24, // 41: seam.v1.Error.route:type_name -> seam.v1.Route
-	50, // 42: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
-	23, // 43: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	22, // 44: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	24, // 45: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	22, // 46: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
-	27, // 47: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	51, // 48: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
-	24, // 49: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	32, // 50: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	29, // 51: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	27, // 52: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	30, // 53: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	27, // 54: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	31, // 55: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 56: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	26, // 57: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 58: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	28, // 59: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	58, // [58:60] is the sub-list for method output_type
-	56, // [56:58] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	36, // 11: seam.v1.Request.reminder:type_name -> seam.v1.Reminder
+	37, // 12: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
+	16, // 13: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	38, // 14: seam.v1.Write.load:type_name -> seam.v1.Load
+	39, // 15: seam.v1.Write.step:type_name -> seam.v1.SessionStep
+	15, // 16: seam.v1.Write.subject:type_name -> seam.v1.Subject
+	0,  // 17: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	40, // 18: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	16, // 19: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 20: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 21: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	18, // 22: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	41, // 23: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
+	3,  // 24: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 25: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	42, // 26: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	43, // 27: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
+	22, // 28: seam.v1.Response.error:type_name -> seam.v1.Error
+	44, // 29: seam.v1.Response.item:type_name -> seam.v1.Item
+	44, // 30: seam.v1.Response.items:type_name -> seam.v1.Item
+	26, // 31: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	45, // 32: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	46, // 33: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
+	11, // 34: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	47, // 35: seam.v1.Response.step:type_name -> seam.v1.StepReply
+	48, // 36: seam.v1.Response.locks:type_name -> seam.v1.Lock
+	49, // 37: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	21, // 38: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	50, // 39: seam.v1.Response.changes:type_name -> seam.v1.Changes
+	5,  // 40: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 41: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	25, // 42: seam.v1.Error.route:type_name -> seam.v1.Route
+	51, // 43: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
+	24, // 44: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	23, // 45: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	25, // 46: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	23, // 47: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
+	28, // 48: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	52, // 49: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
+	25, // 50: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	33, // 51: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	30, // 52: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	28, // 53: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	31, // 54: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	28, // 55: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	32, // 56: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 57: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	27, // 58: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 59: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	29, // 60: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	59, // [59:61] is the sub-list for method output_type
+	57, // [57:59] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3824,15 +3926,16 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_txn_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_seampb_kv_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_kv_proto_rawDesc), len(file_api_seampb_kv_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

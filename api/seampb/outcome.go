@@ -1,7 +1,6 @@
 package seampb
 
 import (
-	"hash/crc32"
 	"math"
 	"slices"
 )
@@ -56,6 +55,3 @@ func (o *Outcome) Declined() (first *Obstacle) {
 	}
 	return first
 }
-
-// KeyHash stands for a key in a transaction's record. It is stored, so it must never change.
-func KeyHash(key []byte) uint32 { return crc32.ChecksumIEEE(key) }

@@ -38,8 +38,9 @@ type Outcome struct {
 	Call uint64 `protobuf:"fixed64,100,opt,name=call,proto3" json:"call,omitempty"`
 	// It stands for a write that has spilled, and a later mutation of that write's chain ran.
 	NestedHeld bool `protobuf:"varint,101,opt,name=nested_held,json=nestedHeld,proto3" json:"nested_held,omitempty"`
-	// The KeyHash of each key that it names, for questions about its request ID. It is empty if it names a span.
-	Keys          []uint32 `protobuf:"fixed32,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// What it did to each key and span that it names, packed by package clientlogic/steps, for questions about its
+	// request ID. It is unset for a generated ID, and before cluster version 3.
+	Effects       []byte `protobuf:"bytes,7,opt,name=effects,proto3,oneof" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,9 +124,9 @@ func (x *Outcome) GetNestedHeld() bool {
 	return false
 }
 
-func (x *Outcome) GetKeys() []uint32 {
+func (x *Outcome) GetEffects() []byte {
 	if x != nil {
-		return x.Keys
+		return x.Effects
 	}
 	return nil
 }
@@ -329,7 +330,7 @@ var File_api_seampb_outcome_proto protoreflect.FileDescriptor
 
 const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xaa\x02\n" +
+	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xc7\x02\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -339,8 +340,10 @@ const file_api_seampb_outcome_proto_rawDesc = "" +
 	"sawTooMuch\x12\x12\n" +
 	"\x04call\x18d \x01(\x06R\x04call\x12\x1f\n" +
 	"\vnested_held\x18e \x01(\bR\n" +
-	"nestedHeld\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\aR\x04keysJ\x04\b\x05\x10\x06J\x04\b\x15\x10\x1a\"5\n" +
+	"nestedHeld\x12\x1d\n" +
+	"\aeffects\x18\a \x01(\fH\x00R\aeffects\x88\x01\x01B\n" +
+	"\n" +
+	"\b_effectsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x15\x10\x1a\"5\n" +
 	"\aCheckID\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x7f\n" +
@@ -396,6 +399,7 @@ func file_api_seampb_outcome_proto_init() {
 	}
 	file_api_seampb_item_proto_init()
 	file_api_seampb_txn_proto_init()
+	file_api_seampb_outcome_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -44,7 +45,7 @@ type callState struct {
 	// asked is earlier than began for a call that is a later part of what its caller asked for.
 	asked time.Duration
 	// retryTime is nil unless the call is one of several that share a timeout.
-	retryTime *retryTime
+	retryTime *atomic.Int64
 
 	done func(Result, error) // nil if a caller is blocked
 	// step takes the place of done for a transaction, or for a step of one.

@@ -24,8 +24,8 @@ const (
 	maxBatchBytes = 31 << 10
 	// A larger buffer than this is not kept for the next write.
 	keptBytes = 512 << 10
-	// Well within what a node takes in a frame.
-	maxRequestBytes = 4<<20 - 16
+	// Just within what a node takes in a frame. The largest is the Commit of a transaction that is at all its limits.
+	maxRequestBytes = 8<<20 - 1<<10
 	// Requests that wait to be written to one node.
 	maxQueueBytes = 32 << 20
 	// The numbers of RequestBatch.requests and RequestBatch.questions.

@@ -71,7 +71,7 @@ func TestQuestionThatIsLateOnceIsAskedAgain(t *testing.T) {
 
 func TestIDIsNotAbsentAtAKeyWhileATransactionMayHaveIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for code, want := range map[seampb.Error_Code]RequestState{seampb.Error_UNAVAILABLE: RequestUnknown, seampb.Error_REFUSED: RequestAbsent} {
+		for code, retryable := range map[seampb.Error_Code]bool{seampb.Error_UNAVAILABLE: true, seampb.Error_REFUSED: false} {
 			f := newFake(t, 1)
 			c := f.warm(Config{})
 			f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
@@ -80,7 +80,7 @@ func TestIDIsNotAbsentAtAKeyWhileATransactionMayHaveIt(t *testing.T) {
 				}
 				return &seampb.Response{Request: &seampb.RequestStatus{State: RequestAbsent}}
 			})
-			if got, err := c.RequestStatus(testContext(t), key, RequestID("rent")); got.State != want || IsRetryable(err) != (want == RequestUnknown) {
+			if got, err := c.RequestStatus(testContext(t), key, RequestID("rent")); got.State != RequestUnknown || IsRetryable(err) != retryable {
 				t.Errorf("where the ID's own range says %v, got %v, %v", code, got, err)
 			}
 		}

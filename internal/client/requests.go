@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -59,17 +58,22 @@ func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) 
 // stateAmongTransactions is for a caller that means a transfer and names one of its accounts, and would take "absent" for "not paid".
 // A fee may share its transfer's ID, so the ID is still absent at a key that the transaction is known not to name.
 func (c *Client) stateAmongTransactions(ctx context.Context, key []byte, id WriteOption) (RequestState, error) {
-	switch other, err := c.askStatus(ctx, []byte(id.requestID), WriteOption{date: id.date}); {
-	case errors.Is(err, ErrRefused): // the caller's certificate can make no transaction with this ID
+	name, dated := []byte(id.requestID), WriteOption{date: id.date}
+	other, err := c.askAbout(ctx, name, dated, &seampb.Subject{Key: key})
+	if errors.Is(err, ErrRefused) || errors.Is(err, ErrInvalid) { // the cluster is not yet upgraded, so its records name no keys
+		if other, err = c.askStatus(ctx, name, dated); errors.Is(err, ErrRefused) {
+			return RequestUnknown, nil
+		}
+	}
+	switch {
 	case err != nil:
 		return RequestUnknown, err
 	case other.State == RequestAbsent:
-	case len(other.Keys) == 0:
-		return RequestUnknown, nil
-	case slices.Contains(other.Keys, seampb.KeyHash(key)):
+		return RequestAbsent, nil
+	case other.NamesKey:
 		return RequestUnknown, invalid("no write to the key has this request ID, but a transaction has: ask about that without a key")
 	}
-	return RequestAbsent, nil
+	return RequestUnknown, nil
 }
 
 // KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for
@@ -110,9 +114,13 @@ func (c *Client) follow(ctx context.Context, key []byte, id WriteOption) (Reques
 
 // askStatus reads the record of a write's request ID, or with none that of the transaction whose ID is key.
 func (c *Client) askStatus(ctx context.Context, key []byte, id WriteOption) (*seampb.RequestStatus, error) {
+	return c.askAbout(ctx, key, id, nil)
+}
+
+func (c *Client) askAbout(ctx context.Context, key []byte, id WriteOption, subject *seampb.Subject) (*seampb.RequestStatus, error) {
 	k := c.newCall(ctx)
 	k.setWrite(key, &k.mutation, id)
-	k.write.Asks, k.write.Date = true, id.date
+	k.write.Asks, k.write.Date, k.write.Subject = true, id.date, subject
 	resp, err := k.wait()
 	if err == nil && resp.Request == nil {
 		err = fmt.Errorf("%w: the node gave no status", ErrUnavailable)

@@ -544,7 +544,7 @@ func TestBatchesStayWithinTheMessageLimit(t *testing.T) {
 func TestBadInput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, ctx := newFake(t, 1).client(Config{}), testContext(t)
-		huge := make([]byte, 5<<20)
+		huge := make([]byte, maxRequestBytes)
 		for name, op := range map[string]Op{
 			"empty key":      OpGet(nil),
 			"long key":       OpDelete(huge[:MaxKeySize+1]),

@@ -8,7 +8,13 @@ import (
 
 // retryTime is how much of Config.Timeout the requests of one operation have spent on retries. The
 // attempts that are answered cost nothing, so a long scan that is getting on well is never cut short.
-type retryTime struct{ spent atomic.Int64 }
+type retryTime struct{ spent atomic.Pointer[atomic.Int64] }
+
+// renew begins a whole timeout. The calls that are under way go on with the last.
+func (r *retryTime) renew() *retryTime {
+	r.spent.Store(new(atomic.Int64))
+	return r
+}
 
 type retryTimeKey struct{}
 
@@ -17,7 +23,7 @@ func sharingTimeout(ctx context.Context) context.Context {
 	if retryTimeOf(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, retryTimeKey{}, new(retryTime))
+	return context.WithValue(ctx, retryTimeKey{}, new(retryTime).renew())
 }
 
 func retryTimeOf(ctx context.Context) *retryTime {
@@ -27,8 +33,9 @@ func retryTimeOf(ctx context.Context) *retryTime {
 
 // inheritRetries makes a new call as old as its operation's retries so far.
 func (k *call) inheritRetries() {
-	if k.retryTime = retryTimeOf(k.ctx); k.retryTime != nil {
-		k.began -= time.Duration(k.retryTime.spent.Load())
+	if r := retryTimeOf(k.ctx); r != nil {
+		k.retryTime = r.spent.Load()
+		k.began -= time.Duration(k.retryTime.Load())
 	}
 }
 
@@ -41,7 +48,7 @@ func (k *call) bequeathRetries(answered bool) {
 	if !answered {
 		until = k.c.mono()
 	}
-	spent, own := &k.retryTime.spent, int64(until-k.began)
+	spent, own := k.retryTime, int64(until-k.began)
 	for old := spent.Load(); own > old && !spent.CompareAndSwap(old, own); {
 		old = spent.Load()
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,37 @@ func TestOnlyRetriesUseUpTheTimeoutOfACallOnManyRanges(t *testing.T) {
 			})
 			if _, err := c.Locks(t.Context(), nil, nil); !errors.Is(err, want) || retried && time.Since(began) > time.Second+2*maxBackoff {
 				t.Errorf("with retries %v, it ended after %v with %v", retried, time.Since(began), err)
+			}
+		}
+	})
+}
+
+// The third range is asked ahead of its turn, and gets over a fault while the caller is busy with a page of the second.
+func TestRetriesForALaterPageUseUpNoOtherPagesTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		f.locked(func() {
+			f.put("a", []byte("v"))
+			for i := range 2 * fakeChunk {
+				f.put(fmt.Sprint("b", i), []byte("v"))
+			}
+			f.split("b")
+			f.split("c")
+		})
+		c := f.warm(Config{Timeout: time.Second})
+		began := time.Now()
+		f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+			key, passed := string(req.Key()), time.Since(began)
+			if req.Read.GetShape() == seampb.Read_SCAN && (key == "c" && passed < 600*time.Millisecond || key > "b" && key < "c" && passed < 1500*time.Millisecond) {
+				return failure(seampb.Error_UNAVAILABLE)
+			}
+			return nil
+		})
+		for page, err := range c.Pages(t.Context(), nil, nil) {
+			if err != nil {
+				t.Fatalf("after %v: %v", time.Since(began), err)
+			} else if string(page.Items[0].Key) == "b0" {
+				time.Sleep(800 * time.Millisecond)
 			}
 		}
 	})

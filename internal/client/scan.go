@@ -94,7 +94,7 @@ func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOp
 		yielded := 0
 		s.Begin = func() {}
 		s.Take = func(resp *seampb.Response) bool {
-			retryTimeOf(ctx).spent.Store(0) // each page has a timeout of its own
+			retryTimeOf(ctx).renew() // each page has a timeout of its own
 			items := resp.Items
 			if s.Want > 0 {
 				items = items[:min(len(items), s.Want-yielded)]

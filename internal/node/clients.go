@@ -48,6 +48,10 @@ func (n *Node) coordinate(ctx context.Context, share uint16, req *seampb.Request
 	n.transactions.Serve(ctx, share, req, respond)
 }
 
+func (n *Node) prove(recorded *seampb.RequestStatus, admin bool, respond func(*seampb.Response)) {
+	n.transactions.Prove(recorded, admin, respond)
+}
+
 // home is that of the node's next session. A node that is on its way out, or serves no client, has none.
 func (n *Node) home(last []byte, moveOn bool) (store uint64, key []byte) {
 	in := n.instance.Load()

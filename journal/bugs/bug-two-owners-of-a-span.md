@@ -28,8 +28,7 @@ These were set aside:
 - *Receipts of applied parts in the range.* That is new replicated state, which splits, merges, snapshots and salvage must carry, and nothing says when the last copy of an Unlock has come.
 - *Counting attempts in the coordinator.* A leader may finish a session's locks by itself, so even a first attempt can rightly find no lock.
 
-**What is left.** The second fix is a net, and has holes that only the first closes. A repeat that comes before the lost part does is answered from its record, and so is `RequestStatus`.
-That is the known issue `record-before-a-lost-part`. No fault is known to lose a part, so its test forges an Unlock. The record is the commit, and names no keys, so `RequestStatus` could do better only by asking every range.
+**What was left.** A repeat that came before the lost part did was answered from its record, and so was `RequestStatus`. That has [its own fix](bug-record-before-a-lost-part.md).
 
 **The cost.** No format changes. A leader reads once for each part in an entry that has a copy of an Unlock, or a span that a split has cut.
 

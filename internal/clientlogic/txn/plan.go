@@ -28,8 +28,6 @@ const (
 	maxParts = 1024
 	// maxBytes is enough to swap the largest value for another.
 	maxBytes = 2*keys.MaxValueSize + 64<<10
-	// maxCommitBytes bounds it together with what it saw, so that its writes and its record fit in a request.
-	maxCommitBytes = maxBytes + 576<<10
 	// maxDigits is the most that a number takes as text.
 	maxDigits = 20
 	noLeg     = -1
@@ -41,8 +39,6 @@ type Plan struct {
 	Txn *seampb.Txn
 	// Size is about what its writes take.
 	Size int
-	// idle is the part of that which no commit carries: the values that it compares, and those of each lesser branch.
-	idle int
 	// Legs are in the order in which they were first named. Records refer to them so.
 	Legs []Leg
 	// Name is the leg that is spelled like the request ID, or negative. Fingerprint is of a transaction that has one.
@@ -138,8 +134,6 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	if err := p.checkWrittenOnce(); err != nil {
 		return err
 	}
-	all, most := valueBytes(t)
-	p.idle = all - most
 	if p.Size += int(p.placeholders) * maxDigits; len(t.RequestId) > 0 {
 		p.Name = p.legOf(t.RequestId, nil)
 		p.Fingerprint = p.fingerprint()
@@ -148,28 +142,6 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	}
 	return nil
 }
-
-// valueBytes returns the size of all the values in a transaction, and the most that the steps which run may put.
-func valueBytes(t *seampb.Txn) (all, most int) {
-	for _, c := range t.Checks {
-		all += len(c.Condition.Value)
-	}
-	for _, steps := range [...][]*seampb.Step{t.Then, t.Otherwise} {
-		branch := 0
-		for _, s := range steps {
-			has, puts := len(s.Value), len(s.Value)
-			if s.Kind == seampb.Step_NESTED {
-				has, puts = valueBytes(s.Nested)
-			}
-			all, branch = all+has, branch+puts
-		}
-		most = max(most, branch)
-	}
-	return all, most
-}
-
-// roomToRead is how much its commit can carry of the values that it finds.
-func (p *Plan) roomToRead() int { return maxCommitBytes - p.Size + p.idle }
 
 // Steps yields those of all its branches.
 func (p *Plan) Steps(yield func(*seampb.Step) bool) {

@@ -78,20 +78,6 @@ func (r *Run) Begin(p *Plan) {
 	r.Outcome.Call = p.Txn.Call
 }
 
-// KeyHashes returns Outcome.Keys for the transaction's record. Nobody asks about an ID that a client has made up.
-func (p *Plan) KeyHashes() []uint32 {
-	if p.Txn.Generated || p.isSpill() || slices.ContainsFunc(p.Legs, func(l Leg) bool { return l.IsSpan() }) {
-		return nil
-	}
-	hashes := make([]uint32, 0, len(p.Legs))
-	for i := range p.Legs {
-		if l := &p.Legs[i]; l.Writes || l.report != reportNothing || len(l.checks) > 0 {
-			hashes = append(hashes, seampb.KeyHash(l.Key))
-		}
-	}
-	return hashes
-}
-
 // Needs says whether a run must be shown the metadata of a leg that is one key, and its value.
 func (p *Plan) Needs(leg int) (item, value bool) {
 	key := p.Legs[leg].Key
@@ -156,7 +142,7 @@ func (r *Run) See(leg int, key []byte, c *Cell) {
 // count takes bytes that the transaction has read, and that its batch will carry. Too many decline it.
 func (r *Run) count(seen, touched int) {
 	r.seen, r.touched = r.seen+seen, r.touched+touched
-	if r.Outcome.SawTooMuch || max(r.seen, r.touched) > seampb.MaxSeen || r.Seen() > r.plan.roomToRead() {
+	if r.Outcome.SawTooMuch || max(r.seen, r.touched) > seampb.MaxSeen {
 		r.seeTooMuch()
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // A key that has no room for more request IDs answers a write with Error_SPILL. Its caller then makes the
@@ -65,26 +64,18 @@ func blockOf(w *seampb.Write, m *seampb.Mutation) *seampb.Txn {
 	return t
 }
 
-// CheckSpill refuses a write that is too large for a transaction, whatever its key may hold. So one that is
-// taken before its key spills is also taken afterwards.
+// CheckSpill refuses a write that is too large for a transaction. So one that is taken before its key spills is also taken afterwards.
 func CheckSpill(w *seampb.Write) error {
 	const small, partBytes = 512 << 10, 64
-	size, parts, returned, touched := w.SizeVT(), 1, w.WantPrevious, false
+	parts := 1
 	for m := w.Mutation; m != nil; m = m.Otherwise {
 		if parts += 1 + len(m.Conditions); parts > maxParts+seampb.MaxChain+1 {
 			return nil // its range will say why it is invalid
 		}
-		returned, touched = returned || m.Kind == seampb.Mutation_ADD, touched || m.Kind == seampb.Mutation_TOUCH
 	}
-	if size+parts*(len(w.Key)+partBytes) <= small {
+	if w.SizeVT()+parts*(len(w.Key)+partBytes) <= small {
 		return nil
-	}
-	var p Plan
-	err := p.Make(Spill(w))
-	if most := int(flag(returned)+flag(touched)) * (keys.MaxValueSize + 4*seampb.PartBytes); err == nil && most > p.roomToRead() {
-		err = invalid("it may have to keep %d bytes of its key's value, and has room for %d", most, p.roomToRead())
-	}
-	if err != nil {
+	} else if err := new(Plan).Make(Spill(w)); err != nil {
 		return fmt.Errorf("a write with a request ID must fit in a transaction: %w", err)
 	}
 	return nil

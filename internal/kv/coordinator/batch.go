@@ -13,7 +13,7 @@ import (
 const (
 	// A batch is closed at batchBytes, so only a single transaction makes a larger one. That must fit in a request.
 	batchBytes     = 2 << 20
-	mostBatchBytes = 4<<20 - 128<<10
+	mostBatchBytes = 8<<20 - 128<<10
 	// legBytes is at most what a leg adds to a batch, beside its strings.
 	legBytes = 64
 )
@@ -108,7 +108,7 @@ func (s *session) isNew(t *Transaction) bool {
 }
 
 // repeat answers from a record, with no Commit. The first call had each of its keys locked from before its timestamp
-// until its part applied. So a later grant than that shows that the part has.
+// until its part applied. So a later grant than that shows that the part has, unless it was lost.
 func (s *session) repeat(t *Transaction, r *record) {
 	if !r.open() {
 		t.fail(&seampb.Error{Code: seampb.Error_FORGOTTEN, Message: "the request ID's record cannot be read"})
@@ -131,7 +131,7 @@ func (s *session) repeat(t *Transaction, r *record) {
 			return
 		}
 	}
-	t.answer(first, first.Timestamp != t.ranAt && (first.Call == 0 || first.Call != t.plan.Txn.Call))
+	s.answerOnceProved(t, first, first.Timestamp != t.ranAt && (first.Call == 0 || first.Call != t.plan.Txn.Call))
 }
 
 // run adds a transaction to a batch, unless that has no room.
@@ -143,7 +143,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	}
 	t.see()
 	goesAhead := t.run.Decide()
-	if t.hasSpans && t.plan.Size+t.run.Seen()+t.pieceBytes() > mostBatchBytes {
+	if t.hasSpans && t.ownBytes() > mostBatchBytes {
 		return t.fail(errTooLarge)
 	}
 	ts := t.timestamp(goesAhead, s.clock)
@@ -173,13 +173,18 @@ func (s *session) run(b *batch, t *Transaction) bool {
 		(&use{slot: l, by: t}).await()
 	}
 	t.disown()
-	b.run, b.bytes, b.sealed = append(b.run, t), b.bytes+size, b.sealed+t.plan.Size+legBytes*len(t.uses)/2
+	b.run, b.bytes, b.sealed = append(b.run, t), b.bytes+size, b.sealed+t.plan.Size+len(t.run.Outcome.Effects)+legBytes*len(t.uses)/2
 	return true
+}
+
+// ownBytes is about what its writes and its record take, with what it has seen so far.
+func (t *Transaction) ownBytes() int {
+	return t.plan.Size + t.plan.EffectBytes() + t.run.Seen() + t.pieceBytes()
 }
 
 // mostBytes bounds what a transaction will add to a batch. Its record may have a key once more for each span that covers it.
 func (t *Transaction) mostBytes() int {
-	size, inSpans := t.plan.Size+t.run.Seen()+t.pieceBytes(), 0
+	size, inSpans := t.ownBytes(), 0
 	for i := range t.uses {
 		l := t.uses[i].slot
 		if l == nil {
@@ -291,7 +296,13 @@ func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint16) {
 // record keeps the outcome under the request ID, even if it is a decline (R32).
 func (t *Transaction) record(b *batch) {
 	l, call, from := t.uses[t.plan.Name].slot, t.plan.Txn, len(b.room)
-	t.run.Outcome.Keys = t.plan.KeyHashes()
+	if t.Strict && !call.Generated { // nobody asks about an ID that a client has made up
+		o := &t.run.Outcome
+		o.Effects = make([]byte, 0, t.plan.EffectBytes())
+		for e := range t.plan.Effects(o) {
+			o.Effects = steps.AppendEffect(o.Effects, e)
+		}
+	}
 	b.room = steps.AppendRecord(b.room, t.plan.Fingerprint, &t.run.Outcome)
 	change := steps.Change{Kind: steps.Record, Timestamp: l.last, Value: b.room[from:], Date: call.Date}
 	if call.Generated {

@@ -21,7 +21,7 @@ func TestBatchIsChargedForAKeyInEachSpanThatCoversIt(t *testing.T) {
 		}
 		c.submitAs(t, 0, request)
 	}
-	if c.runFor(time.Second); c.done != mostClaims || c.largest < 2_000_000 || c.largest > mostBatchBytes {
+	if c.runFor(time.Second); c.done != mostClaims || c.largest < 2_000_000 || c.largest > 4<<20-128<<10 {
 		t.Errorf("%d were answered, and the largest step had %d bytes", c.done, c.largest)
 	}
 }
@@ -82,5 +82,20 @@ func TestQueueForASpanLeavesItsKeysATurn(t *testing.T) {
 	}
 	if last.outcome == nil {
 		t.Errorf("the last of the queue has no answer (%v)", last.err)
+	}
+}
+
+// The ID that a client makes up has a record too, which must fit in the Commit.
+func TestLargeTransactionWithNoRequestIDMayReadItsShare(t *testing.T) {
+	c := newAnswering()
+	c.value = make([]byte, 800<<10)
+	request := &seampb.Txn{RequestId: []byte("id"), Generated: true, Date: c.Now(), Whole: true}
+	for _, key := range []string{"a", "b", "c"} {
+		request.Then = append(request.Then, &seampb.Step{Kind: seampb.Step_PUT, Key: []byte(key), Value: c.value})
+	}
+	request.Then = append(request.Then, &seampb.Step{Key: []byte("d"), WantValue: true}, &seampb.Step{Key: []byte("e"), WantValue: true})
+	own := c.submitAs(t, 0, request)
+	if c.runFor(time.Second); own.outcome == nil || own.outcome.Declined() != nil {
+		t.Errorf("it was declined (%v)", own.err)
 	}
 }

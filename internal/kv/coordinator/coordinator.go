@@ -8,7 +8,7 @@
 // A transaction is answered once its parts have applied. Any node may coordinate at any time, since a key
 // has one lock, and a session that has lost any of its locks commits nothing (R25).
 //
-// The answers rest on session.go, pieces.go, exchange.go and batch.go. The rest says who goes when.
+// The answers rest on session.go, pieces.go, exchange.go, batch.go and proof.go. The rest says who goes when.
 // It has no clock, threads or connections of its own, so the simulator runs the code that nodes do.
 package coordinator
 
@@ -74,8 +74,9 @@ type Coordinator struct {
 	// homesLeft counts those that have been left since one last answered in time.
 	homesLeft int
 	// usual is how long the median step of a round has lately taken.
-	usual time.Duration
-	Stats Stats
+	usual  time.Duration
+	proofs proofs
+	Stats  Stats
 }
 
 // Stats are counts since the coordinator was made.
@@ -85,7 +86,9 @@ type Stats struct {
 }
 
 // New returns a coordinator.
-func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
+func New(cluster Cluster) *Coordinator {
+	return &Coordinator{cluster: cluster, proofs: proofs{asked: map[uint64]int{}}}
+}
 
 // Submit takes a transaction, whose caller will be told once that it is done. Advance must follow.
 func (c *Coordinator) Submit(t *Transaction) {
@@ -107,7 +110,7 @@ func (c *Coordinator) Advance() (next time.Duration) {
 		c.open()
 	}
 	next = Never
-	if c.queue.count > 0 {
+	if c.queue.count > 0 || len(c.proofs.open) > 0 {
 		next = c.tickAt
 	}
 	for _, s := range c.sessions() {
@@ -152,6 +155,7 @@ func (c *Coordinator) expire() {
 		c.expireAt = min(c.expireAt, t.Deadline)
 		return false
 	}
+	c.expireProofs()
 	crowded := c.session != nil && c.session.crowded
 	c.queue.drop(func(t *Transaction) bool {
 		return done(t) || crowded && c.now-t.Arrived > longestQueue && t.fail(errCrowded)
@@ -186,4 +190,7 @@ func (c *Coordinator) Stop() {
 		s.lose()
 	}
 	c.queue.drop(func(t *Transaction) bool { return t.fail(errStopping) })
+	for _, p := range c.proofs.open {
+		p.end(errStopping)
+	}
 }

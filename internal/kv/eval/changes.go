@@ -87,7 +87,7 @@ func committedAt(r mvcc.Record) (int64, error) {
 		return 0, nil
 	}
 	if r.ID == TransactionRecordID {
-		status, err := statusOfTransaction(r.Data)
+		status, err := statusOfTransaction(r.Data, nil)
 		return status.GetTimestamp(), err
 	}
 	var answer seampb.Response

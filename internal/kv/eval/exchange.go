@@ -242,5 +242,11 @@ func ExtentOf(w *seampb.Write) steps.Extent {
 	if w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN {
 		return steps.Over(keys.Span{Start: w.Key, End: w.Mutation.End})
 	}
-	return steps.Extent{Key: w.Key}
+	return steps.Extent{Key: w.Key, End: w.Subject.GetEnd()}
+}
+
+// Blocked reports whether such a write must wait for a lock (R27). One that was granted since a timestamp changes nothing at it.
+func Blocked(held *locks.Table, w *seampb.Write) bool {
+	lock := held.Earliest(ExtentOf(w))
+	return lock != nil && (!w.AsksAboutEffect() || lock.Number < w.Subject.Timestamp)
 }

@@ -60,6 +60,9 @@ func (a *attempt) find(id mvcc.RecordID) (f steps.Finding, record []byte, spille
 	if record = look(id); record == nil && ofWrite {
 		record = look(secondHalf(id))
 	}
+	if w.Subject != nil && leavesOut(record, w.Subject.Key) { // nothing in the answer may show that it is there
+		record = nil
+	}
 	r := steps.Request{Date: w.Date, Asked: w.Born}
 	if r.Asked == 0 && !w.Replay { // it says nothing of its age
 		r.Asked = a.s.Closed
@@ -170,12 +173,14 @@ func recordIDOf(kind steps.Kind) mvcc.RecordID {
 func (a *attempt) tell(out *seampb.Response) error {
 	if out == nil {
 		return nil
+	} else if a.w.AsksAboutEffect() {
+		return a.tellOfEffect(out)
 	}
 	switch f, record, spilled, err := a.find(requestRecordID(a.w.RequestId)); {
 	case err != nil:
 		return err
 	case f == steps.Recorded && len(a.w.RequestId) == 0:
-		out.Request, err = statusOfTransaction(record)
+		out.Request, err = statusOfTransaction(record, a.w.Subject)
 		return err
 	case f == steps.Recorded:
 		out.Request, err = a.statusOfWrite(record)
@@ -211,13 +216,15 @@ func (a *attempt) statusOfWrite(record []byte) (*seampb.RequestStatus, error) {
 }
 
 // statusOfTransaction reads a transaction's. That of a write which has spilled nests each mutation in the one before.
-func statusOfTransaction(record []byte) (*seampb.RequestStatus, error) {
+func statusOfTransaction(record []byte, subject *seampb.Subject) (*seampb.RequestStatus, error) {
 	var o seampb.Outcome
 	if err := openRecord(record, &o); err != nil {
 		return nil, err
+	} else if subject != nil {
+		return &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN, NamesKey: o.Effects != nil}, nil
 	}
 	status := decided(o.Declined() == nil && (o.FirstFailed(1) == nil || o.NestedHeld), o.Timestamp)
-	status.Keys = o.Keys
+	status.Effects = o.Effects
 	return status, nil
 }
 

@@ -29,7 +29,7 @@ func asTransaction(t *testing.T, w *seampb.Write, cell txn.Cell, ts int64) (*sea
 	default:
 		cell.Write(kind, value, ts)
 	}
-	status, err := statusOfTransaction(steps.AppendRecord(nil, 0, &run.Outcome))
+	status, err := statusOfTransaction(steps.AppendRecord(nil, 0, &run.Outcome), nil)
 	check(t, err)
 	return txn.SpillResponse(w, p.Result(&run.Outcome, false)), status, cell
 }
@@ -107,9 +107,9 @@ func TestLargestWritesGetTheSameAnswersAsTransactions(t *testing.T) {
 		putLarge(nil), putLarge(nil, &seampb.Condition{Value: large}), putLarge(putLarge(nil), never), putLarge(add(1), never), touch, putLarge(touch, never),
 	} {
 		w := &seampb.Write{Key: bytes.Repeat([]byte("k"), keys.MaxKeySize), Mutation: m, RequestId: fmt.Append(nil, i), WantPrevious: true}
-		if err := txn.CheckSpill(w); (err != nil) != (m.Otherwise == touch) {
+		if err := txn.CheckSpill(w); err != nil {
 			t.Errorf("write %d: %v", i, err)
-		} else if err == nil {
+		} else {
 			r.bothWays(t, w)
 		}
 	}

@@ -95,12 +95,14 @@ func validateApplicable(w *seampb.Write) *seampb.Error {
 		return invalid("the time of the write's birth, %d, is no timestamp", w.Born)
 	case w.Date < 0 || w.Date > maxBorn || w.Date != 0 && len(w.RequestId) == 0 && !w.Asks:
 		return invalid("a date must be a timestamp, and needs a request ID")
+	case w.Subject != nil && !w.Asks:
+		return invalid("only a question has a subject")
 	case kind == seampb.MixedWrite:
 		return invalid("a write is only one of a mutation, a question about a request ID, a load and a step of a session")
 	case kind == seampb.StepWrite:
 		return validateStep(w)
 	case kind == seampb.QuestionWrite:
-		return validateSpan(w.Key, nil)
+		return validateQuestion(w)
 	case kind == seampb.LoadWrite:
 		return validateLoad(w.Load)
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):

@@ -69,7 +69,7 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 	case seampb.MixedWrite:
 		return false, refuse(out, ValidateWrite(w))
 	}
-	if s.Locks != nil && s.Locks.Earliest(ExtentOf(w)) != nil {
+	if s.Locks != nil && Blocked(s.Locks, w) {
 		if repeat, err := a.repeatsPiece(); !repeat {
 			return err == nil, err
 		}

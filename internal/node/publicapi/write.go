@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/seamkv/seam/api/apipb"
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
 )
 
@@ -84,13 +83,7 @@ func (s *service) RequestStatus(ctx context.Context, r *apipb.RequestStatusReque
 	if p.err != nil {
 		return nil, p.err
 	}
-	var got client.RequestStatus
-	var err error
-	if key != nil && p.grant.Allows(keys.Only([]byte(r.RequestId)), true) != nil { // a transaction of that ID is none of the caller's
-		got, err = s.c.KeyRequestStatus(ctx, key, id)
-	} else {
-		got, err = s.c.RequestStatus(ctx, key, id)
-	}
+	got, err := s.c.RequestStatus(ctx, key, id)
 	if err != nil {
 		return nil, failureOf(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/room"
 )
 
@@ -114,7 +115,10 @@ func (in *intake) sort() {
 	st := in.st
 	for i, req := range in.requests {
 		err := st.permit(req.Request)
-		if (req.Write.GetStep() != nil || req.Reminder != nil) && !st.mayBeNode() {
+		if about := req.Write.GetSubject().GetKey(); len(about) > 0 && !req.Mixed() && req.Write.Kind() == seampb.QuestionWrite {
+			err = st.grant.Allows(keys.Only(about), true) // it learns nothing of a transaction that leaves that key out
+		}
+		if (req.Write.GetStep() != nil || req.Reminder != nil || req.Write.AsksAboutEffect()) && !st.mayBeNode() {
 			err = errStep
 		}
 		if isAction(req.Request) {

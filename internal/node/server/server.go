@@ -83,6 +83,8 @@ type Config struct {
 	Behind func() error
 	// Gather, if set, finds a high-water mark for the whole cluster, and reports whether it covers every range.
 	Gather func(context.Context) (mark int64, covers bool)
+	// Prove turns the status in a transaction's record into what a caller may be told. It responds once, and does not block.
+	Prove func(recorded *seampb.RequestStatus, admin bool, respond func(*seampb.Response))
 	// Relay, if set, extends the answer to a read that asks for it over the ranges beyond.
 	Relay func(*seampb.Read, *seampb.Response)
 }

@@ -177,7 +177,7 @@ func (s *Server) submit(reqs []room.Request, to Responder) (why string) {
 	if members := s.members.Load(); members != nil && !s.ended.Load() { // an ended store says so itself
 		why = members.View().Refusal()
 	}
-	if why == "" && !s.withStore(func(st Store) { s.submitAudited(st, reqs, to) }) {
+	if why == "" && !s.withStore(func(st Store) { s.submitProved(st, reqs, to) }) {
 		why = "the node's store is not running"
 	}
 	return why

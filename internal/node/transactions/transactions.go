@@ -92,8 +92,9 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		return
 	}
 	k := &call{s: s, ctx: ctx, respond: respond}
+	k.Strict = s.cfg.Versions.MayWrite(version.Strict)
 	if t := req.Txn.Txn; t.GetOrdered() { // an earlier build could not read its parts
-		t.Ordered = s.cfg.Versions.MayWrite(version.Strict)
+		t.Ordered = k.Strict
 	}
 	if err := k.Plan(req.Txn.Txn); err != nil {
 		why := strings.TrimPrefix(err.Error(), txn.ErrInvalid.Error()+": ")
@@ -105,6 +106,14 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
 	if !s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})
+	}
+}
+
+// Prove is that of the coordinator. It keeps the status, and does not block.
+func (s *Service) Prove(recorded *seampb.RequestStatus, admin bool, respond func(*seampb.Response)) {
+	later := func(resp *seampb.Response) { go respond(resp) }
+	if !s.post(nil, func() { s.logic.Prove(recorded, admin, later) }) {
+		later(&seampb.Response{Error: errStopped})
 	}
 }
 

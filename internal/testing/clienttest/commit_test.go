@@ -188,7 +188,6 @@ func TestNamedTransactionThatReadsTooMuchToKeepChangesNothing(t *testing.T) {
 	}
 	pay := func() *client.Txn { return client.NewTxn().Add(key("a"), 1) }
 	for name, txn := range map[string]*client.Txn{
-		"beside its values": pay().Put(key("d"), large).Put(key("e"), large).Get(key("u")),
 		"at the home":       pay().Get(key("b")).Get(key("c")),
 		"a span":            pay().Scan(key("b"), key("d")),
 		"in two votes":      pay().Get(key("m")).Get(key("u")),

@@ -102,7 +102,7 @@ func unanswered() *seampb.Response {
 func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) *Call {
 	call := &Call{Request: request, c: c, then: then, began: c.now}
 	c.clients.active++
-	if w := request.Write; w != nil && w.Step == nil {
+	if w := request.Write; w != nil && w.Step == nil && !w.Asks {
 		c.clients.nonces++
 		w.Nonce, w.Born = nonce(c.clients.nonces), c.Clock()
 		if c.config.WrongClock && c.chance(0.02) {
@@ -321,6 +321,8 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 		return errors.Join(call.judgeRepeat(e), call.c.watch.checkDescriptor(e.Route.GetRange()))
 	case response.Step != nil:
 		return call.c.observeStep(call.Request.Write.Step, response.Step, node)
+	case call.Request.Write.AsksAboutEffect() && response.Request.State == seampb.RequestStatus_UNKNOWN && !call.c.txns.mayLose:
+		return errors.New("no part was lost")
 	case call.read != nil:
 		call.c.counts.Reads++
 		return call.read.Answered(response, node)

@@ -32,7 +32,11 @@ func (s slowToSeal) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
 func startStill(keys ...string) *Cluster { return startStillFrom(1, keys...) }
 
 func startStillFrom(seed uint64, keys ...string) *Cluster {
-	config := Config{Seed: seed, Still: true, Settings: settings.Default(), Keys: keys}
+	return startStillWith(Config{Seed: seed}, keys...)
+}
+
+func startStillWith(config Config, keys ...string) *Cluster {
+	config.Still, config.Settings, config.Keys = true, settings.Default(), keys
 	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 1<<20, 1<<20
 	c := New(config)
 	for _, key := range keys[1:] {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/coordinator"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
@@ -230,6 +231,8 @@ func (r recovering) Remind(reminder *seampb.Reminder, timeout time.Duration, the
 func verbOf(request *seampb.Request) string {
 	step := request.Write.GetStep()
 	switch {
+	case request.Write.AsksAboutEffect():
+		return "ask"
 	case step == nil:
 		return "read"
 	case step.Kind == seampb.SessionStep_COMMIT && len(step.Parts) == 0:
@@ -321,6 +324,7 @@ func (co *Coordinator) submit(t *seampb.Txn, judged *oracle.Txn, limit time.Dura
 		return call.Call
 	}
 	own.Caller, own.Arrived, own.Deadline = call, c.now, call.deadline
+	own.Strict = c.config.Newest || c.config.Build >= version.Strict
 	co.awake(func() {
 		co.logic.Submit(own)
 		co.advanceBy(c.now)

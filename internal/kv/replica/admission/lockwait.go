@@ -102,7 +102,7 @@ func (q *Queue) passLocks(c Call, now int64) {
 // A named piece of a span delete first goes to the log once, where it may be found to be a repeat.
 func (q *Queue) awaitLocks(c Call) bool {
 	w := c.Request.Write
-	if c.waiting == nil && eval.NamesPiece(w) || w.Load != nil || q.machine.Data.Locks.Earliest(eval.ExtentOf(w)) == nil {
+	if c.waiting == nil && eval.NamesPiece(w) || w.Load != nil || !eval.Blocked(q.machine.Data.Locks, w) {
 		return false
 	}
 	q.noteConflict(&c)
@@ -126,7 +126,7 @@ func (q *Queue) admitRiders(step *seampb.SessionStep) {
 	left, _ := q.machine.Data.Locks.Release(locks.AppendSession(nil, step.Session), step.Parts, nil)
 	var riders []Call
 	q.parked = slices.DeleteFunc(q.parked, func(c Call) bool {
-		rides := waits(c) && left.Earliest(eval.ExtentOf(c.Request.Write)) == nil
+		rides := waits(c) && !eval.Blocked(left, c.Request.Write)
 		if rides {
 			riders = append(riders, c)
 		}

@@ -35,6 +35,8 @@ func (q *Queue) handleWrite(c Call) {
 		q.awaitTime(c)
 	case w.Step != nil:
 		q.handleStep(c)
+	case w.Subject != nil && !q.env.Versions.MayWrite(version.Strict):
+		q.refuse(c, seampb.Error_REFUSED, "the question needs cluster version 3")
 	case w.Replay && w.Born > max(now+peers.Margin, q.machine.Data.Closed) && !q.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// status asks about a transaction's request ID as a node does.
+func (co *Coordinator) status(id []byte) (state seampb.RequestStatus_State) {
+	c := co.c
+	question := c.newCall(&seampb.Request{Write: &seampb.Write{Key: id, Mutation: new(seampb.Mutation), Asks: true}}, nil)
+	question.attempt()
+	co.logic.Prove(question.Wait().Request, false, func(r *seampb.Response) { state = r.Request.GetState() })
+	co.advanceBy(c.now)
+	c.RunFor(time.Second)
+	return state
+}
+
+func TestRecordAnswersNobodyBeforeItsLostPartIsFound(t *testing.T) {
+	t.Parallel()
+	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	defer c.Close()
+	_, archive, _, _ := c.loseALock(t)
+	other := c.NewCoordinator("Y")
+	if r := other.TransactUnjudged(archive, time.Second, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN {
+		t.Errorf("the span was never deleted, and a repeat got %v", r)
+	}
+	if state := other.status(archive.RequestId); state != seampb.RequestStatus_UNKNOWN || c.Err() != nil {
+		t.Errorf("its status is %v (%v)", state, c.Err())
+	}
+}
+
+func TestRecordAnswersThoughItsKeysHaveChangedSince(t *testing.T) {
+	t.Parallel()
+	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	defer c.Close()
+	co, archive := c.NewCoordinator("X"), adding("c")
+	archive.RequestId, archive.Then = []byte("b"), append(archive.Then, &seampb.Step{Kind: seampb.Step_DELETE, Key: []byte("d"), End: []byte("l")})
+	for _, request := range []*seampb.Txn{adding("e"), archive, adding("c"), adding("e"), archive} {
+		if r := co.TransactUnjudged(request, time.Minute, nil).Wait(); r.Error != nil {
+			t.Fatal(r)
+		}
+	}
+	if state := co.status(archive.RequestId); state != seampb.RequestStatus_APPLIED || c.Err() != nil {
+		t.Errorf("its status is %v (%v)", state, c.Err())
+	}
+}
