@@ -14,6 +14,9 @@ import (
 
 func TestLogsStayWithinTheirSettingUnderFastWrites(t *testing.T) { checkLogsUnderFastWrites(t, 1) }
 
+// Followers fall behind, and entries wait to be committed.
+func TestLogsStayWithinTheirSettingDuringASnapshot(t *testing.T) { checkLogsUnderFastWrites(t, 3) }
+
 func checkLogsUnderFastWrites(t *testing.T, nodes int) {
 	const limit, writes = 2 << 20, 512
 	for _, c := range []struct{ nodes, writers int }{{nodes, 1}, {nodes, 64}} {

@@ -1,9 +1,5 @@
 # Fast writes take the Raft logs past their setting
 
-This bug is open.
-
-It is fixed but for the time in which a range sends a snapshot (`logs-outrun-their-limit`).
-
 **How it showed.** The tester who made the tenth check of the promises found it on three real processes, with no fault. With `log.max-bytes=32MiB`, puts of 2 and 8 MiB a second stayed within it.
 At 14 MiB a second the files reached 54 MiB, and at 20 they reached 94 (P59). By that ratio the default of 2 GiB needs about 450 MiB a second.
 
@@ -16,12 +12,25 @@ The fear was that a full log would keep out the entries that free it. No entry i
 
 **The cost.** At the default setting nothing changes below 256 MiB a second. With a small one the engine is synced more often, and writes wait for that. One that waits for a second is sent back to be repeated.
 
-**What can still pass the limit** is the last append, of up to 512 KiB or one large write, and entries that cannot be dropped because they are not yet applied.
+## With three nodes
 
-**What is left.** A leader holds its log for a follower that is getting a snapshot, whatever the room, and each round of relief then lets another entry in. With three nodes, a setting of 2 MiB and 64 writers, a log passed 4 MiB in 20 of 20 runs.
-At so small a setting the followers fall that far behind by themselves, probably since they drop appends. An earlier reading of 2.04 MiB was wrong, as that test stopped at the first excess.
+**How it showed.** With a setting of 2 MiB and 64 writers, a log still passed 4 MiB in 20 of 20 runs.
 
-**An attempt that failed.** Such a range parked its own writes while three quarters of the setting were live, for up to 10 s. The test still failed in 3 of 8 runs, for a reason that was not traced, and the scripts
-`snapshot_that_is_out_of_date` and `five_replicas` failed. It was dropped. Giving up the hold instead was not tried: the follower might then never catch up.
+**The cause.** Each round of relief lets another entry in, whether or not it has freed anything. It cannot free the entries that a leader holds for a follower's snapshot, or those that wait to be committed.
 
-**The tests.** `TestLogsStayWithinTheirSettingUnderFastWrites` has the one node and the bound that it had as an expected failure, and also 64 writers. `TestLogsStayWithinTheirSettingDuringASnapshot` has three nodes, and is expected to fail.
+**An attempt that failed.** A range with such a hold parked its writes for up to 10 s. The test still failed in 3 of 8 runs, probably because nothing bounded the second kind.
+
+**The fix** is in `raftgroup/hold.go`. While over nine sixteenths of the setting are live, a range takes no writes if it holds its log, or if it has unapplied entries and the store's come to a quarter of the setting.
+Other ranges go on. A follower with entries left to apply drops appends once half of the setting is unapplied.
+
+One slow follower must not stop a range for minutes. So writes wait 4 s for its first snapshot, and the hold is then given up. They wait twice as long for each further one, up to five minutes.
+A hold also used to end once the follower lacked few entries, however large they were. While room is short it now lasts until the follower has all that could be truncated.
+
+**The cost.** A range that writes about half of the setting during one snapshot stops for 4 s, and for longer if the follower needs another. At the default that takes 1 GiB. Writes that wait longer than their deadline fail.
+A snapshot that would need writes to wait over five minutes is of use only once they slow down.
+
+**What can still pass the limit** is the last entry of each range that cannot commit, and the last append, of up to 512 KiB or one large write.
+
+**The tests.** `TestLogsStayWithinTheirSettingUnderFastWrites` has one node, and `TestLogsStayWithinTheirSettingDuringASnapshot` three.
+`TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile` and `TestFirstSlowSnapshotStopsWritesOnlyBriefly` hold the files to the setting itself.
+The last case of the script `snapshot_that_is_out_of_date` wrote nearly three times the setting during a snapshot, and so relied on the bug. It now sees a write wait, and still demands that one snapshot is enough.

@@ -66,7 +66,8 @@ func (g *Group) noteLag() {
 // so nothing else would slow its leader. Only a replica with committed entries left to
 // apply drops any, so the wait ends whatever other ranges hold.
 func (g *Group) applyBacklogged(m *wire.Message) bool {
-	return len(m.Entries) > 0 && g.paused == nil && g.meta.Commit > g.applied.Index && g.env.Log.Unreleased() > memory.PlanFor(g.env.Settings().NodeMemory).Unapplied
+	return len(m.Entries) > 0 && g.paused == nil && g.meta.Commit > g.applied.Index &&
+		g.env.Log.Unreleased() > min(memory.PlanFor(g.env.Settings().NodeMemory).Unapplied, g.env.Settings().LogMaxBytes/2)
 }
 
 // makeRoom cuts an append short before any entry that an exhausted store has no

@@ -197,7 +197,7 @@ func (g *Group) raiseKept() {
 // owesInVain reports whether room is getting short, and the replica that lags needs a snapshot whatever is kept.
 // Such a log goes first, so that other ranges need none.
 func (g *Group) owesInVain() bool {
-	return g.kept > 0 && g.kept+1 < g.log.FirstIndex() && g.env.Log.LiveBytes() > g.env.Settings().LogMaxBytes/4
+	return g.kept > 0 && g.kept+1 < g.log.FirstIndex() && g.gettingShort()
 }
 
 // Truncate drops the entries that are durably applied here (R17), and that
@@ -212,11 +212,11 @@ func (g *Group) Truncate() {
 	if g.durable < g.log.FirstIndex() {
 		return
 	}
-	index, roomy := g.durable, g.env.Log.LiveBytes() <= g.env.Settings().LogMaxBytes/2 // see raftlog.Options.MaxBytes
+	index, roomy := g.durable, g.roomy()
 	if g.leader != nil {
 		for _, f := range g.leader.followers {
-			if g.clock.Now() < f.holdUntil || roomy && f.holdUntil != 0 {
-				index = min(index, max(f.hold, f.match))
+			if after, held := g.heldAfter(f); held {
+				index = min(index, after)
 			}
 		}
 	}

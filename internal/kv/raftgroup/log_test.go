@@ -17,7 +17,7 @@ func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	}
 	g.env.Log.Write(host.batch, nil)
 	g.applied.Index, g.durable, g.env.Settings().LogMaxEntries = last, last, 4
-	overdue := catchUp{offered: true, hold: snapshot, holdUntil: host.Now() - time.Millisecond}
+	overdue := catchUp{offered: true, logHold: logHold{hold: snapshot, holdUntil: host.Now() - time.Millisecond}}
 	g.leader = &leader{followers: []*follower{{catchUp: overdue}}}
 
 	if g.Truncate(); g.log.FirstIndex() != snapshot+1 {

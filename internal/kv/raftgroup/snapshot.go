@@ -18,11 +18,6 @@ const (
 	dueFor = 4 * voterGrace
 	// splitGrace is how long it waits for a range that is over the budget to split.
 	splitGrace = 10 * time.Second
-	// The log is held for a snapshot in flight, and until the follower has replayed what was written
-	// meanwhile (R17). Beyond holdInFlight, or holdAfter without progress, that is only while the logs
-	// are within log.max-bytes.
-	holdInFlight = 5 * time.Minute
-	holdAfter    = 2 * time.Second
 	// maxSnapshotFailures is how many snapshots may fail before offering more is no progress.
 	maxSnapshotFailures = 2
 )
@@ -40,10 +35,7 @@ type catchUp struct {
 	failures int
 	// cramped is set once its disk has had no room for one, until it has caught up.
 	cramped bool
-	// hold is the index of the snapshot that was pinned at heldSince. The log after it is held
-	// for as long as holdUntil is not 0, and until that time even if there is no room.
-	hold                 uint64
-	heldSince, holdUntil time.Duration
+	logHold
 }
 
 // needsSnapshotSince returns 0 for a follower that the log can serve.
@@ -117,7 +109,7 @@ func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
 	if f == nil || !f.offered || g.needsSnapshotSince(f) == 0 {
 		return nil
 	}
-	f.hold, f.heldSince, f.holdUntil = g.applied.Index, g.clock.Now(), g.clock.Now()+holdInFlight
+	f.beginHold(g.applied.Index, g.clock.Now())
 	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.meta.Term, Pressing: f.pressed, Needed: g.Needs(store)}
 }
 
@@ -182,16 +174,4 @@ func (g *Group) SnapshotEnded(store uint64, installed bool) {
 		g.owner.SnapshotSettled(installed)
 	}
 	g.watchFollowers()
-}
-
-// renewHold follows a follower's progress. One that has installed a snapshot is owed the log until
-// it lacks no more than any follower may.
-func (g *Group) renewHold(f *follower) {
-	switch {
-	case f.offered || f.holdUntil == 0:
-	case f.match+uint64(g.env.Settings().LogMaxEntries)/2 >= g.applied.Index:
-		f.holdUntil = 0
-	default:
-		f.holdUntil = min(g.clock.Now()+holdAfter, f.heldSince+holdInFlight)
-	}
 }

@@ -126,6 +126,9 @@ func (c *control) tick() {
 	}
 	if c.ticks%maintainTicks == 0 {
 		c.stopIfSpared()
+		if s.env.Log.Congested() { // quiet ranges may have the room that writes are waiting for
+			s.beginRelief()
+		}
 		if s.env.Peers.ShortOfVotes() { // as with no replica; its callers still take the time from it
 			c.watchClocks()
 		}

@@ -10,7 +10,13 @@ import (
 // all that is applied durable, truncates every log, frees the files, and wakes the writes that have waited.
 // No step waits for an entry or for another store, so it ends whatever the full log is keeping out.
 func (s *Store) relieveLog() {
-	if !s.env.Log.Crowded() || s.syncer.relieving.Swap(true) {
+	if s.env.Log.Crowded() {
+		s.beginRelief()
+	}
+}
+
+func (s *Store) beginRelief() {
+	if s.syncer.relieving.Swap(true) {
 		return
 	}
 	s.syncer.mu.Lock()

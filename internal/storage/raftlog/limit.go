@@ -7,7 +7,7 @@ import (
 
 // The files stay within Options.MaxBytes because the log's users add no entries while it is Full. Well before that it is
 // Crowded, and its owner then truncates all that it can, and calls Relieve. That always lets some more in, so
-// what cannot be truncated may pass the limit, but never stops the entries that it may be waiting for.
+// what cannot be truncated never stops the entries that it may be waiting for. Those who keep it must add no more once the log is Congested.
 
 // These are in 32nds of Options.MaxBytes.
 const (
@@ -15,6 +15,8 @@ const (
 	ownLimit, leadersLeeway = 24, 4
 	// At most crowdedAfter is written between two reliefs, and at least leastAllowed.
 	crowdedAfter, leastAllowed = 4, 1
+	// liveLimit is a little over the half that may be live for long.
+	liveLimit = 18
 )
 
 // allowance counts the entries appended since Open, and has the counts at which the log is crowded and full.
@@ -33,6 +35,9 @@ func (l *Log) Full() bool { return l.beyond(&l.demand.fullAt) > 0 }
 
 // Overfull reports whether a leader's entries must wait too.
 func (l *Log) Overfull() bool { return l.beyond(&l.demand.fullAt) > l.part(leadersLeeway) }
+
+// Congested reports whether so much is live that Relieve cannot keep the files within their limit for much longer.
+func (l *Log) Congested() bool { return l.live.Load() > l.part(liveLimit) }
 
 func (l *Log) beyond(count *atomic.Int64) int64 {
 	l.demand.first.Do(l.allowSome)

@@ -25,6 +25,7 @@ import (
 type Group interface {
 	AskToAdvance(to int64)
 	HurryNotices()
+	MustWaitForRoom() bool
 	ProbeLeader()
 	ProposeChange(c *wire.Change) (index uint64, ok bool)
 	ProposeWrites(writes *wire.Writes) (index uint64, ok bool)

@@ -103,7 +103,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	calls, costly := q.withoutCostly(q.shedLocks(calls))
 	defer q.endRound(len(q.proposed), costly)
 	var against *refusals
-	for len(calls) > 0 && !q.env.Log.Full() {
+	for len(calls) > 0 && !q.raft.MustWaitForRoom() {
 		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
 		writes.Strict = q.env.Versions.MayWrite(version.Strict)

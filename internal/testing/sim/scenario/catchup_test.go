@@ -201,3 +201,47 @@ func TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+// outrun has C return to a range that fills its logs in about 2 s, and take so long over each step of a snapshot.
+// It returns the longest time for which the range applied nothing.
+func outrun(t *testing.T, step, lasting time.Duration) (s *Script, stopped time.Duration) {
+	t.Parallel()
+	config := Config()
+	config.Settings.LogMaxBytes, config.Settings.HistoryKeep, config.Settings.NodeMemory = 512<<10, time.Second, 64<<20
+	config.Settings.SnapshotBudget = 64 << 20
+	s = start(t, config)
+	do(t, s, "transfer a A", "crash C kill")
+	writeInTurn(s, []string{"a"}, 50*time.Millisecond, 8<<10)
+	paceSnapshots(s, s.Nodes[2], step)
+	do(t, s, "run 3s", "start C")
+	const tick = 100 * time.Millisecond
+	var writes uint64
+	for now, movedAt := tick, tick; now < lasting; now += tick {
+		s.RunFor(tick)
+		for _, n := range s.Nodes {
+			if size := n.Store().Stats().LogBytes; size > config.Settings.LogMaxBytes {
+				t.Fatalf("after %v, a node's logs have %d KiB", now, size>>10)
+			}
+		}
+		if count := s.Nodes[0].Store().Stats().Writes; count > writes {
+			writes, movedAt = count, now
+		}
+		stopped = max(stopped, now-movedAt)
+	}
+	return s, stopped
+}
+
+func TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile(t *testing.T) {
+	s, _ := outrun(t, 2*time.Second, 2*time.Minute)
+	c := s.Nodes[2]
+	installed := c.Store().Stats().SnapshotsApplied
+	if do(t, s, "run 30s"); c.Store().Stats().SnapshotsApplied > installed || levelRanges(s, c) != 1 {
+		t.Errorf("C is still behind after %d snapshots:\n%s", installed, s.Status())
+	}
+}
+
+func TestFirstSlowSnapshotStopsWritesOnlyBriefly(t *testing.T) {
+	if _, stopped := outrun(t, 30*time.Second, 20*time.Second); stopped > 6*time.Second {
+		t.Errorf("writes stopped for %v", stopped)
+	}
+}

@@ -1,0 +1,80 @@
+package raftgroup
+
+import "time"
+
+// A leader holds its log for a snapshot in flight, and until the follower has replayed what was written
+// meanwhile (R17). The logs must stay within log.max-bytes, so when room runs out the range's writes wait.
+// One slow follower must not stop them for long, so the hold is soon given up. But they then wait twice as long for the
+// next snapshot, so one finishes in the end.
+
+const (
+	// Beyond holdInFlight, or holdAfter without progress, the log is held only while there is plenty of room.
+	holdInFlight = 5 * time.Minute
+	holdAfter    = 2 * time.Second
+	// firstWait is how long writes wait for a follower's first snapshot.
+	firstWait = 4 * time.Second
+)
+
+// logHold is a follower's claim on the log.
+type logHold struct {
+	// hold is the index of its snapshot. The log after it is held for as long as holdUntil is not 0, and
+	// until that time even if room is short. Progress renews that as far as holdLimit.
+	hold                 uint64
+	holdUntil, holdLimit time.Duration
+	// waited is set once writes have waited for this snapshot. wait is how long they were last to, since it was caught up.
+	waited bool
+	wait   time.Duration
+}
+
+func (h *logHold) beginHold(index uint64, now time.Duration) {
+	*h = logHold{hold: index, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight, wait: h.wait}
+}
+
+// heldAfter returns the index after which the log is held for a follower, if it is.
+func (g *Group) heldAfter(f *follower) (index uint64, held bool) {
+	index = max(f.hold, f.match)
+	return index, (g.clock.Now() < f.holdUntil || f.holdUntil != 0 && g.roomy()) && index+1 >= g.log.FirstIndex()
+}
+
+// roomy reports whether the logs may keep entries for those that lag. See raftlog.Options.MaxBytes.
+func (g *Group) roomy() bool { return g.env.Log.LiveBytes() <= g.env.Settings().LogMaxBytes/2 }
+
+// gettingShort reports whether half of that room is taken.
+func (g *Group) gettingShort() bool { return g.env.Log.LiveBytes() > g.env.Settings().LogMaxBytes/4 }
+
+// renewHold follows a follower's progress. One that has installed a snapshot is owed the log until
+// it lacks no more than would be kept for any follower.
+func (g *Group) renewHold(f *follower) {
+	switch {
+	case f.offered || f.holdUntil == 0:
+	case f.match+1 < g.log.FirstIndex():
+		f.holdUntil = 0
+	case f.match+uint64(g.env.Settings().LogMaxEntries)/2 >= g.applied.Index && (f.match >= g.durable || !g.gettingShort()):
+		f.logHold = logHold{}
+	default:
+		f.holdUntil = min(g.clock.Now()+holdAfter, f.holdLimit)
+	}
+}
+
+// MustWaitForRoom is asked before a leader proposes callers' writes. Entries that cannot be truncated stop
+// only the ranges that have them, so one that has no majority holds up no other.
+func (g *Group) MustWaitForRoom() bool {
+	log := g.env.Log
+	return log.Full() || log.Congested() && g.leader != nil &&
+		(g.leader.unapplied > 0 && log.Unreleased() > g.env.Settings().LogMaxBytes/4 || g.waitForHolds())
+}
+
+// waitForHolds reports whether the log is kept for any snapshot, and limits how long it will be.
+func (g *Group) waitForHolds() (wait bool) {
+	for _, f := range g.leader.followers {
+		if index, held := g.heldAfter(f); !held || index >= g.applied.Index {
+			continue
+		}
+		if wait = true; !f.waited && !g.Needs(f.store) {
+			f.waited, f.wait = true, min(max(2*f.wait, firstWait), holdInFlight)
+			f.holdLimit = min(f.holdLimit, g.clock.Now()+f.wait)
+			f.holdUntil = min(f.holdUntil, f.holdLimit)
+		}
+	}
+	return wait
+}
