@@ -21,6 +21,8 @@ const (
 	maxLate   = 4 * prefetch.Group
 	// A coordinator's steps come in waves, and it waits for the last. So each pieceBytes that they write are committed and answered by themselves.
 	pieceBytes = 16 << 10
+	// A few large entries in each of many ranges can take far longer than their number suggests, so there is a limit in time too.
+	applyAtMost = 500 * time.Millisecond
 )
 
 // applier is a worker's part in applying entries (journal/late-apply.md).
@@ -131,16 +133,17 @@ func (a *applier) nextDue(next time.Duration) time.Duration {
 // apply applies what is committed, and answers those who waited for it.
 func (w *worker) apply(replicas []*replica.Replica) error {
 	var piece int64
-	applied, published := 0, 0
+	var took time.Duration
+	applied, published, began := 0, 0, w.noteProgress()
 	for group := range slices.Chunk(replicas, prefetch.Group) {
 		w.prefetchVersions(group)
 		for _, r := range group {
-			if applied++; published > 0 && w.giveWay(r) {
+			if applied++; published > 0 && w.giveWay(r) || w.outOfTime(r, took) {
 				continue
 			}
 			locked, before := r.Locked(), w.batch.Grown()
 			err := blame(r, r.Apply(w.batch))
-			if locked {
+			if took = w.noteProgress() - began; locked {
 				piece += w.batch.Grown() - before
 			}
 			if err == nil && piece >= pieceBytes {
@@ -154,6 +157,15 @@ func (w *worker) apply(replicas []*replica.Replica) error {
 		}
 	}
 	return w.publish(replicas[published:])
+}
+
+// outOfTime sends a follower to the back of the line, once applying has taken too long.
+func (w *worker) outOfTime(r *replica.Replica, took time.Duration) bool {
+	if took < applyAtMost || r.Raft().Leads() || !r.Raft().CanApply() {
+		return false
+	}
+	w.applier.backlogs.add(r, w.now)
+	return true
 }
 
 // giveWay leaves a follower's steps for the next round, if that is wanted already. One that falls behind so gets a backlog, which does not give way.

@@ -29,6 +29,11 @@ func (b *backlogs) join(r *replica.Replica, now time.Duration) bool {
 	if !r.Raft().HasBacklog() {
 		return false
 	}
+	b.add(r, now)
+	return true
+}
+
+func (b *backlogs) add(r *replica.Replica, now time.Duration) {
 	if b.waiting == nil {
 		b.waiting = map[*replica.Replica]bool{}
 	}
@@ -38,7 +43,6 @@ func (b *backlogs) join(r *replica.Replica, now time.Duration) bool {
 	if !b.waiting[r] {
 		b.line, b.waiting[r] = append(b.line, r), true
 	}
-	return true
 }
 
 // take appends those whose turn it is.

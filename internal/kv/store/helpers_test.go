@@ -104,12 +104,22 @@ type steppedStore struct {
 	wakes  [4]int
 	// stalled, if it is set, takes the log's tasks.
 	stalled *[]func()
+	// onClock, if it is set, runs whenever the store reads its clock, and may advance that.
+	onClock func()
 }
 
-func (s *steppedStore) Wall() int64         { return int64(1000*time.Hour + s.c.now) }
-func (s *steppedStore) Mono() time.Duration { return s.c.now }
-func (s *steppedStore) Wake(loop int)       { s.due[loop], s.wakes[loop] = 0, s.wakes[loop]+1 }
-func (s *steppedStore) Fail(err error)      { s.failed.Store(&err) }
+func (s *steppedStore) Wall() int64    { return int64(1000*time.Hour + s.c.now) }
+func (s *steppedStore) Wake(loop int)  { s.due[loop], s.wakes[loop] = 0, s.wakes[loop]+1 }
+func (s *steppedStore) Fail(err error) { s.failed.Store(&err) }
+
+func (s *steppedStore) Mono() time.Duration {
+	if on := s.onClock; on != nil {
+		s.onClock = nil
+		on()
+		s.onClock = on
+	}
+	return s.c.now
+}
 
 func (s *steppedStore) Go(task Task, fn func()) {
 	if task == TaskLog && s.stalled != nil {

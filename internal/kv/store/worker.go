@@ -45,7 +45,7 @@ type worker struct {
 	awaited     awaited
 	// woken is set from when it is until it takes the inbox.
 	woken bool
-	// busySince is when the current round began, or 0.
+	// busySince is when the current round last got anywhere, or 0.
 	busySince atomic.Int64
 	// loaded keeps readers from running its rounds.
 	loaded atomic.Bool
@@ -102,6 +102,10 @@ func (w *worker) run() (next time.Duration) {
 	defer w.busySince.Store(0)
 	steps, next, err := w.round()
 	if err == nil && len(steps) > 0 {
+		for i, step := range steps {
+			steps[i] = func() error { w.noteProgress(); return step() }
+		}
+		w.busySince.Store(0) // the rounds that it waits for are judged by their own progress
 		err = s.runExclusively(steps)
 	}
 	if err != nil {
@@ -110,12 +114,18 @@ func (w *worker) run() (next time.Duration) {
 	return next
 }
 
+// noteProgress returns the time. A worker that is only slow must not be taken for hung.
+func (w *worker) noteProgress() time.Duration {
+	now := w.store.runtime.Mono()
+	w.busySince.Store(int64(now))
+	return now
+}
+
 // round returns the steps that must be run exclusively.
 func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	w.store.world.RLock()
 	defer w.store.world.RUnlock()
-	w.now = w.store.runtime.Mono()
-	w.busySince.Store(int64(w.now))
+	w.now = w.noteProgress()
 	w.gathered = false
 	since := w.takeInputs()
 
