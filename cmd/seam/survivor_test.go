@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package main
 
 import (
@@ -8,14 +6,10 @@ import (
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
-	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 // Each node has answered the read before all are killed. Each then returns alone.
 func TestLoneSurvivorReadsUpToTheLastWriteAfterARestart(t *testing.T) {
-	if knownbug.Shows(t, "survivor-behind") {
-		return
-	}
 	cluster, _ := startCluster(t, local.Config{Nodes: 3})
 	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
 	must(t, err)

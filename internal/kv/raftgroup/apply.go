@@ -55,6 +55,7 @@ func (g *Group) After(at rangestate.Position) (Entry, bool) {
 func (g *Group) Take(e Entry) {
 	g.assert(e.Index == g.applied.Index+1, "entries are applied out of order")
 	g.applied, g.takenBytes = e.Position, g.takenBytes+1+e.size
+	g.markApplied()
 	if e.Change != nil {
 		g.changes = g.changes[1:]
 	}

@@ -122,6 +122,8 @@ type steady struct {
 	meta raftlog.Meta
 	// commitOwed is set while the host owes a call of LogCommit.
 	commitOwed bool
+	// mark is where the applied position is left for the next run, or nil.
+	mark *atomic.Uint64
 	// lastTerm and lastIndex are where the log ends, for operators' commands.
 	lastTerm, lastIndex atomic.Uint64
 	// changes are the structural entries in the log that are not yet applied.

@@ -43,6 +43,9 @@ func (g *Group) Load(applied rangestate.Position) error {
 		return fmt.Errorf("%w: range %d has applied %d, but its log starts at %d",
 			storeenv.ErrCorrupt, g.rangeID, applied.Index, g.log.FirstIndex())
 	}
+	if g.hasEntry(applied.Index, applied.Term) {
+		g.recallApplied()
+	}
 	g.alignLog()
 	return g.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
 		g.noteAppended(at.Index, at.Term, [][]byte{entry})

@@ -164,6 +164,7 @@ func (g *Group) stayHalted() {
 func (g *Group) Destroy() {
 	g.stop()
 	g.become(destroyed)
+	g.freeMark()
 	g.early = nil
 	g.promised.Store(noPromise)
 }

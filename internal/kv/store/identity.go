@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/kv/legacy"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -49,6 +50,7 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 	}
 	if s.syncCounter != nil {
 		incarnation, sequence = s.syncCounter.Load()
+		s.env.Marks, _ = s.syncCounter.(storeenv.Marks)
 	}
 	held := s.env.Log.Sequence()
 	resumes := !unproven && incarnation == identity.Incarnation && held >= sequence

@@ -32,6 +32,8 @@ type Env struct {
 	// OnRecord, unless nil, is called before a replica that holds a record of the store's incarnation says anything more.
 	OnRecord func()
 	Versions Versions
+	// Marks is nil in a store with no sync counter.
+	Marks Marks
 	// Rebuilt is that of its wire.Identity.
 	Rebuilt int64
 

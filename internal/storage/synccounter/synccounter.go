@@ -54,6 +54,7 @@ type File struct {
 	file   *os.File
 	memory []byte
 	page   *page
+	marks  marks
 }
 
 // Open maps the store's counter in dir, such as /dev/shm. The counter is blank
@@ -170,7 +171,7 @@ func (f *File) SetPeak(seq uint64) { f.page.peak.Store(seq) }
 // Close unmaps the counter, which stays for the next Open.
 func (f *File) Close() error {
 	f.page = nil
-	return errors.Join(unix.Munmap(f.memory), f.file.Close())
+	return errors.Join(f.marks.close(), unix.Munmap(f.memory), f.file.Close())
 }
 
 // Remove deletes a store's counter. It fails only if one may be left, and with ErrInUse if that is another process's.
@@ -181,6 +182,7 @@ func Remove(dir string, store uint64) error {
 			return ErrInUse
 		}
 	}
+	_ = os.Remove(path(dir, store) + marksSuffix) // they prove nothing of a disk
 	err := os.Remove(path(dir, store))
 	if err == nil {
 		return nil
