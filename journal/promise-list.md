@@ -117,7 +117,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
 | P45 | Under overload a node keeps serving, within 1.25 times `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`. |
 | P172 | A crowd of large lists waits in turn, and all are answered. A node that turns away an unlimited Go client hands over its leaders. | *`TestEveryListOfACrowdIsAnswered`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
-| P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | `TestLogsStayWithinTheirSettingUnderFastWrites`, for the logs. Broken: `logs-outrun-their-limit`. |
+| P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | `TestLogsStayWithinTheirSettingUnderFastWrites` and `TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile`, for the logs. |
 
 ## A lost majority
 
