@@ -23,7 +23,7 @@ func TestRunWithoutItsSyncCounterLeavesNoCounter(t *testing.T) {
 			dir := first
 			c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir = dir }})
 			c.Kill(0)
-			counters, err := filepath.Glob(filepath.Join(first, "*"))
+			counters, err := filepath.Glob(filepath.Join(first, "seam-witness-*"))
 			if err != nil || len(counters) != 1 {
 				t.Fatalf("counters: %v, %v", counters, err)
 			}
@@ -49,7 +49,7 @@ func TestCopyThatStartsBesideARunningNodeLeavesItsCounter(t *testing.T) {
 	s := newSite(t)
 	original := s.found(1)[0]
 	backups := map[bool]string{true: original.backUp(), false: original.backUp()}
-	counters, _ := filepath.Glob(filepath.Join(original.memory, "*"))
+	counters, _ := filepath.Glob(filepath.Join(original.memory, "seam-witness-*"))
 	for sameFolder, backup := range backups {
 		copied := s.add(1)[0]
 		if copied.dir = backup; sameFolder {
@@ -86,7 +86,7 @@ func TestCounterThatCannotBeDeletedStopsTheStart(t *testing.T) {
 	var cfg node.Config
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, used *node.Config) { cfg = *used }})
 	c.Kill(0)
-	counters, _ := filepath.Glob(filepath.Join(cfg.SyncCounterDir, "*"))
+	counters, _ := filepath.Glob(filepath.Join(cfg.SyncCounterDir, "seam-witness-*"))
 	must(t, os.Remove(counters[0]))
 	must(t, os.MkdirAll(filepath.Join(counters[0], "in the way"), 0o700))
 	cfg.SyncCounterDir = ""

@@ -3,6 +3,8 @@ package synccounter
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -14,8 +16,7 @@ import (
 // their own, since an earlier release would blank a counter of another size. The counter's lock covers it.
 
 const (
-	marksSuffix = ".marks"
-	markBytes   = 8
+	markBytes = 8
 	// The file grows by marksStep marks at a time.
 	marksStep, maxMarks = 512, 128 << 10
 )
@@ -34,12 +35,17 @@ type marks struct {
 	free    []*atomic.Uint64
 }
 
+func marksPath(counter string) string {
+	dir, name := filepath.Split(counter)
+	return dir + "seam-marks-" + strings.TrimPrefix(name, namePrefix)
+}
+
 // lockMarks returns the marks, locked.
 func (f *File) lockMarks() *marks {
 	m := &f.marks
 	if m.mu.Lock(); !m.tried {
 		m.tried = true
-		m.open(f.file.Name() + marksSuffix)
+		m.open(marksPath(f.file.Name()))
 	}
 	return m
 }

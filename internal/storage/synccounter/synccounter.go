@@ -41,6 +41,7 @@ const (
 	format     = 0x5345414d_00000002 // "SEAM", version 2
 	pageBytes  = int(unsafe.Sizeof(page{}))
 	peakOffset = int64(unsafe.Offsetof(page{}.peak))
+	namePrefix = "seam-witness-"
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 	// lockLingers is far longer than the lock of a killed process has been seen to outlast it.
 	lockLingers = time.Second
@@ -182,7 +183,7 @@ func Remove(dir string, store uint64) error {
 			return ErrInUse
 		}
 	}
-	_ = os.Remove(path(dir, store) + marksSuffix) // they prove nothing of a disk
+	_ = os.Remove(marksPath(path(dir, store))) // they prove nothing of a disk
 	err := os.Remove(path(dir, store))
 	if err == nil {
 		return nil
@@ -194,5 +195,5 @@ func Remove(dir string, store uint64) error {
 }
 
 func path(dir string, store uint64) string {
-	return filepath.Join(dir, fmt.Sprintf("seam-witness-%d", store))
+	return filepath.Join(dir, fmt.Sprint(namePrefix, store))
 }
