@@ -46,6 +46,8 @@ type callState struct {
 	asked time.Duration
 	// retryTime is nil unless the call is one of several that share a timeout.
 	retryTime *atomic.Int64
+	// excused is the time that does not count towards Config.Timeout.
+	excused atomic.Int64
 
 	done func(Result, error) // nil if a caller is blocked
 	// step takes the place of done for a transaction, or for a step of one.
@@ -81,6 +83,7 @@ type callState struct {
 	route    *seampb.Route // by which the last attempt was sent
 	store    uint64        // to which it went, if by the route
 	sent     time.Duration
+	size     int    // of the request, if it went by a connection
 	spin     uint32 // random: the replica to begin with
 	turn     int    // failures since route was news
 	failures int
@@ -94,6 +97,12 @@ type callState struct {
 	// coordinator is where a transaction was last sent. forwarded is set if it is another client's, and redated once it has been called too old.
 	coordinator        *node
 	forwarded, redated bool
+	// sentBack counts the times that a coordinator has had it wait for a range.
+	sentBack int
+
+	// room is nil unless its answer needs one, which it last took at entered.
+	room    Room
+	entered time.Duration
 
 	fallback fallback // if the attempt may be hedged
 	original place    // if the call is a hedge
@@ -168,7 +177,7 @@ func (k *call) start() {
 	if actor := k.c.config.Actor; actor != nil && !k.forwarded && k.req.DeletesSpan() {
 		k.req.Actor = actor(k.ctx)
 	}
-	if k.admit() {
+	if k.findRoom(); k.admit() {
 		k.attempt()
 	}
 }
@@ -269,11 +278,13 @@ func (k *call) deadline() time.Duration {
 	if deadline, ok := k.ctx.Deadline(); ok {
 		return deadline.Sub(k.c.epoch)
 	}
-	return k.began + k.c.config.Timeout
+	return k.began + k.c.config.Timeout + time.Duration(k.excused.Load())
 }
 
 // expired returns why the call must not go on, or nil.
-func (k *call) expired(now time.Duration) error { return k.c.expired(k.ctx, now-k.began) }
+func (k *call) expired(now time.Duration) error {
+	return k.c.expired(k.ctx, now-k.began-time.Duration(k.excused.Load()))
+}
 
 func (c *Client) expired(ctx context.Context, taken time.Duration) error {
 	if c.lifetime.Err() != nil {
@@ -312,7 +323,9 @@ func (k *call) giveUp(reason error) error {
 // attempt sends the request once more, or parks the call if no replica can be
 // reached.
 func (k *call) attempt() {
-	if local := k.attemptRemote(nil); local != nil {
+	if k.room != nil && k.mustStandAside() {
+		go k.standAside()
+	} else if local := k.attemptRemote(nil); local != nil {
 		k.c.config.Local.Submit([]*seampb.Request{local}, k)
 	}
 }

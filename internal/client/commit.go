@@ -22,6 +22,7 @@ var ErrAbsent = fmt.Errorf("%w: the key does not exist", ErrConditionFailed)
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] or [Txn.LimitReads], or one over HTTP or gRPC, would read more than can be
 	// kept for its repeats: 2 MiB, counting both branches and 256 bytes for each key. It is also an ErrInvalid.
+	// It changes no key. Like any decline, it is what every repeat of its request ID gets, so a narrower transaction needs a new ID.
 	ErrReadsTooLarge = fmt.Errorf("%w: the transaction reads too much to be kept with its request ID", ErrInvalid)
 	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
 	// which it read could not be fetched. The message says when, and which branch ran. It is also an

@@ -110,6 +110,7 @@ func (cn *conn) enqueue(k *call, sender *Batch) *seampb.Error {
 		return errQueueFull
 	}
 	cn.encode(requestsField, &k.req, size, sender)
+	k.size = size
 	cn.pending.put(k.req.Tag, k)
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++

@@ -26,7 +26,8 @@ type candidates struct {
 	listed   atomic.Int64 // mono
 	fetching atomic.Bool
 	// fetches counts those that found no node to use. It belongs to whoever set fetching.
-	fetches int
+	fetches  int
+	standIns standIns
 
 	mu sync.Mutex
 	// waiting has the transactions that found no node to use. One timer runs while there are any.

@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/net/frame"
+	"github.com/seamkv/seam/internal/net/socket"
 )
 
 // FuzzLink checks that no frame from a node can crash or block the reader, and that it decodes as protobuf does.
@@ -21,7 +22,7 @@ func FuzzLink(f *testing.F) {
 	f.Add(byte(frame.Batch), batch)
 	f.Add(byte(frame.Routes), []byte{})
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
-		l := &link{in: bufio.NewReader(bytes.NewReader(frame.Kind(kind).Append(nil, frame.Bytes(data))))}
+		l := &link{socket: new(socket.Conn), in: bufio.NewReader(bytes.NewReader(frame.Kind(kind).Append(nil, frame.Bytes(data))))}
 		got, want := new(seampb.ResponseBatch), new(seampb.ResponseBatch)
 		if l.receive(got) != nil {
 			return

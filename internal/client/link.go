@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -39,6 +40,8 @@ type link struct {
 	nc     net.Conn
 	socket *socket.Conn // under nc
 	in     *bufio.Reader
+	// framed is what the socket had received when the last frame was whole.
+	framed atomic.Int64
 
 	sending sync.Mutex
 	out     []byte
@@ -150,6 +153,7 @@ func (l *link) receive(batch *seampb.ResponseBatch) error {
 		} else if err != nil {
 			return err
 		}
+		l.framed.Store(l.socket.Received())
 		switch kind, data := frame.Cut(body); kind {
 		case frame.Batch:
 			return decodeBatch(batch, data)
@@ -164,6 +168,8 @@ func (l *link) receive(batch *seampb.ResponseBatch) error {
 		}
 	}
 }
+
+func (l *link) amidFrame() bool { return l.socket.Received() > l.framed.Load() }
 
 func (l *link) takeRoutes(data []byte) error {
 	resp := new(seampb.RoutesResponse)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -256,6 +257,8 @@ func (t *turns) takeDue(now time.Duration) []*call {
 type stalls struct {
 	mu      sync.Mutex
 	byRoute map[*seampb.Route]*stall
+	// aside counts the writes that wait outside their rooms.
+	aside atomic.Int64
 }
 
 type stall struct {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,6 +76,30 @@ func TestRetriesForALaterPageUseUpNoOtherPagesTimeout(t *testing.T) {
 				t.Fatalf("after %v: %v", time.Since(began), err)
 			} else if string(page.Items[0].Key) == "b0" {
 				time.Sleep(800 * time.Millisecond)
+			}
+		}
+	})
+}
+
+// A slowReader takes 10 kB a second.
+type slowReader struct{ net.Conn }
+
+func (c slowReader) Read(p []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return c.Conn.Read(p[:min(len(p), 100)])
+}
+
+func TestPageThatIsArrivingUsesUpNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		f.locked(func() { f.put("a", make([]byte, 50_000)) })
+		c := f.warm(Config{Timeout: time.Second, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dialInMemory(ctx, addr)
+			return slowReader{conn}, err
+		}})
+		for _, err := range c.Pages(t.Context(), nil, nil) {
+			if err != nil {
+				t.Fatal(err)
 			}
 		}
 	})

@@ -107,6 +107,9 @@ func (k *call) learnFromSuccess() {
 		}
 		k.c.routes.Learn(route)
 	}
+	if k.scout && k.req.Txn != nil {
+		k.c.candidates.standIns.note(k.route.Range.Id, k.coordinator, k.c.mono())
+	}
 	if k.scout {
 		k.c.stalls.release(k.route)
 	}

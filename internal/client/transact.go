@@ -91,7 +91,9 @@ var errNoCoordinator = &seampb.Error{}
 
 // pickCoordinator is pick for a transaction. One that a node has left unanswered goes to the next.
 func (k *call) pickCoordinator() (*node, *seampb.Error) {
-	if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
+	if k.coordinator = k.besideRange(); k.coordinator != nil {
+		return k.coordinator, nil
+	} else if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
 		return nil, k.c.stranded(errNoCoordinator)
 	}
 	return k.coordinator, nil
@@ -100,7 +102,7 @@ func (k *call) pickCoordinator() (*node, *seampb.Error) {
 // prepareTxn runs under mu, before each attempt. A transaction's dates are fixed by the first that may have been applied.
 func (k *call) prepareTxn() {
 	req, left := k.req.Txn, k.deadline()-k.sent
-	req.Here, req.Txn.Age = k.turn > 0 || k.c.config.Local != nil, int64(k.sent-k.asked)
+	req.Here, req.Txn.Age = k.turn > 0 || k.scout || k.c.config.Local != nil, int64(k.sent-k.asked)
 	if k.forwarded {
 		return
 	}
@@ -118,7 +120,7 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	req, now := k.req.Txn, k.c.mono()
 	if e.Unfit {
 		k.coordinator.unfitUntil.Store(int64(now + passOver))
-		k.turn = 0
+		k.turn, k.scout = 0, false
 	}
 	switch t := req.Txn; {
 	case k.forwarded && (!e.Unfit || e.Code != seampb.Error_UNAVAILABLE):
@@ -147,10 +149,9 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 		return false, k.pauseForOverload()
 	case len(e.WaitsFor) > 0: // the backlog of an outage waits here, where it takes no room from other transactions
 		if req.Key, k.route = e.WaitsFor, k.c.routes.Lookup(e.WaitsFor); k.route != nil {
-			k.scout = false
-			k.c.stalls.park(k)
-			return false, nil
+			return k.awaitRange(now), nil
 		}
+		k.scout = false
 		k.c.searchSoon(e.WaitsFor)
 	case timedOut && left <= answerTime: // another attempt would only be left in doubt
 		pause = max(left, 0) + pastDeadline

@@ -18,7 +18,9 @@ const (
 	// A node answers every request within a few seconds, if only with an error, unless its disks are very slow.
 	// So each attempt that goes unanswered gives the call's next one twice as long.
 	attemptTimeout = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
+	// A request has byteTime more for each of its bytes, since on a thin link a second copy would only queue behind the first.
+	byteTime    = 20 * time.Microsecond
+	idleTimeout = 2 * time.Minute
 	// Calls are looked over for canceled contexts after reapEach for each of them, up
 	// to maxReapGap. At every check, that took a twentieth of an overloaded node.
 	reapEach   = time.Millisecond
@@ -44,6 +46,11 @@ type watch struct {
 	checked time.Duration // when the last check ran
 	// reaped is when the calls were last looked over. None runs out of time before due.
 	reaped, due time.Duration
+	// trickled is when a check last found that only part of a frame had come. received is the bytes until the last check.
+	trickled time.Duration
+	received int64
+	// excused is how long that has gone on since the calls were last looked over.
+	excused time.Duration
 	// slack is for a node that has lately been slow to answer pings, and yet did.
 	// To ask others as well would only add to an overload.
 	slack     time.Duration
@@ -90,6 +97,14 @@ func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	if cn.n.shunned.Load() != batch.Avoid {
 		cn.n.shunned.Store(batch.Avoid)
 	}
+}
+
+// noteBytes takes a large frame on a thin link for a sign of life. The answers behind it are not overdue either.
+func (w *watch) noteBytes(received int64, amidFrame bool, now time.Duration) {
+	if received != w.received && w.quiet > 0 && amidFrame {
+		w.quiet, w.trickled, w.excused = 0, now, w.excused+w.quiet
+	}
+	w.received = received
 }
 
 // probe has the node pinged, unless it is heard from first.
@@ -143,6 +158,9 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 		cn.wakeWriter() // a Batch may be slow to flush, and the node is not to be blamed
 	}
 	now := cn.n.c.mono()
+	if cn.open {
+		w.noteBytes(cn.link.socket.Received(), cn.link.amidFrame(), now)
+	}
 	if !w.delivering.Load() {
 		w.quiet += checkEvery
 	}
@@ -181,9 +199,13 @@ func (cn *conn) reap(now time.Duration, late bool) (calls []*call) {
 	if !late && now < w.due && now-w.reaped < min(time.Duration(cn.pending.count)*reapEach, maxReapGap) {
 		return nil
 	}
-	w.reaped, w.due = now, now+attemptTimeout
+	excused := w.excused
+	w.reaped, w.due, w.excused = now, now+attemptTimeout, 0
 	for tag, k := range cn.pending.all {
-		overdue := now-k.sent > attemptTimeout<<k.overdue
+		if excused > 0 && k.retryTime != nil { // a scan's timeout is for retries, and not for pages that queue on a thin link
+			k.excused.Add(int64(min(excused, now-k.sent)))
+		}
+		overdue := now-max(k.sent, w.trickled) > attemptTimeout<<k.overdue+time.Duration(k.size)*byteTime
 		if overdue {
 			k.overdue++
 		}

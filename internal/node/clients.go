@@ -112,7 +112,7 @@ func (n *Node) serveClients() error {
 		},
 		Caller:    func(ctx context.Context) string { return server.ActorIn(ctx).Name },
 		DiskBytes: func() int64 { return n.engineMetrics().DiskBytes },
-		History:   n.system, Stopping: n.server.Stopping(), CutOff: n.server.CutOff, SureTime: n.sureTime,
+		History:   n.system, Stopping: n.server.Stopping(), CutOff: n.server.CutOff, Outnumbered: n.outnumbered, SureTime: n.sureTime,
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
 	restore.RegisterRestoreServer(n.server.ForAdmins(), &restoreService{n: n})
@@ -136,6 +136,20 @@ func (n *Node) addresses() (list []*seampb.Address) {
 		}
 	}
 	return list
+}
+
+func (n *Node) outnumbered() bool {
+	lead := 0
+	if in := n.instance.Load(); in != nil {
+		for _, m := range in.members().View().Members {
+			if m.Status == placement.Live {
+				lead++
+			} else if m.Status != placement.Gone && !m.Displaced {
+				lead--
+			}
+		}
+	}
+	return lead <= 0
 }
 
 func (n *Node) clusterVersion() version.Version {

@@ -56,6 +56,9 @@ func (a *Account) reserve(bytes int64) Reservation {
 // Bytes is the reservation's size.
 func (r *Reservation) Bytes() int64 { return r.bytes }
 
+// Resize is for a caller that has found the room by itself. It must come before Use.
+func (r *Reservation) Resize(bytes int64) { r.change(bytes-r.bytes, bytes-r.unused) }
+
 // Use is called once the response exists, and is about to be charged.
 func (r *Reservation) Use() { r.change(0, -r.unused) }
 

@@ -18,7 +18,9 @@ import (
 const (
 	// Shedding begins when lateCalls, within rateMemory, have waited half their time for the
 	// reader, or were read with that long a queue behind them, or succeeded with under half of
-	// it left. It ends sheddingLasts after its last refusal.
+	// it left. It ends sheddingLasts after its last refusal, or sooner if the calls that are open
+	// make no queue: none has lately succeeded after over one part in slowShare of its time.
+	slowShare     = 10
 	lateCalls     = 64
 	rateMemory    = 500 * time.Millisecond
 	sheddingLasts = 2 * time.Second
@@ -52,6 +54,7 @@ type Shedder struct {
 	since       time.Time
 	rate        float64 // calls ended in a second
 	until       time.Time
+	refused     time.Time
 	shedding    atomic.Bool // as of the last call that was judged
 }
 
@@ -89,11 +92,20 @@ func (s *Shedder) refuses(now time.Time, timeout time.Duration, q queue) bool {
 		s.noteLate(now)
 	}
 	shedding := now.Before(s.until)
-	if s.shedding.Store(shedding); shedding && (q.waited > timeout/waitShare || float64(s.open+q.unsent) >= minOpen+s.rate*timeout.Seconds()/workShare) {
+	switch s.shedding.Store(shedding); {
+	case !shedding:
+		return false
+	case q.waited > timeout/waitShare || float64(q.unsent) >= s.mostOpen(timeout):
 		s.until = now.Add(sheddingLasts)
-		return true
+	case float64(s.open+q.unsent) < s.mostOpen(timeout):
+		return false
 	}
-	return false
+	s.refused = now
+	return true
+}
+
+func (s *Shedder) mostOpen(timeout time.Duration) float64 {
+	return minOpen + s.rate*timeout.Seconds()/workShare
 }
 
 // Shedding reports whether calls have lately been late, or refused.
@@ -115,6 +127,9 @@ func (s *Shedder) end(now time.Time, left, timeout time.Duration, succeeded bool
 	defer s.mu.Unlock()
 	s.open--
 	s.ended++
+	if until := s.refused.Add(sheddingLasts); succeeded && timeout-left > timeout/slowShare && until.After(s.until) {
+		s.until = until
+	}
 	if succeeded && left < timeout/2 {
 		s.noteLate(now)
 	}

@@ -49,6 +49,24 @@ func TestSheddingNeedsProofAndEnds(t *testing.T) {
 	}
 }
 
+// A failover makes many calls late, and those of a range that it has lost stay open.
+func TestOpenCallsKeepSheddingUpOnlyWhileOthersAreSlow(t *testing.T) {
+	for took, want := range map[time.Duration]bool{time.Millisecond: false, time.Second / workShare: true} {
+		s, now, refused := Shedder{open: 10_000}, time.Now(), false
+		for range lateCalls {
+			s.end(now, 0, time.Second, true)
+		}
+		for range 100 {
+			now = now.Add(sheddingLasts / 20)
+			refused = s.refuses(now, time.Second, queue{})
+			s.end(now, time.Second-took, time.Second, true)
+		}
+		if refused != want {
+			t.Errorf("where calls take %v, refused is %v", took, refused)
+		}
+	}
+}
+
 func TestLongQueueIsProofOnceItsPaceIsKnown(t *testing.T) {
 	for waited, want := range map[time.Duration]bool{time.Second / paceShare: false, time.Second / 3: true} {
 		var s Shedder

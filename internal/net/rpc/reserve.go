@@ -36,6 +36,19 @@ func ReserveSpare(ctx context.Context, bytes int) bool {
 	return reserve(ctx, bytes, func(a *memory.Account, bytes int64) (memory.Reservation, bool) { return a.ReserveSpare(own, bytes) })
 }
 
+// ResizeReservation changes one that is not 0, for a call that has found the room by itself.
+func ResizeReservation(ctx context.Context, bytes int64) {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	if call == nil {
+		return
+	}
+	call.c.mu.Lock()
+	defer call.c.mu.Unlock()
+	if !call.closed.Load() && call.reservation.Bytes() > 0 {
+		call.reservation.Resize(bytes)
+	}
+}
+
 // Weight is what a call's request takes of its connection's account. It is 0 for a context that is no call's.
 func Weight(ctx context.Context) int64 {
 	call, _ := ctx.Value(callKey{}).(*Call)

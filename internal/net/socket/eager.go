@@ -15,8 +15,9 @@ type Conn struct {
 	net.Conn
 	eager atomic.Bool
 	// unsent counts the backlog, and the part of it that is being written.
-	unsent atomic.Int64
-	reader directReader
+	unsent   atomic.Int64
+	reader   directReader
+	received atomic.Int64
 
 	mu      sync.Mutex
 	direct  directWriter
@@ -46,7 +47,14 @@ func (c *Conn) MakeEager() { c.eager.Store(true) }
 // Unsent is how many written bytes the kernel has not taken yet.
 func (c *Conn) Unsent() int { return int(c.unsent.Load()) }
 
-func (c *Conn) Read(p []byte) (int, error) { return c.reader.read(c.Conn, p) }
+// Received is how many bytes have been read.
+func (c *Conn) Received() int64 { return c.received.Load() }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.reader.read(c.Conn, p)
+	c.received.Add(int64(max(n, 0)))
+	return n, err
+}
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()

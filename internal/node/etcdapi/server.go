@@ -40,6 +40,8 @@ type Node struct {
 	SureTime func() int64
 	// CutOff says why the node cannot serve, where another might, or returns nil.
 	CutOff func() error
+	// Outnumbered reports whether the node hears from no more than half of the stores.
+	Outnumbered func() bool
 	// Caller names the certificate behind a call, as the audit trail does.
 	Caller func(context.Context) string
 }

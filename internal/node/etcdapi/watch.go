@@ -74,6 +74,8 @@ func newWatches(cluster watchedCluster, node Node) *Watches {
 // watchedCluster is the node's own client.
 type watchedCluster interface {
 	Watch(ctx context.Context, start, end []byte, options client.WatchOptions) iter.Seq2[client.ChangeBatch, error]
+	Reach(context.Context, keys.Span) error
+	Locks(ctx context.Context, start, end []byte) ([]*seampb.Lock, error)
 	CoveringTimestamp(context.Context) (int64, error)
 	CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor
 }
@@ -101,6 +103,8 @@ type watch struct {
 	eventful bool
 	// alone is set if a reader that it shared has failed, until one of its own gets on.
 	alone bool
+	// apart bounds the feeds that it shares, once a lock on other keys has held one up.
+	apart keys.Span
 	// reader is nil while it is paused.
 	reader *reader
 }

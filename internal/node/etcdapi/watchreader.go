@@ -58,7 +58,8 @@ func (s *Watches) topicFor(w *watch) topic {
 	t := topic{string(w.span.Start), string(w.span.End), w.previous}
 	if !w.alone && s.readers[t] == nil && len(s.readers) >= exactTopics {
 		if d := s.cluster.CachedRange(w.span.Start, nil); d != nil && d.Span().Covers(w.span) {
-			t.start, t.end = string(d.Start), string(d.End)
+			shared := d.Span().Intersect(w.apart)
+			t.start, t.end = string(shared.Start), string(shared.End)
 		}
 	}
 	return t
@@ -71,6 +72,7 @@ func (s *Watches) join(w *watch) {
 		w.reader = &reader{topic: t, stop: stop, cursor: w.cursor, watches: map[*watch]bool{}}
 		s.readers[t] = append(s.readers[t], w.reader)
 		go s.read(ctx, w.reader)
+		go s.oversee(ctx, w.reader)
 	}
 	w.reader.watches[w] = true
 }

@@ -29,13 +29,14 @@ import (
 
 // fakeFeed is a cluster of one range, on the clock of package synctest.
 type fakeFeed struct {
-	t       *testing.T
-	watches *Watches
-	pool    *memory.Pool
-	open    atomic.Int64
-	opened  atomic.Int64
-	stop    chan struct{}
-	cutOff  atomic.Bool
+	t           *testing.T
+	watches     *Watches
+	pool        *memory.Pool
+	open        atomic.Int64
+	opened      atomic.Int64
+	stop        chan struct{}
+	cutOff      atomic.Bool
+	outnumbered atomic.Bool
 	// stuck is a key whose feeds do not advance.
 	stuck      atomic.Value
 	collected  atomic.Int64
@@ -63,8 +64,9 @@ func withFakeFeed(t *testing.T, test func(t *testing.T, f *fakeFeed)) {
 		f.lost.Store("")
 		f.watches = newWatches(f, Node{
 			History: allHistory{}, MaxResponse: f.pool.Largest(), Stopping: f.stop, IDs: func() (_, _ uint64) { return 1, 1 },
-			CutOff:   func() error { return map[bool]error{true: io.EOF}[f.cutOff.Load()] },
-			SureTime: func() int64 { return map[bool]int64{false: f.Now()}[f.unsure.Load()] },
+			CutOff:      func() error { return map[bool]error{true: io.EOF}[f.cutOff.Load()] },
+			Outnumbered: f.outnumbered.Load,
+			SureTime:    func() int64 { return map[bool]int64{false: f.Now()}[f.unsure.Load()] },
 		})
 		t.Cleanup(func() {
 			if synctest.Wait(); f.pool.Used() != 0 || f.open.Load() != 0 || f.watches.Count() != 0 || len(f.watches.readers)+len(f.watches.unsent) != 0 || f.watches.unfinished.Load() != 0 {

@@ -28,7 +28,7 @@ const (
 // present returns a timestamp that parts the writes to a span that have been acknowledged from those that have yet to be sent.
 // It tries until a deadline. A try that has waited long for its place still has a second, since those ahead may be of other ranges.
 func (s *Watches) present(ctx context.Context, span keys.Span, within time.Duration) (at int64, err error) {
-	for deadline := time.Now().Add(within); time.Now().Before(deadline) && s.presents.Acquire(ctx, 1) == nil; sleep.For(ctx, retryAfter) {
+	for deadline := time.Now().Add(within); time.Now().Before(deadline) && s.takePlace(ctx, span, deadline); sleep.For(ctx, retryAfter) {
 		try, cancel := context.WithTimeout(ctx, max(time.Until(deadline), time.Second))
 		for batch, failure := range s.cluster.Watch(try, span.Start, span.End, client.WatchOptions{}) {
 			at, err = batch.Checkpoint, failure
@@ -42,6 +42,14 @@ func (s *Watches) present(ctx context.Context, span keys.Span, within time.Durat
 		}
 	}
 	return 0, client.ErrUnavailable
+}
+
+// takePlace first waits for the span's ranges, so that those which are lost take no place from the rest.
+func (s *Watches) takePlace(ctx context.Context, span keys.Span, deadline time.Time) bool {
+	try, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	silent := s.cluster.Reach(try, span) != nil && !time.Now().Before(deadline) // the feed will meet any other failure
+	return !silent && s.presents.Acquire(ctx, 1) == nil
 }
 
 // startNow sets the cursor of a watch that names no start. Only its ranges know where their next writes will commit,

@@ -3,6 +3,7 @@ package publicapi
 import (
 	"bytes"
 	"net/http"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -13,6 +14,9 @@ import (
 // A message that is larger than wholeBytes is encoded in parts.
 const wholeBytes = 256 << 10
 
+// sendingTime is how long a caller has to read an answer, from when that is ready.
+const sendingTime = time.Minute
+
 // An answer is the response to an HTTP request. JSON may spell a byte in six, so a large message is never encoded whole:
 // a node that has room for its values might have none for that.
 type answer struct {
@@ -22,7 +26,14 @@ type answer struct {
 	message proto.Message
 }
 
+// newAnswer lifts the server's limit, which counts from the request, and would drop the answer to a write that has waited.
+func newAnswer(w http.ResponseWriter, account *memory.Account) *answer {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
+	return &answer{ResponseWriter: w, account: account}
+}
+
 func (a *answer) Write(b []byte) (int, error) {
+	_ = http.NewResponseController(a.ResponseWriter).SetWriteDeadline(time.Now().Add(sendingTime))
 	if a.message != nil {
 		return len(b), nil
 	}

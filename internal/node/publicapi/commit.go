@@ -51,24 +51,18 @@ func (s *service) BatchCommit(ctx context.Context, r *apipb.BatchCommitRequest) 
 
 // commitEach starts a transaction that reads only once there is room for its answer.
 func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction) ([]*apipb.BatchCommitResponse_Outcome, error) {
-	outcomes, held := make([]*apipb.BatchCommitResponse_Outcome, len(requests)), claimFor(ctx)
-	defer held.release()
-	parsed, reads := make([]*transaction, len(requests)), int64(0)
-	for i, r := range requests {
-		parsed[i] = parseTransaction(ctx, r)
-		reads += parsed[i].room
-	}
-	if err := promiseAnswer(ctx, min(reads, maxAnswer+seampb.MaxSeen)+int64(len(requests))*outcomeBytes); err != nil {
+	rooms, err := openRooms(ctx, int64(len(requests))*outcomeBytes)
+	if err != nil {
 		return nil, err
 	}
+	defer rooms.close()
+	outcomes := make([]*apipb.BatchCommitResponse_Outcome, len(requests))
 	var wg sync.WaitGroup
-	var noRoom error
-	for i, t := range parsed {
-		if t.err == nil && t.room > 0 {
-			if noRoom == nil {
-				noRoom = held.reserve(ctx, t.room)
-			}
-			t.err = noRoom
+	for i, r := range requests {
+		ctx, t := ctx, parseTransaction(ctx, r)
+		room := &room{rooms: rooms, bytes: t.room}
+		if t.err == nil {
+			ctx, t.err = room.prepare(s.c)
 		}
 		if t.err != nil {
 			outcomes[i] = &apipb.BatchCommitResponse_Outcome{Error: failureOf(t.err).detail}
@@ -78,7 +72,7 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 		s.c.GoCommit(ctx, t.txn, func(got client.TxnResult, err error) {
 			defer wg.Done()
 			outcomes[i] = outcomeOf(requests[i], got, err)
-			held.settle(t.room, int64(outcomes[i].SizeVT()))
+			room.settle(int64(outcomes[i].SizeVT()))
 		}, t.id)
 	}
 	wg.Wait()

@@ -100,7 +100,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := loadBody(r, held); err != nil {
 		return err
 	}
-	out := &answer{ResponseWriter: w, account: held.account}
+	out := newAnswer(w, held.account)
 	h.gateway.ServeHTTP(out, r)
 	held.release()
 	out.send()

@@ -41,8 +41,6 @@ func hold(ctx context.Context, item client.Item) error {
 type claim struct {
 	account *memory.Account
 	bytes   atomic.Int64
-	// read is the part of that which answers take, and is not only kept for them.
-	read atomic.Int64
 }
 
 func claimFor(ctx context.Context) *claim { return &claim{account: memory.AccountOf(ctx)} }
@@ -64,34 +62,6 @@ func (c *claim) take(bytes int64) error {
 	}
 	c.bytes.Add(bytes)
 	return nil
-}
-
-// reserve comes before a write, and makes room for the most that it could read, unless the call is past maxAnswer.
-// Most need far less, so it waits for memory that is spare, and pushes nobody out.
-func (c *claim) reserve(ctx context.Context, bytes int64) error {
-	var past bool
-	err := await(ctx, func() bool {
-		past = c.read.Load() > maxAnswer
-		return past || c.bytes.Load() <= maxAnswer && c.account.TakeSpareBeside(requestBytes(ctx), bytes)
-	})
-	if past {
-		return errBatchHasRead
-	} else if err == nil {
-		c.bytes.Add(bytes)
-	}
-	return err
-}
-
-// settle keeps of a reservation what its answer takes.
-func (c *claim) settle(reserved, answer int64) {
-	c.read.Add(min(reserved, answer))
-	c.giveBack(max(reserved-answer, 0))
-	c.account.NoteProgress()
-}
-
-// promiseAnswer comes before a call's first write, so that its response is not dropped once the claim has ended.
-func promiseAnswer(ctx context.Context, most int64) error {
-	return await(ctx, func() bool { return rpc.ReserveSpare(ctx, int(most/2)) }) // which allows for twice as much
 }
 
 func await(ctx context.Context, room func() bool) error {

@@ -28,12 +28,13 @@ func (s *service) Delete(ctx context.Context, r *apipb.DeleteRequest) (*apipb.Wr
 }
 
 func (s *service) write(ctx context.Context, op client.Op, previous bool) (*apipb.WriteResponse, error) {
-	held, room := claimFor(ctx), onlyIf(previous, int64(client.MaxValueSize))
-	defer held.release()
-	if err := promiseAnswer(ctx, room); err != nil {
+	rooms, err := openRooms(ctx, onlyIf(previous, int64(outcomeBytes)))
+	if err != nil {
 		return nil, err
-	} else if previous && held.reserve(ctx, room) != nil {
-		return nil, errNoMemory
+	}
+	defer rooms.close()
+	if ctx, err = (&room{rooms: rooms, bytes: onlyIf(previous, int64(client.MaxValueSize))}).prepare(s.c); err != nil {
+		return nil, err
 	}
 	got, err := s.c.Do(ctx, op)
 	if err != nil {

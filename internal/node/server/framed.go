@@ -25,11 +25,12 @@ const requestsField, questionsField = 1, 30
 
 // framed is the KV service on a connection of its own.
 type framed struct {
-	s      *Server
-	client *transport.Client
-	in     *bufio.Reader
-	ctx    context.Context
-	cancel context.CancelFunc
+	s       *Server
+	client  *transport.Client
+	in      *bufio.Reader
+	trickle trickle
+	ctx     context.Context
+	cancel  context.CancelFunc
 	// held is what the frames in hand take of the account, until release.
 	account *memory.Account
 	held    int64
@@ -42,7 +43,8 @@ type framed struct {
 }
 
 func (s *Server) serveFrames(ctx context.Context, c *transport.Client) {
-	f := &framed{s: s, client: c, in: bufio.NewReaderSize(c.Conn, readBuffer), account: memory.AccountOf(ctx)}
+	f := &framed{s: s, client: c, trickle: trickle{from: c.Conn}, account: memory.AccountOf(ctx)}
+	f.in = bufio.NewReaderSize(&f.trickle, readBuffer)
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	defer f.cancel()
 	f.turn = rpc.TurnIn(f.ctx)
@@ -72,6 +74,7 @@ func (f *framed) Context() context.Context { return f.ctx }
 
 func (f *framed) next(in *intake) error {
 	for {
+		f.trickle.begin(in.st)
 		body, err := f.read()
 		if err != nil {
 			if !errors.Is(err, frame.ErrOversized) && !errors.Is(err, frame.ErrDamaged) {
