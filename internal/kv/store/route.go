@@ -102,7 +102,22 @@ func (s *routing) read(c admission.Call, r *replica.Replica, now int64) {
 	case reading.Slow():
 		s.scan(reading)
 	default:
+		copied := len(reading.Response.GetItem().GetValue())
 		s.conclude(reading)
+		s.noteCopy(copied)
+	}
+}
+
+// A braking Runtime has a heap. Copied may wait for that to be collected, so no loop may call it.
+type braking interface{ Copied(bytes int) }
+
+// noteCopy follows each read. No budget counts a value that is copied and then finds no room, and thousands of reads may be routed together.
+func (s *Store) noteCopy(bytes int) {
+	const smallValue = 4 << 10
+	if bytes <= smallValue {
+		return
+	} else if b, ok := s.runtime.(braking); ok {
+		b.Copied(bytes)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/gcpace"
 	"github.com/seamkv/seam/internal/base/sleep"
 )
 
@@ -38,11 +39,13 @@ func (p *Pace) Govern(ctx context.Context, conn net.Conn, pressure func() time.D
 	return context.WithValue(ctx, paceKey{}, c), c
 }
 
-// NoteRequest counts a request against the pace of its connection, if that has one.
+// NoteRequest comes before a request is decoded. A large one waits while the heap
+// is over its limit, and counts against the pace of its connection, if that has one.
 func NoteRequest(ctx context.Context, bytes int) {
 	if bytes <= freeBytes {
 		return
 	}
+	gcpace.Garbage.Note(bytes) // no budget counts the copies of one that is refused
 	if c, ok := ctx.Value(paceKey{}).(*pacedConn); ok {
 		perMiB := min(restFactor*max(c.pressure()-easyPressure, 0), slowestMiB)
 		c.pace.owe(perMiB * time.Duration(bytes-freeBytes) >> 20)

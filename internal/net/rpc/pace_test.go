@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"net"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,4 +38,27 @@ func TestCallerRestsOnlyForLargeRequestsUnderPressure(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyLargeRequestsWaitWhileTheHeapIsOverItsLimit(t *testing.T) {
+	const limit = 32 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	heap := make([]byte, 2*limit)
+	defer runtime.KeepAlive(heap)
+	collections := func(requests, bytes int) uint32 {
+		var before, after runtime.MemStats
+		runtime.GC() // or the runtime's own might be under way
+		runtime.ReadMemStats(&before)
+		for range requests {
+			NoteRequest(t.Context(), bytes)
+		}
+		runtime.ReadMemStats(&after)
+		if bytes <= freeBytes {
+			return after.NumForcedGC - before.NumForcedGC
+		}
+		return after.NumGC - before.NumGC // the runtime may be the one to start it
+	}
+	if small, large := collections(1000, freeBytes), collections(1, 1<<20); small != 0 || large == 0 {
+		t.Errorf("small requests waited for %d collections, and a large one for %d", small, large)
+	}
 }

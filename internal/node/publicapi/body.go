@@ -21,7 +21,7 @@ func loadBody(r *http.Request, held *claim) error {
 		return errTooLarge
 	}
 	body, err := io.ReadAll(counted{io.LimitReader(r.Body, rpc.MaxMessage+1), held})
-	switch {
+	switch rpc.NoteRequest(r.Context(), len(body)); {
 	case errors.Is(err, errNoMemory):
 		return err
 	case err != nil:

@@ -23,7 +23,6 @@ const (
 type largeReads struct {
 	places chan struct{}
 	until  atomic.Int64 // a time since the server's epoch
-	brake  gcpace.Brake
 }
 
 func placesFor(share int64) chan struct{} {
@@ -46,7 +45,7 @@ func (l *largeReads) enter() bool {
 	defer timeout.Stop()
 	select {
 	case l.places <- struct{}{}:
-		l.brake.Wait()
+		gcpace.Garbage.Wait()
 		return true
 	case <-timeout.C:
 		return false
