@@ -38,10 +38,11 @@ func (s *session) runBatch() bool {
 	ahead := fetchAhead(s.active, prefetch.Value, (*Transaction).fetchToRun, (*Transaction).fetchValues)
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) (gone bool) {
 		ahead()
-		if t.done || !s.ready(t) || t.done {
-			return t.done
+		ready := !t.done && s.ready(t) && !t.done
+		if gone = ready && s.isNew(t) && s.isSurveyed(t) && s.hasItsTurn(t) && s.run(b, t) || t.done; gone {
+			t.disown()
 		}
-		return s.isNew(t) && s.isSurveyed(t) && s.run(b, t) || t.done
+		return gone
 	})
 	if len(b.run) == 0 {
 		return false
@@ -61,6 +62,7 @@ func (s *session) seal(b *batch) []byte {
 	for _, l := range b.used {
 		ahead()
 		l.flush()
+		s.disband(l.owner)
 		from := len(parts)
 		parts = steps.AppendPart(parts, steps.Part{Extent: l.Extent, Grant: l.grant, Through: l.last, Changes: l.changes})
 		l.part, l.from, l.batch = slices.Clip(parts[from:]), l.Key, b
@@ -136,6 +138,9 @@ func (s *session) repeat(t *Transaction, r *record) {
 
 // run adds a transaction to a batch, unless that has no room.
 func (s *session) run(b *batch, t *Transaction) bool {
+	if !t.surveyHolds() {
+		return s.goAlone(t)
+	}
 	size := t.mostBytes()
 	if len(b.run) > 0 && b.bytes+size > batchBytes {
 		s.news = true
@@ -144,6 +149,9 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	t.see()
 	goesAhead := t.run.Decide()
 	if t.hasSpans && t.ownBytes() > mostBatchBytes {
+		if t.party.shared { // the others have cut its spans finer
+			return s.goAlone(t)
+		}
 		return t.fail(errTooLarge)
 	}
 	ts := t.timestamp(goesAhead, s.clock)
@@ -172,7 +180,9 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	for _, l := range t.pieces {
 		(&use{slot: l, by: t}).await()
 	}
-	t.disown()
+	if t.party != nil {
+		t.party.begun = true
+	}
 	b.run, b.bytes, b.sealed = append(b.run, t), b.bytes+size, b.sealed+t.plan.Size+len(t.run.Outcome.Effects)+legBytes*len(t.uses)/2
 	return true
 }
@@ -193,6 +203,9 @@ func (t *Transaction) mostBytes() int {
 		size += legBytes + 2*len(l.cell.Value)
 		t.eachSpanOver(l.Key, func(int) { inSpans += legBytes + len(l.Key) + len(l.cell.Value) })
 	}
+	for l := range t.othersKeys {
+		inSpans += (legBytes + len(l.Key) + len(l.cell.Value)) * t.surveysOver(l.Key)
+	}
 	return size + min(inSpans, seampb.MaxSeen)
 }
 
@@ -211,8 +224,11 @@ func (u *use) await() {
 	}
 }
 
-// see shows the transaction each of its keys, also as a part of any of its spans.
+// see shows the transaction each of its keys, also as a part of any of its spans, and the others' keys in those.
 func (t *Transaction) see() {
+	for l := range t.othersKeys {
+		t.eachSpanOver(l.Key, func(span int) { t.run.See(span, l.Key, &l.cell) })
+	}
 	for i := range t.uses {
 		l := t.uses[i].slot
 		if l == nil {
@@ -238,7 +254,7 @@ func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {
 		}
 	}
 	for _, l := range t.pieces {
-		ts = max(ts, l.grant+1)
+		ts = max(ts, max(l.grant, l.last)+1)
 	}
 	if shared >= ts {
 		return shared

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/clientlogic/txn"
 )
 
 func TestBatchIsChargedForAKeyInEachSpanThatCoversIt(t *testing.T) {
@@ -62,8 +63,12 @@ func TestNamedTransactionThatOnlyDeletesNeedsNoRoom(t *testing.T) {
 func TestQueueForASpanLeavesItsKeysATurn(t *testing.T) {
 	c := newAnswering()
 	const queued = 200
-	for range queued {
-		c.submitAs(t, 0, surveying("transfers", 1, 1))
+	for i := range queued {
+		claim := surveying("transfers", 1, 1)
+		for j := range txn.MaxLegs / 2 { // too many for two to make a party
+			claim.Then = append(claim.Then, &seampb.Step{Key: fmt.Append(nil, "own/", i, j)})
+		}
+		c.submitAs(t, 0, claim)
 	}
 	own := c.submitAs(t, 0, transfer(1, 1, 2))
 	for range 10 * queued {

@@ -175,7 +175,10 @@ func (s *session) retire() {
 }
 
 func (s *session) requeue(list []*Transaction) {
-	list = slices.DeleteFunc(list, func(t *Transaction) bool { return t.done })
+	list = slices.DeleteFunc(list, func(t *Transaction) bool {
+		t.disown()
+		return t.done
+	})
 	for _, t := range list {
 		t.leave()
 	}

@@ -17,8 +17,9 @@ import (
 type slot struct {
 	steps.Extent
 	hash uint32
-	// owner is the transaction whose piece it is, until that has run or let go.
-	owner *Transaction
+	// owner is the party whose piece it is, while any of its members have it. users counts those.
+	owner *party
+	users int
 	// flight is the step that is under way. A key has one at most, or a Lock could return a grant that is about to end.
 	flight *flight
 	// asked is what the flight's Lock wants, if locking is set.

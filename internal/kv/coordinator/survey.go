@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -26,6 +27,8 @@ const (
 type survey struct {
 	// surveyed is set once it has ended, and surveying meanwhile.
 	surveying, surveyed bool
+	// sawAny is set if it has found a key.
+	sawAny bool
 	// begun counts the pieces that have been taken up, and reading those that are under way.
 	begun, reading int
 	// page is how many keys to ask for.
@@ -51,6 +54,39 @@ func (s *session) isSurveyed(t *Transaction) bool {
 		}
 	}
 	return t.surveyed
+}
+
+// maySurvey reports whether what a leg does or returns can depend on the keys in a span.
+func maySurvey(l txn.Leg) bool { return l.IsSpan() && (l.Checks() > 0 || l.NeedsValue()) }
+
+func (t *Transaction) surveys() bool { return slices.ContainsFunc(t.plan.Legs, maySurvey) }
+
+// surveysOver counts the legs that may have a key in their surveys.
+func (t *Transaction) surveysOver(key []byte) (n int) {
+	t.eachSpanOver(key, func(leg int) {
+		if maySurvey(t.plan.Legs[leg]) {
+			n++
+		}
+	})
+	return n
+}
+
+// surveyHolds brings a survey up to date with the batch so far, if it can. All that others can have done to a piece is to empty it.
+func (t *Transaction) surveyHolds() bool {
+	emptied, intact := false, false
+	for i := 0; t.hasSpans && i < len(t.plan.Legs); i++ {
+		if leg := &t.plan.Legs[i]; maySurvey(*leg) {
+			for _, l := range t.pieces {
+				if l.IsSpan() && leg.Covers(l.Key) {
+					emptied, intact = emptied || len(l.changes) > 0, intact || len(l.changes) == 0
+				}
+			}
+		}
+	}
+	if emptied && !intact {
+		t.run.Begin(&t.plan)
+	}
+	return !emptied || !intact || !t.sawAny
 }
 
 // excuse lets a transaction's locks be old, until a time.
@@ -90,7 +126,7 @@ func (s *session) surveyMore(t *Transaction) {
 func (t *Transaction) readingOf(piece *slot) reading {
 	r := reading{piece: piece, shape: seampb.Read_KEYS}
 	for i := range t.plan.Legs {
-		if l := &t.plan.Legs[i]; l.IsSpan() && l.Covers(piece.Key) && t.run.Wants(i) {
+		if l := &t.plan.Legs[i]; l.IsSpan() && piece.IsSpan() && l.Covers(piece.Key) && t.run.Wants(i) {
 			if r.legs, r.effort = append(r.legs, i), r.effort+1+l.Checks(); l.NeedsValue() {
 				r.shape = seampb.Read_SCAN
 			}
@@ -134,6 +170,7 @@ func (s *session) readOn(t *Transaction, r reading, from []byte) {
 }
 
 func (t *Transaction) seePage(legs []int, items []*seampb.Item) {
+	t.sawAny = t.sawAny || len(items) > 0
 	for _, item := range items {
 		cell := txn.CellOf(item)
 		for _, leg := range legs {

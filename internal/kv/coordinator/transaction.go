@@ -42,12 +42,12 @@ type state struct {
 	// uses has an entry for each leg. That of a span has no slot.
 	uses    []use
 	fewUses [4]use
-	// pieces lock its spans, less its keys.
+	// pieces lock its spans, less its keys. Among them are the slots of the keys that others of its party name there.
 	pieces   []*slot
 	spans    cover
 	hasSpans bool
-	// stores says what room it needs.
-	stores steps.Flags
+	// stores says what room it needs, and inSpans what it must be told of a key in its spans.
+	stores, inSpans steps.Flags
 	waiting
 
 	// owed counts the parts that must apply before it is answered.
@@ -89,6 +89,9 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 		if u.by, u.wants = t, t.stores; l.IsSpan() {
 			if t.hasSpans, t.spans = true, t.spans.union(cover{extentOf(l)}); l.Writes {
 				t.stores |= steps.Clears
+			}
+			if t.inSpans |= steps.WantsItem; l.NeedsValue() {
+				t.inSpans |= steps.WantsValue
 			}
 			continue
 		}
@@ -179,7 +182,11 @@ func (t *Transaction) slots(yield func(*slot, steps.Flags) bool) {
 		}
 	}
 	for _, p := range t.pieces {
-		if !yield(p, t.stores) {
+		wants := t.stores
+		if !p.IsSpan() {
+			wants |= t.inSpans
+		}
+		if !yield(p, wants) {
 			return
 		}
 	}

@@ -29,6 +29,9 @@ type waiting struct {
 	notBefore        time.Duration
 	// behind is set while it waits for another's claim.
 	behind bool
+	// party is nil unless it has spans and has joined. alone is set once it has had to leave one for what the others did.
+	party *party
+	alone bool
 	// attempt changes whenever it lets go.
 	attempt int
 	passes  int
@@ -55,6 +58,8 @@ func (s *session) countActive() {
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
 		} else if !t.done && (t.behind || t.joined && !t.narrowed) {
 			s.room.take(t.Share, 1, 0)
+		} else if t.done {
+			t.disown()
 		}
 		return t.done
 	})
@@ -92,7 +97,7 @@ func (s *session) markWanted() {
 		s.alternate()
 	}
 	ahead := fetchAhead(s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
-	for _, t := range s.active {
+	for i, t := range s.active {
 		ahead()
 		if !t.joined && t.notBefore > s.now {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
@@ -102,10 +107,11 @@ func (s *session) markWanted() {
 			t.since = s.now
 			continue
 		}
-		if !t.joined && s.takeSpans(t) {
+		if t.hasSpans {
+			s.claim(t, s.active[i+1:], &older)
+		} else if !t.joined {
 			s.join(t)
 		}
-		older.add(t)
 		var insists steps.Flags
 		if t.fencedFor > s.stretch(insistAfter) {
 			insists = steps.Insists
@@ -269,7 +275,7 @@ func (s *session) turnAway(f *flight, e *seampb.Error) {
 func (s *session) oldestNeeds(l *slot) bool {
 	for _, t := range s.active {
 		if !t.done && t.joined {
-			return slices.ContainsFunc(t.uses, func(u use) bool { return u.slot == l })
+			return slices.ContainsFunc(t.uses, func(u use) bool { return u.slot == l }) || slices.Contains(t.pieces, l)
 		}
 	}
 	return false

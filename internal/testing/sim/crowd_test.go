@@ -33,6 +33,13 @@ func TestCrowdedScansAndTransactionsAllGetThrough(t *testing.T) {
 	expectCrowdServed(t, adding)
 }
 
+func TestCrowdedTransactionsWithSpansAllGetThrough(t *testing.T) {
+	t.Parallel()
+	expectCrowdServed(t, func(keys ...string) *seampb.Txn {
+		return &seampb.Txn{Then: []*seampb.Step{{Key: []byte("a"), End: []byte("c")}, {Key: []byte(keys[1])}, {Key: []byte(keys[2])}}}
+	})
+}
+
 // A hundred of each come every second, and want three of twelve ranges. Each has less time than it takes to be counted as starved, or to insist.
 func expectCrowdServed(t *testing.T, transaction func(keys ...string) *seampb.Txn) {
 	const each = 500

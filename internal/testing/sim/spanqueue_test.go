@@ -17,7 +17,7 @@ func TestQueueForOneSpanHoldsUpNoOtherSpan(t *testing.T) {
 	co := c.NewCoordinator("X")
 	co.Home = []byte("a")
 	read := func(start, end string) *Call {
-		return co.Transact(&seampb.Txn{Then: []*seampb.Step{{Key: []byte(start), End: []byte(end)}}}, time.Minute, nil)
+		return co.TransactUnjudged(c.tooLargeToShare(&seampb.Step{Key: []byte(start), End: []byte(end)}), time.Minute, nil)
 	}
 	queue := make([]*Call, 200)
 	for i := range queue {
