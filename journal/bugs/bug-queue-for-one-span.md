@@ -6,5 +6,5 @@
 
 **The fix.** A transaction that waits behind a claim makes none. It cannot starve, since it claims as soon as the older ones have gone. `TestQueueForOneSpanHoldsUpNoOtherSpan` failed before.
 
-**What is left.** One span still serves about 200 transactions a second, even if they only read it. And a queue that fills the coordinator's room, 8,192 transactions or 2 MiB, delays the
+**What is left.** Transactions on one span [now share batches](bug-crowded-scans-and-transactions.md#transactions-whose-spans-meet). But a queue that fills the coordinator's room, 8,192 transactions or 2 MiB, delays the
 other transactions of its certificate: 500 of 20 KB each kept transfers waiting for up to a second.

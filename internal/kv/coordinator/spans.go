@@ -94,7 +94,7 @@ func (s *session) alternate() {
 // takeSpans makes a party, once no other has any key of the first member's spans. It leaves out those whose spans are not yet free.
 func (s *session) takeSpans(members []*Transaction) bool {
 	t := members[0]
-	inTheWay := func(l *slot) bool { return l.isTaken() && t.spans.meets(l.Extent) }
+	inTheWay := func(l *slot) bool { return (l.wanted || l.inUse()) && t.spans.meets(l.Extent) }
 	if !slices.ContainsFunc(s.slots, inTheWay) && s.form(s.whoseSpansAreFree(members)) {
 		return true
 	}
@@ -105,8 +105,6 @@ func (s *session) takeSpans(members []*Transaction) bool {
 	return false
 }
 
-func (l *slot) isTaken() bool { return l.wanted || l.inUse() || l.owner != nil }
-
 func (s *session) whoseSpansAreFree(members []*Transaction) []*Transaction {
 	var all cover
 	for _, t := range members[1:] {
@@ -114,7 +112,7 @@ func (s *session) whoseSpansAreFree(members []*Transaction) []*Transaction {
 	}
 	free := slices.Clone(members)
 	for i := 0; i < len(s.slots) && len(free) > 1; i++ {
-		if l := s.slots[i]; l.isTaken() && all.meets(l.Extent) {
+		if l := s.slots[i]; (l.wanted || l.inUse() || l.owner != nil) && all.meets(l.Extent) {
 			free = slices.DeleteFunc(free, func(t *Transaction) bool { return t.spans.meets(l.Extent) })
 		}
 	}
