@@ -104,19 +104,19 @@ func (s *routing) read(c admission.Call, r *replica.Replica, now int64) {
 	default:
 		copied := len(reading.Response.GetItem().GetValue())
 		s.conclude(reading)
-		s.noteCopy(copied)
+		noteCopy(c.To, copied)
 	}
 }
 
-// A braking Runtime has a heap. Copied may wait for that to be collected, so no loop may call it.
+// A braking Responder may wait in Copied for the heap to be collected, so no loop may call it.
 type braking interface{ Copied(bytes int) }
 
 // noteCopy follows each read. No budget counts a value that is copied and then finds no room, and thousands of reads may be routed together.
-func (s *Store) noteCopy(bytes int) {
+func noteCopy(to Responder, bytes int) {
 	const smallValue = 4 << 10
 	if bytes <= smallValue {
 		return
-	} else if b, ok := s.runtime.(braking); ok {
+	} else if b, ok := to.(braking); ok {
 		b.Copied(bytes)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/seamkv/seam/internal/base/gcpace"
 )
 
 // Running is a store on real goroutines and clocks.
@@ -23,7 +21,7 @@ func Start(cfg Config) (*Running, error) {
 	for i := range m.loops {
 		m.loops[i].wake, m.loops[i].timer = make(chan struct{}, 1), time.NewTimer(0)
 	}
-	cfg.Runtime, cfg.watchReads, m.brake = m, true, gcpace.Garbage.Note
+	cfg.Runtime, cfg.watchReads = m, true
 	s, err := Open(cfg)
 	if err != nil {
 		return nil, err
@@ -80,7 +78,6 @@ type machine struct {
 	failed  chan error
 	stop    chan struct{}
 	work    sync.WaitGroup
-	brake   func(bytes int)
 }
 
 type loopState struct {
@@ -97,7 +94,6 @@ type loopState struct {
 func (m *machine) Wall() int64         { return time.Now().UnixNano() }
 func (m *machine) Mono() time.Duration { return time.Since(m.started) + time.Second }
 func (m *machine) Fail(err error)      { m.failed <- err }
-func (m *machine) Copied(bytes int)    { m.brake(bytes) }
 
 // Go gives the log's flushes to a goroutine whose stack has grown already, if that is free.
 func (m *machine) Go(task Task, fn func()) {

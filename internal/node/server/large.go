@@ -53,3 +53,6 @@ func (l *largeReads) enter() bool {
 }
 
 func (l *largeReads) leave() { <-l.places }
+
+// Copied lets the store brake after each large value, on whatever goroutine reads it.
+func (t *ticket) Copied(bytes int) { gcpace.Garbage.Note(bytes) }
