@@ -492,7 +492,9 @@ func (*AuditTrailRequest) Descriptor() ([]byte, []int) {
 type AuditTrailResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Entries       []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The addresses of the nodes that did not answer. Their last entries may be missing.
+	Silent        []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (*AuditTrailResponse) Descriptor() ([]byte, []int) {
 func (x *AuditTrailResponse) GetEntries() []*AuditEntry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *AuditTrailResponse) GetSilent() []string {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -619,9 +628,10 @@ const file_api_seampb_system_proto_rawDesc = "" +
 	"\x0eDropPinRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x13\n" +
-	"\x11AuditTrailRequest\"C\n" +
+	"\x11AuditTrailRequest\"[\n" +
 	"\x12AuditTrailResponse\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.seam.v1.AuditEntryR\aentries\"V\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.seam.v1.AuditEntryR\aentries\x12\x16\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\"V\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12/\n" +
 	"\arecords\x18\x02 \x03(\v2\x15.seam.v1.SystemRecordR\arecords2\xf4\x04\n" +

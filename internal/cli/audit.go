@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +32,9 @@ caller's certificate and its address. The cluster keeps this list, so it outlast
 		trail, err := admin.System(ctx, s.admin, seampb.SystemClient.AuditTrail, &seampb.AuditTrailRequest{})
 		if err != nil {
 			return err
+		}
+		if len(trail.Silent) > 0 {
+			fmt.Fprintf(s.err, "warning: the trail may lack its latest entries, since no answer came from %s\n", strings.Join(trail.Silent, ", "))
 		}
 		entries := []auditJSON{}
 		for _, e := range trail.Entries {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -102,12 +103,11 @@ func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServer
 	case *seampb.HistoryRequest:
 		return s.guardReport(ctx, historyReport, req, handler)
 	}
+	action := path.Base(info.FullMethod)
 	if err = errNotAdmin; g.Role == certs.Admin {
-		resp, err = handler(ctx, req)
+		resp, err = s.act(ctx, action, req.(proto.Message), handler)
 	}
-	if s.logAction(ctx, path.Base(info.FullMethod), req.(proto.Message), err); err == nil {
-		s.shareAudit()
-	}
+	s.logAction(ctx, action, req.(proto.Message), err)
 	return resp, err
 }
 
@@ -142,8 +142,9 @@ func (s *Server) logAction(ctx context.Context, action string, req proto.Message
 		attrs = append(attrs, "err", status.Convert(err).Message())
 	}
 	s.cfg.Logger.Info(message, attrs...)
-	if err == nil {
-		s.auditAction(ctx, action, req)
+	if op, ok := req.(*seampb.RangeOp); ok && err == nil && s.cfg.Audit != nil {
+		trail, action, detail := describeRangeOp(op)
+		s.cfg.Audit().Audit(trail, ActorIn(ctx), strings.ToLower(action), detail, op.Call)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -40,22 +42,35 @@ func (s *Server) RegisterSystem(service seampb.SystemServer) {
 	}), service)
 }
 
-// auditAction adds what an admin has done to the audit trail.
-func (s *Server) auditAction(ctx context.Context, action string, req proto.Message) {
+// act does what an admin asks, once no crash or lost disk can leave that out of the audit trail.
+func (s *Server) act(ctx context.Context, name string, req proto.Message, handler grpc.UnaryHandler) (any, error) {
 	if s.cfg.Audit == nil {
-		return
+		return handler(ctx, req)
 	}
-	audit, trail, detail, occasion := s.cfg.Audit(), systemapi.Admin, summary(req), uint64(0)
+	audit, detail, subject, cancel := s.cfg.Audit(), summary(req), name, false
+	var begun codes.Code // is that of a failure which comes once the action has taken effect
 	switch req := req.(type) {
 	case *seampb.DrainRequest:
-		detail, occasion = strings.TrimSpace(audit.Addr()+" "+detail), audit.Occasion(action, req.Cancel)
+		detail, cancel = strings.TrimSpace(audit.Addr()+" "+detail), req.Cancel
 	case *seampb.RemoveRequest:
-		occasion = audit.Occasion(fmt.Sprint(action, req.Store), req.Cancel)
-	case *seampb.RangeOp:
-		trail, action, detail = describeRangeOp(req)
-		occasion = req.Call
+		subject, cancel = fmt.Sprint(name, req.Store), req.Cancel
+	case *seampb.InitRequest:
+		begun = codes.DeadlineExceeded
+	case *seampb.UpgradeRequest:
+		begun = codes.Aborted
 	}
-	audit.Audit(trail, ActorIn(ctx), strings.ToLower(action), detail, occasion)
+	action := audit.Begin(ActorIn(ctx), strings.ToLower(name), detail)
+	if err := cmp.Or(audit.Secure(), ctx.Err()); err != nil {
+		action.End()
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	resp, err := handler(ctx, req)
+	if err == nil || status.Code(err) == begun {
+		action.Done(audit.Occasion(subject, cancel))
+	}
+	action.End()
+	_ = audit.Secure() // or the outcome may stay unknown
+	return resp, err
 }
 
 func describeRangeOp(op *seampb.RangeOp) (_ systemapi.Trail, action, detail string) {
@@ -71,17 +86,16 @@ func describeRangeOp(op *seampb.RangeOp) (_ systemapi.Trail, action, detail stri
 	return systemapi.RangeOps, "range " + op.Kind.String(), detail
 }
 
-// shareAudit lets an admin's action stand even if no other node answers, since it may be what mends the cluster.
-func (s *Server) shareAudit() {
-	if s.cfg.Audit != nil {
-		_ = s.cfg.Audit().Share()
-	}
-}
-
 // submitAction is for a range's operation that has been audited.
 func (t *ticket) submitAction(req room.Request) {
-	t.s.shareAudit()
-	t.submit([]room.Request{req})
+	one := []room.Request{req}
+	if t.s.cfg.Audit != nil {
+		if err := t.s.cfg.Audit().Secure(); err != nil {
+			t.s.refuse(one, t, seampb.Error_UNAVAILABLE, err.Error())
+			return
+		}
+	}
+	t.submit(one)
 }
 
 func (st *stream) mayBeNode() bool { return st.grant.Role == certs.Node || st.s.cfg.Certs == nil }

@@ -3,7 +3,6 @@ package systemapi
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -11,13 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/system"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // A Trail is the prefix of one kind of entries. Each has its own room, so that a flood of one kind pushes out no other.
@@ -51,8 +48,9 @@ type unwritten struct {
 	byTrail map[Trail]system.Records
 	// deletes are yet to be made records, and unlogged to be in the node's log.
 	deletes, unlogged deletions
-	// underWay has the span deletes that are yet to be answered. settled is set if the copies show one that has been.
+	// underWay and actions have the span deletes and actions that are yet to be answered. settled is set if the copies show one that has been.
 	underWay      map[*deletions]bool
+	actions       map[*Action]bool
 	settled       bool
 	added, toSave chan struct{}
 	saved         chan struct{}
@@ -66,7 +64,7 @@ type unwritten struct {
 
 func (u *unwritten) init() {
 	u.byTrail, u.underWay, u.kept = map[Trail]system.Records{}, map[*deletions]bool{}, map[uint64]*kept{}
-	u.occasions = map[string]uint64{}
+	u.occasions, u.actions = map[string]uint64{}, map[*Action]bool{}
 	u.added, u.toSave, u.saved = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
 }
 
@@ -86,25 +84,6 @@ func (s *Service) entry(by *seampb.Actor, action, detail string) *seampb.AuditEn
 
 func (s *Service) log(message string, e *seampb.AuditEntry) {
 	s.cfg.Logger.Info(message, "action", e.Action, "request", e.Detail, "by", e.By, "from", e.From)
-}
-
-// Audit has an admin's action written soon, and never waits. Share must come before the answer.
-// Entries of one minute and one occasion that agree in all but the port are attempts at one action, on whichever nodes they are made.
-func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string, occasion uint64) {
-	u, e := &s.unwritten, s.entry(by, action, detail)
-	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, action, detail, occasion)))
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	switch held := u.byTrail[trail]; {
-	case held.Get(key) != nil:
-	case held.Bytes() >= maxUnwritten:
-		u.dropped.Add(1)
-	default:
-		u.byTrail[trail] = append(held, &seampb.SystemRecord{Key: key, Value: wire.Encode(e)})
-		u.version.Add(1)
-		u.saveSoon()
-		signal(u.added)
-	}
 }
 
 // Occasion counts how often an action on some subject has been called off or asked for again, this request included.
@@ -131,13 +110,8 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 	u.mu.Lock()
 	u.underWay[&list] = true
 	u.version.Add(1)
-	saved, late := u.saveSoon(), time.After(spoolWithin)
 	u.mu.Unlock()
-	err := s.Share()
-	select {
-	case <-saved:
-	case <-late:
-	}
+	err := s.saveAndShare()
 	return func(done Deletes) {
 		found := s.deletionsOf(by, done)
 		u.mu.Lock()
@@ -151,6 +125,19 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 		u.settled = true
 		signal(u.added)
 	}, err
+}
+
+func (s *Service) saveAndShare() error {
+	u := &s.unwritten
+	u.mu.Lock()
+	saved, late := u.saveSoon(), time.After(spoolWithin)
+	u.mu.Unlock()
+	err := s.share()
+	select {
+	case <-saved:
+	case <-late:
+	}
+	return err
 }
 
 // Dropped counts the entries that came faster than they could be written.
@@ -237,6 +224,7 @@ func (s *Service) flush(ctx context.Context, trail Trail) error {
 
 // AuditTrail returns the entries of all the trails, oldest first.
 func (s *Service) AuditTrail(ctx context.Context, _ *seampb.AuditTrailRequest) (*seampb.AuditTrailResponse, error) {
+	silent := s.gather(ctx)
 	if err := s.Flush(ctx); err != nil {
 		return nil, err
 	}
@@ -258,11 +246,12 @@ func (s *Service) AuditTrail(ctx context.Context, _ *seampb.AuditTrailRequest) (
 			entries = append(entries, all[i])
 		}
 	}
+	entries = withoutSettled(entries)
 	for _, call := range slices.Sorted(maps.Keys(calls)) {
 		entries = append(entries, joinPieces(calls[call])...)
 	}
 	slices.SortStableFunc(entries, func(a, b *seampb.AuditEntry) int { return cmp.Compare(a.Time, b.Time) })
-	return &seampb.AuditTrailResponse{Entries: entries}, nil
+	return &seampb.AuditTrailResponse{Entries: entries, Silent: silent}, nil
 }
 
 func entriesIn(records system.Records) (entries []*seampb.AuditEntry, _ error) {

@@ -38,8 +38,8 @@ type kept struct {
 
 // Keep takes another node's entries.
 func (s *Service) Keep(ctx context.Context, req *KeepRequest) (*KeepResponse, error) {
-	if req.Cluster == "" || s.cfg.ClusterID() != req.Cluster {
-		return nil, status.Errorf(codes.Unavailable, "the node is not running in cluster %s", req.Cluster)
+	if err := s.requireCluster(req.Cluster); err != nil {
+		return nil, err
 	} else if _, err := entriesIn(req.Records); err != nil {
 		return nil, status.Error(codes.InvalidArgument, "the entries are unreadable")
 	}
@@ -90,8 +90,8 @@ type keeper struct {
 	holds atomic.Bool
 }
 
-// Share returns once enough other nodes have saved all that this one holds now.
-func (s *Service) Share() error {
+// share returns once enough other nodes have saved all that this one holds now.
+func (s *Service) share() error {
 	addrs, needed := s.chooseKeepers()
 	ctx, cancel := context.WithTimeout(context.Background(), shareWithin)
 	defer cancel()

@@ -131,6 +131,103 @@ func (*KeepResponse) Descriptor() ([]byte, []int) {
 	return file_internal_node_systemapi_keeper_proto_rawDescGZIP(), []int{1}
 }
 
+type YieldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YieldRequest) Reset() {
+	*x = YieldRequest{}
+	mi := &file_internal_node_systemapi_keeper_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YieldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YieldRequest) ProtoMessage() {}
+
+func (x *YieldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_systemapi_keeper_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YieldRequest.ProtoReflect.Descriptor instead.
+func (*YieldRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_systemapi_keeper_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *YieldRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+type YieldResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's own.
+	Process       uint64         `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
+	Copies        []*KeepRequest `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YieldResponse) Reset() {
+	*x = YieldResponse{}
+	mi := &file_internal_node_systemapi_keeper_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YieldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YieldResponse) ProtoMessage() {}
+
+func (x *YieldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_systemapi_keeper_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YieldResponse.ProtoReflect.Descriptor instead.
+func (*YieldResponse) Descriptor() ([]byte, []int) {
+	return file_internal_node_systemapi_keeper_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *YieldResponse) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *YieldResponse) GetCopies() []*KeepRequest {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 var File_internal_node_systemapi_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_node_systemapi_keeper_proto_rawDesc = "" +
@@ -141,9 +238,15 @@ const file_internal_node_systemapi_keeper_proto_rawDesc = "" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
 	"\arecords\x18\x04 \x03(\v2\x15.seam.v1.SystemRecordR\arecords\"\x0e\n" +
-	"\fKeepResponse2K\n" +
+	"\fKeepResponse\"(\n" +
+	"\fYieldRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"^\n" +
+	"\rYieldResponse\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x06R\aprocess\x123\n" +
+	"\x06copies\x18\x02 \x03(\v2\x1b.seam.keeper.v1.KeepRequestR\x06copies2\x91\x01\n" +
 	"\x06Keeper\x12A\n" +
-	"\x04Keep\x12\x1b.seam.keeper.v1.KeepRequest\x1a\x1c.seam.keeper.v1.KeepResponseB0Z.github.com/seamkv/seam/internal/node/systemapib\x06proto3"
+	"\x04Keep\x12\x1b.seam.keeper.v1.KeepRequest\x1a\x1c.seam.keeper.v1.KeepResponse\x12D\n" +
+	"\x05Yield\x12\x1c.seam.keeper.v1.YieldRequest\x1a\x1d.seam.keeper.v1.YieldResponseB0Z.github.com/seamkv/seam/internal/node/systemapib\x06proto3"
 
 var (
 	file_internal_node_systemapi_keeper_proto_rawDescOnce sync.Once
@@ -157,21 +260,26 @@ func file_internal_node_systemapi_keeper_proto_rawDescGZIP() []byte {
 	return file_internal_node_systemapi_keeper_proto_rawDescData
 }
 
-var file_internal_node_systemapi_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_node_systemapi_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_node_systemapi_keeper_proto_goTypes = []any{
 	(*KeepRequest)(nil),         // 0: seam.keeper.v1.KeepRequest
 	(*KeepResponse)(nil),        // 1: seam.keeper.v1.KeepResponse
-	(*seampb.SystemRecord)(nil), // 2: seam.v1.SystemRecord
+	(*YieldRequest)(nil),        // 2: seam.keeper.v1.YieldRequest
+	(*YieldResponse)(nil),       // 3: seam.keeper.v1.YieldResponse
+	(*seampb.SystemRecord)(nil), // 4: seam.v1.SystemRecord
 }
 var file_internal_node_systemapi_keeper_proto_depIdxs = []int32{
-	2, // 0: seam.keeper.v1.KeepRequest.records:type_name -> seam.v1.SystemRecord
-	0, // 1: seam.keeper.v1.Keeper.Keep:input_type -> seam.keeper.v1.KeepRequest
-	1, // 2: seam.keeper.v1.Keeper.Keep:output_type -> seam.keeper.v1.KeepResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: seam.keeper.v1.KeepRequest.records:type_name -> seam.v1.SystemRecord
+	0, // 1: seam.keeper.v1.YieldResponse.copies:type_name -> seam.keeper.v1.KeepRequest
+	0, // 2: seam.keeper.v1.Keeper.Keep:input_type -> seam.keeper.v1.KeepRequest
+	2, // 3: seam.keeper.v1.Keeper.Yield:input_type -> seam.keeper.v1.YieldRequest
+	1, // 4: seam.keeper.v1.Keeper.Keep:output_type -> seam.keeper.v1.KeepResponse
+	3, // 5: seam.keeper.v1.Keeper.Yield:output_type -> seam.keeper.v1.YieldResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_systemapi_keeper_proto_init() }
@@ -185,7 +293,7 @@ func file_internal_node_systemapi_keeper_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_systemapi_keeper_proto_rawDesc), len(file_internal_node_systemapi_keeper_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

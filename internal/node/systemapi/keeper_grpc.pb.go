@@ -21,7 +21,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Keeper_Keep_FullMethodName = "/seam.keeper.v1.Keeper/Keep"
+	Keeper_Keep_FullMethodName  = "/seam.keeper.v1.Keeper/Keep"
+	Keeper_Yield_FullMethodName = "/seam.keeper.v1.Keeper/Yield"
 )
 
 // KeeperClient is the client API for Keeper service.
@@ -30,6 +31,8 @@ const (
 type KeeperClient interface {
 	// Keep replaces what the node keeps for a process, and saves that.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*KeepResponse, error)
+	// Yield writes the node's own entries to the trail, and returns what it keeps for others.
+	Yield(ctx context.Context, in *YieldRequest, opts ...grpc.CallOption) (*YieldResponse, error)
 }
 
 type keeperClient struct {
@@ -50,12 +53,24 @@ func (c *keeperClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *keeperClient) Yield(ctx context.Context, in *YieldRequest, opts ...grpc.CallOption) (*YieldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(YieldResponse)
+	err := c.cc.Invoke(ctx, Keeper_Yield_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeeperServer is the server API for Keeper service.
 // All implementations must embed UnimplementedKeeperServer
 // for forward compatibility.
 type KeeperServer interface {
 	// Keep replaces what the node keeps for a process, and saves that.
 	Keep(context.Context, *KeepRequest) (*KeepResponse, error)
+	// Yield writes the node's own entries to the trail, and returns what it keeps for others.
+	Yield(context.Context, *YieldRequest) (*YieldResponse, error)
 	mustEmbedUnimplementedKeeperServer()
 }
 
@@ -68,6 +83,9 @@ type UnimplementedKeeperServer struct{}
 
 func (UnimplementedKeeperServer) Keep(context.Context, *KeepRequest) (*KeepResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Keep not implemented")
+}
+func (UnimplementedKeeperServer) Yield(context.Context, *YieldRequest) (*YieldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Yield not implemented")
 }
 func (UnimplementedKeeperServer) mustEmbedUnimplementedKeeperServer() {}
 func (UnimplementedKeeperServer) testEmbeddedByValue()                {}
@@ -108,6 +126,24 @@ func _Keeper_Keep_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keeper_Yield_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(YieldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeeperServer).Yield(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keeper_Yield_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeeperServer).Yield(ctx, req.(*YieldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Keeper_ServiceDesc is the grpc.ServiceDesc for Keeper service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +154,10 @@ var Keeper_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Keep",
 			Handler:    _Keeper_Keep_Handler,
+		},
+		{
+			MethodName: "Yield",
+			Handler:    _Keeper_Yield_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

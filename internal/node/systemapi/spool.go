@@ -41,6 +41,9 @@ func (u *unwritten) own() (records system.Records) {
 	for _, t := range trims {
 		records = append(records, u.byTrail[Trail(t.Prefix)]...)
 	}
+	for a := range u.actions {
+		records = append(records, a.unsure)
+	}
 	list := slices.Clone(u.deletes)
 	for asked := range u.underWay {
 		for _, d := range *asked {

@@ -1,0 +1,115 @@
+package systemapi
+
+// These are the entries of an admin's actions that change no system record, and so cannot be written together with it.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+func actionRecord(trail Trail, e *seampb.AuditEntry, occasion uint64) *seampb.SystemRecord {
+	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, e.Action, e.Detail, occasion)))
+	return &seampb.SystemRecord{Key: key, Value: wire.Encode(e)}
+}
+
+// Audit has an attempt at an action written soon, and never waits. Secure must come before the attempt.
+// Entries of one minute and one occasion that agree in all but the port are attempts at one action, on whichever nodes they are made.
+func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string, occasion uint64) {
+	s.unwritten.add(trail, actionRecord(trail, s.entry(by, action, detail), occasion))
+}
+
+func (u *unwritten) add(trail Trail, r *seampb.SystemRecord) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch held := u.byTrail[trail]; {
+	case held.Get(r.Key) != nil:
+	case held.Bytes() >= maxUnwritten:
+		u.dropped.Add(1)
+	default:
+		u.byTrail[trail] = append(held, r)
+		u.version.Add(1)
+		u.saveSoon()
+		signal(u.added)
+	}
+}
+
+// An Action is under way. If the node is lost before End, the trail has it with an unknown outcome.
+type Action struct {
+	u      *unwritten
+	entry  *seampb.AuditEntry
+	unsure *seampb.SystemRecord
+}
+
+// Begin is Audit for an action that leaves no entry if it is refused.
+func (s *Service) Begin(by *seampb.Actor, action, detail string) *Action {
+	u, e := &s.unwritten, s.entry(by, action, detail)
+	unsure := e.CloneVT()
+	unsure.Detail = withUnsureNote(e.Detail)
+	a := &Action{u, e, actionRecord(Admin, unsure, 0)}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.actions[a] = true
+	u.version.Add(1)
+	return a
+}
+
+func withUnsureNote(detail string) string { return strings.TrimPrefix(detail+unsureNote, ", ") }
+
+// Done says that the action has taken effect.
+func (a *Action) Done(occasion uint64) { a.u.add(Admin, actionRecord(Admin, a.entry, occasion)) }
+
+// End comes last, whatever the outcome.
+func (a *Action) End() {
+	a.u.mu.Lock()
+	defer a.u.mu.Unlock()
+	delete(a.u.actions, a)
+	a.u.version.Add(1)
+	a.u.settled = true
+	signal(a.u.added)
+}
+
+// Secure returns once the entries of actions can outlast this node's disk. If it fails, an action that has yet to begin must be refused.
+// A first range that serves without the others can take their place, so that a cluster can be rid of nodes that were lost before they voted.
+func (s *Service) Secure() error {
+	err := s.saveAndShare()
+	if err != nil && s.WriteActions(context.Background()) == nil {
+		return nil
+	}
+	return err
+}
+
+// WriteActions puts their entries in the trail at once, with those of the actions that are under way.
+func (s *Service) WriteActions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, shareWithin)
+	defer cancel()
+	u, update := &s.unwritten, &seampb.SystemUpdate{Trims: trims}
+	u.mu.Lock()
+	for a := range u.actions {
+		update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: a.unsure.Key, Value: a.unsure.Value, IfAbsent: true})
+	}
+	u.mu.Unlock()
+	if _, err := s.ask(ctx, update); err != nil {
+		return err
+	}
+	return s.Flush(ctx)
+}
+
+// withoutSettled leaves out the doubt about an action whose outcome is among the entries.
+func withoutSettled(entries []*seampb.AuditEntry) []*seampb.AuditEntry {
+	id := func(e *seampb.AuditEntry, detail string) string {
+		return fmt.Sprintln(e.Time, e.Node, e.Action, detail)
+	}
+	settled := map[string]bool{}
+	for _, e := range entries {
+		settled[id(e, withUnsureNote(e.Detail))] = true
+	}
+	return slices.DeleteFunc(entries, func(e *seampb.AuditEntry) bool { return settled[id(e, e.Detail)] })
+}
