@@ -8,7 +8,7 @@
 
 **The fix.** Before it starts a span delete, a node has one other save its unwritten entries, or two if any range has five replicas. It prefers other zones and hosts, and asks one more node every 100 ms.
 If too few answer in two seconds, it refuses the delete, which is retried. A keeper writes the entries to the trail itself if their node says no more of them for ten seconds, or when it restarts.
-An administrator's action waits for the same copies before it is answered. It stands if no node answers, since it may be what mends the cluster.
+An administrator's action waited for the same copies before it was answered, and [stood if no node answered](bug-action-without-its-entry.md).
 
 To write the trail itself first would stop all span deletes with the first range, and allow five a second.
 
@@ -16,4 +16,4 @@ To write the trail itself first would stop all span deletes with the first range
 
 **The test.** `TestLostDiskLosesNoEntry`.
 
-**What is left** is `audit-entry-comes-late`. Until a keeper has written the entry, the trail is given without it. `TestFirstTrailAfterALostDiskHasItsEntries` shows that, and is expected to fail.
+Until a keeper had written the entry, [the trail was given without it](bug-audit-entry-comes-late.md).

@@ -55,6 +55,9 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 	case *seampb.RemoveRequest:
 		subject, cancel = fmt.Sprint(name, req.Store), req.Cancel
 	case *seampb.InitRequest:
+		if _, err := s.cluster(); err == nil { // it is refused, and must say why
+			return handler(ctx, req)
+		}
 		begun = codes.DeadlineExceeded
 	case *seampb.UpgradeRequest:
 		begun = codes.Aborted
