@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/node/membership"
 )
@@ -41,4 +44,10 @@ func (n *Node) Held() error {
 		return b.cause
 	}
 	return nil
+}
+
+// RemoveOnceAudited is what the call Remove does after its audit entry is saved.
+func (n *Node) RemoveOnceAudited(ctx context.Context, req *seampb.RemoveRequest) error {
+	_, err := n.server.Remove(ctx, req)
+	return err
 }

@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/net/transport"
@@ -139,14 +136,10 @@ func removeBesideAnUnseenRestore(t *testing.T, unchecked bool) {
 	}
 }
 
-// markGone is the last step of a forced removal, without its checks.
+// markGone is the last step of a forced removal, without its checks. The other nodes may have stopped since they saved its audit entry.
 func (m *machine) markGone(store uint64) {
 	t := m.site.t
-	conn, err := grpc.NewClient(m.addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(t, err)
-	defer conn.Close()
 	eventually(t, "the mark to be taken", func() bool {
-		_, err := seampb.NewAdminClient(conn).Remove(t.Context(), &seampb.RemoveRequest{Store: store, Force: true})
-		return err == nil
+		return m.node.RemoveOnceAudited(t.Context(), &seampb.RemoveRequest{Store: store, Force: true}) == nil
 	})
 }

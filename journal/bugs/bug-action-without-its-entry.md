@@ -20,3 +20,4 @@ The same reading found that an `init` that timed out, or an `upgrade` that had o
 **The cost.** An action waits for copies twice. A node that is cut off refuses even `--cancel`, after 4 s.
 
 **The tests.** `TestActionIsRefusedIfNoOtherNodeCanSaveItsEntry` and `TestSoleVoterCanRemoveLostNodesOnceTheTrailHasThat`.
+Three fault tests had a lone node accept a forced removal, which is this bug. That state can still arise, if the others stop just after they save the entry. So their helper `markGone` now enters the call at that point, and their demands are unchanged.
