@@ -11,3 +11,6 @@
 **The cost.** A copy's manifest of ef3e152a is not called a fork while another job's place hangs, if that job may have written it. The round writes nothing meanwhile.
 
 **The test.** `TestSlowPlaceUnderAnotherNameIsNotForked`.
+
+The independent test of the operator's tools showed this on real nodes, and found a second way: one of the two jobs was stopped, and the other took its last manifest for a copy's.
+Authors outlast their jobs. For a manifest of ef3e152a, a round now also counts the jobs whose stop is in the audit trail (`TestStoppedJobOfAnEarlierReleaseIsNoCopy`).

@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -82,7 +83,7 @@ type inquiry struct {
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
-	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey)
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, string(systemapi.Admin))
 	if err != nil {
 		return nil, err
 	}
@@ -94,15 +95,29 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 		q.reach = max(q.reach, own.After) // it may just have been joined with another
 	}
 	q.aliasReach = sync.OnceValues(func() (reach int64, _ error) {
-		ahead := slices.DeleteFunc(slices.Clone(c.Backups), func(j *seampb.BackupJob) bool { return system.BackupReach(j) <= q.reach })
+		ahead := slices.DeleteFunc(append(stoppedJobs(c), c.Backups...), func(j *seampb.BackupJob) bool { return system.BackupReach(j) <= q.reach })
 		names, err := r.aliases(ctx, r.bucket, r.to, &seampb.BackupJobs{Jobs: ahead})
-		for _, name := range names {
-			reach = max(reach, system.BackupReach(c.Backup(name)))
+		for _, j := range ahead {
+			if slices.Contains(names, j.To) {
+				reach = max(reach, system.BackupReach(j))
+			}
 		}
 		return reach, err
 	})
 	q.authors, err = authorsIn(c)
 	return q, err
+}
+
+const stopAction = "backup stop"
+
+// stoppedJobs goes by the audit trail, which is all that a job of an earlier release leaves behind.
+func stoppedJobs(c *system.Copy) (jobs []*seampb.BackupJob) {
+	for _, record := range c.Records.Under(string(systemapi.Admin)) {
+		if e := new(seampb.AuditEntry); e.UnmarshalVT(record.Value) == nil && e.Action == stopAction {
+			jobs = append(jobs, &seampb.BackupJob{To: e.Detail, Latest: e.Time})
+		}
+	}
+	return jobs
 }
 
 // An origin is who has written a manifest.

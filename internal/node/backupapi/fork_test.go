@@ -83,3 +83,19 @@ func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppedJobOfAnEarlierReleaseIsNoCopy(t *testing.T) {
+	dir := t.TempDir()
+	place, _ := backup.Open(dir)
+	writeFull(t, place, 15, 0)
+	for stopped, fork := range map[string]bool{dir: false, t.TempDir(): true} {
+		r := roundIn(clusterWith{
+			jobs:  []*seampb.BackupJob{{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20, After: 10}}},
+			entry: &seampb.AuditEntry{Time: 16, Action: stopAction, Detail: stopped},
+		}, backup.Name{Since: 10, Timestamp: 20})
+		r.bucket = place
+		if err := r.requireAlone(t.Context()); (err != nil) != fork {
+			t.Errorf("with a stop of %s, the round in %s ends in %v", stopped, dir, err)
+		}
+	}
+}

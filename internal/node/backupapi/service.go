@@ -135,7 +135,7 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 	if before.To(to) == nil {
 		to = cmp.Or(append(s.knownAs(ctx, to, before), to)...)
 	}
-	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup stop", to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, stopAction, to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		if c.Backup(to) == nil {
 			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
 		}

@@ -20,10 +20,15 @@ type clusterWith struct {
 	systemapi.Cluster
 	jobs    []*seampb.BackupJob
 	authors *backup.Authors
+	entry   *seampb.AuditEntry
 }
 
 func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
-	return system.Records{{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})}, {Key: system.AuthorsKey, Value: wire.Encode(c.authors)}}, nil
+	return system.Records{
+		{Key: string(systemapi.Admin), Value: wire.Encode(c.entry)},
+		{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})},
+		{Key: system.AuthorsKey, Value: wire.Encode(c.authors)},
+	}, nil
 }
 
 func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {
