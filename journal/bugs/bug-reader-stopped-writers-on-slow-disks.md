@@ -14,6 +14,6 @@ so a fence that kept it idle for so long made it pass for quick. The wait then e
 
 **The fix.** The bound that a wait has been given stands until it ends (`replica/fence.go`).
 
-**The test** is `TestFencesLeaveWritersHalfTheTimeOnSlowDisks`, which fails without the fix. The mutant is `slow-fences-owed`.
+**The test** is `TestFencesLeaveWritersHalfTheTimeOnSlowDisks`, which failed without the fix. It later stopped catching the mutant `slow-fences-owed`, so `TestWritersAreOwedALongWaitThoughTheDisksWereIdle` tests the rule by itself.
 
 **The cost.** If the disks mend during such a wait, it still runs to its end.

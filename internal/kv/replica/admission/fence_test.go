@@ -173,3 +173,19 @@ func TestFenceThatKeptOutOnlyLocksCostsAShortRest(t *testing.T) {
 		t.Errorf("a wait of %v cost a rest of %v", waited, rest)
 	}
 }
+
+func TestWritersAreOwedALongWaitThoughTheDisksWereIdle(t *testing.T) {
+	var f fences
+	const sync, waited = time.Second, syncsPerSlowHold * time.Second
+	now, pace := time.Hour, commitPace{took: [2]time.Duration{sync, sync}}
+	f.allowFor(sync, pace)
+	f.put(1, false, now, time.Hour, now)
+	if until := f.holdUntil(now, 0); until != now+waited {
+		t.Fatalf("the fence holds for %v", until-now)
+	}
+	now += waited
+	f.allowFor(0, pace)
+	if f.holdUntil(now, 0) != 0 || f.allowedAt(false) < now+waited {
+		t.Errorf("after a wait of %v, the next fence may come in %v", waited, f.allowedAt(false)-now)
+	}
+}
