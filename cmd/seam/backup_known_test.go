@@ -39,3 +39,10 @@ func TestCopiesThatBackUpFirstLeaveThePlaceToTheRealCluster(t *testing.T) {
 	s.backup(dir)
 	s.restores(dir, "a", "250")
 }
+
+func TestPruneSparesARestoreThatCanWriteNothing(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Shows(t, "prune-beside-a-read-only-restore") {
+		restoreBesideAPrune(t, 3)
+	}
+}

@@ -127,7 +127,7 @@ later than a minute after the latest backup, in case this machine's clock is wro
 			return err
 		}
 		if held, _ := backup.EarliestHeld(ctx, bucket); held < keepFrom {
-			fmt.Fprintf(s.err, "warning: a restore of %s has not finished, so its files stay for up to a day\n", clockTime(held))
+			fmt.Fprintf(s.err, "warning: a restore from the full backup of %s has not finished, so its files stay for up to a day\n", clockTime(held))
 		}
 		left, err := backup.ReadTimeline(ctx, bucket)
 		if err != nil {

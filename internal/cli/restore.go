@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -135,6 +134,17 @@ func (s *session) warnUnheld(err error) {
 	}
 }
 
+// hold has the nodes mark the place if this command may not. A mark that release fails to delete lapses.
+func (s *session) hold(ctx context.Context, bucket backup.Bucket, h admin.Hold) (release func()) {
+	own, later := backup.Hold{At: h.Base, By: fmt.Sprint(h.ID)}, context.WithoutCancel(ctx)
+	err := own.Take(ctx, bucket, time.Now())
+	if err != nil && s.admin.Hold(ctx, h) == nil {
+		return func() { _ = s.admin.Release(later, h) }
+	}
+	s.warnUnheld(err)
+	return func() { _ = own.Release(later, bucket) }
+}
+
 // checkFork refuses a time that may be of a copy of the cluster.
 func (o restoreOptions) checkFork(fork backup.Fork) error {
 	if fork == 0 || o.pastFork {
@@ -179,12 +189,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 		err = o.checkFork(reach.Fork.Before(at))
 	}
 	if err == nil {
-		hold := backup.Hold{At: at, By: rand.Text()}
-		if deletedFrom != 0 {
-			hold.At = deletedFrom - 1
-		}
-		s.warnUnheld(hold.Take(ctx, bucket, time.Now()))
-		defer hold.Release(context.WithoutCancel(ctx), bucket)
+		defer s.hold(ctx, bucket, admin.Hold{From: from, Base: image.Base(), ID: nonce()})()
 		count, err = image.Verify(ctx, keys.Prefix(prefix))
 	}
 	if err != nil {

@@ -133,7 +133,7 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 	}
 	return d, s.with(ctx, req, func(l foundImage, _ keys.Span) error {
 		if req.Backup == 0 {
-			d.Manifest, d.Reached = l.Outline(), l.Latest
+			d.Manifest, d.Reached, d.Base = l.Outline(), l.Latest, l.Base()
 			records, redo, exact := l.System()
 			if d.Inexact = !exact; len(redo) > 0 {
 				d.Manifest.System, exact = systemapi.Redo(records, redo)
@@ -188,7 +188,10 @@ func (s *restoreService) changeHold(ctx context.Context, req *restore.Request, c
 	if err != nil {
 		return nil, err
 	}
-	if err = change(backup.Hold{At: req.At, By: req.Cluster}, bucket); errors.Is(err, backup.ErrAway) {
+	if _, err = bucket.Size(ctx, backup.Name{Timestamp: req.At}.File()); err == nil { // or this node lacks the mount
+		err = change(backup.Hold{At: req.At, By: fmt.Sprint(req.Cluster, req.Backup)}, bucket)
+	}
+	if errors.Is(err, backup.ErrAway) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return &restore.Response{}, err

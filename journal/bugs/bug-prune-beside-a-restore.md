@@ -8,6 +8,6 @@
 
 **The fix.** A restore leaves an empty file `restoring-T-…` in the place, and a prune keeps that time and says so. The file goes when the restore ends or is refused. It stays for a day if the restore is interrupted, so that it can be run again.
 
-**The cost.** A restore now writes to the place. It goes on if it may not, and is then as unprotected as before, since nothing else reaches a prune.
+**The cost.** A restore now writes to the place. It goes on [if it may not](bug-prune-beside-a-read-only-restore.md).
 
 **The tests.** `TestPruneSparesWhatAnUnfinishedRestoreNeeds` and `TestPruneSparesAHeldTimeForADay`.

@@ -45,7 +45,7 @@ type Loaders struct {
 	// lifetime bounds the wait for a node that has failed.
 	lifetime    context.Context
 	from        string
-	at          int64
+	at, base    int64
 	backup, run uint64
 	// idle has a node's address once for each more piece of work that it can take.
 	idle chan string
@@ -76,6 +76,7 @@ func (c *Client) FindLoaders(ctx context.Context, from string, at int64) (*Loade
 	}
 	l.Manifest, l.at, l.backup, l.Authorities = d.Manifest, d.Manifest.Timestamp, d.Manifest.ID(), d.Authorities
 	l.Reached, l.Fork, l.Lead, l.Inexact = d.Reached, d.Fork, time.Duration(d.Lead), d.Inexact
+	l.base = d.Base
 	var g errgroup.Group
 	for _, addr := range live {
 		g.Go(func() error {
@@ -114,25 +115,6 @@ func (l *Loaders) Verify(ctx context.Context, span keys.Span) (*backup.Count, er
 // Load has some node load a span.
 func (l *Loaders) Load(ctx context.Context, span keys.Span) error {
 	_, err := onSomeNode(ctx, l, restore.RestoreClient.Load, span)
-	return err
-}
-
-// Hold has some node keep a prune from the files.
-func (l *Loaders) Hold(ctx context.Context) error {
-	return l.changeHold(ctx, restore.RestoreClient.Hold)
-}
-
-// Release undoes that.
-func (l *Loaders) Release(ctx context.Context) error {
-	return l.changeHold(ctx, restore.RestoreClient.Release)
-}
-
-func (l *Loaders) changeHold(ctx context.Context, method loaderMethod[*restore.Response]) error {
-	_, err := onSomeNode(ctx, l, func(node restore.RestoreClient, ctx context.Context, req *restore.Request, _ ...grpc.CallOption) (*restore.Response, error) {
-		ctx, cancel := context.WithTimeout(ctx, anyWithin) // no ping shows a write that hangs
-		defer cancel()
-		return method(node, ctx, req)
-	}, keys.Span{})
 	return err
 }
 

@@ -133,7 +133,9 @@ type Description struct {
 	// How many nanoseconds the old cluster's time was ahead of the place's clock, at least.
 	Lead int64 `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
 	// Unless it is 0, two copies of the cluster went on from this time, and the outline is of a later one.
-	Fork          int64 `protobuf:"fixed64,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	Fork int64 `protobuf:"fixed64,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The time of the full backup on which the outline rests.
+	Base          int64 `protobuf:"fixed64,7,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Description) GetLead() int64 {
 func (x *Description) GetFork() int64 {
 	if x != nil {
 		return x.Fork
+	}
+	return 0
+}
+
+func (x *Description) GetBase() int64 {
+	if x != nil {
+		return x.Base
 	}
 	return 0
 }
@@ -302,14 +311,15 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12\x10\n" +
 	"\x03run\x18\a \x01(\x06R\x03run\x12\x14\n" +
 	"\x05start\x18\b \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc1\x01\n" +
+	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd5\x01\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x10R\areached\x12\x18\n" +
 	"\ainexact\x18\x04 \x01(\bR\ainexact\x12\x12\n" +
 	"\x04lead\x18\x05 \x01(\x03R\x04lead\x12\x12\n" +
-	"\x04fork\x18\x06 \x01(\x10R\x04fork\"\x19\n" +
+	"\x04fork\x18\x06 \x01(\x10R\x04fork\x12\x12\n" +
+	"\x04base\x18\a \x01(\x10R\x04base\"\x19\n" +
 	"\x03Use\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\bR\x04used\"\n" +
 	"\n" +

@@ -49,7 +49,7 @@ type RestoreClient interface {
 	Prospect(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Use, error)
 	// Announce returns once the node has saved that every range has been cleared.
 	Announce(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
-	// Hold keeps a prune from the request's time, and Release lets it again.
+	// Hold keeps a prune from the full backup of the request's time, and Release lets it again. The request's backup tells holds apart.
 	Hold(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	Release(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 }
@@ -159,7 +159,7 @@ type RestoreServer interface {
 	Prospect(context.Context, *Request) (*Use, error)
 	// Announce returns once the node has saved that every range has been cleared.
 	Announce(context.Context, *Request) (*Response, error)
-	// Hold keeps a prune from the request's time, and Release lets it again.
+	// Hold keeps a prune from the full backup of the request's time, and Release lets it again. The request's backup tells holds apart.
 	Hold(context.Context, *Request) (*Response, error)
 	Release(context.Context, *Request) (*Response, error)
 	mustEmbedUnimplementedRestoreServer()

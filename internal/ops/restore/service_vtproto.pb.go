@@ -62,6 +62,7 @@ func (m *Description) CloneVT() *Description {
 	r.Inexact = m.Inexact
 	r.Lead = m.Lead
 	r.Fork = m.Fork
+	r.Base = m.Base
 	if rhs := m.Manifest; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backup.Manifest }); ok {
 			r.Manifest = vtpb.CloneVT()
@@ -191,6 +192,9 @@ func (this *Description) EqualVT(that *Description) bool {
 		return false
 	}
 	if this.Fork != that.Fork {
+		return false
+	}
+	if this.Base != that.Base {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -346,6 +350,12 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Base != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Base))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.Fork != 0 {
 		i -= 8
@@ -551,6 +561,9 @@ func (m *Description) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lead))
 	}
 	if m.Fork != 0 {
+		n += 9
+	}
+	if m.Base != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -956,6 +969,16 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Fork = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Base = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -1478,6 +1501,16 @@ func (m *Description) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Fork = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Base = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -67,3 +67,16 @@ func TestPruneSparesAHeldTimeForADay(t *testing.T) {
 		t.Errorf("after the hold has lapsed: %v", err)
 	}
 }
+
+func TestHoldOutlastsAFullBackupThatEndsDuringTheRestore(t *testing.T) {
+	c := makeUpCluster(1, 200)
+	b := c.place(t, InMemory(), Name{0, 20}, Name{20, 50}, Name{50, 80})
+	im, err := Find(t.Context(), b, 80)
+	must(t, err)
+	must(t, Hold{At: im.Base()}.Take(t.Context(), b, time.Now()))
+	c.backUp(t, b, Name{0, 50})
+	_, err = Prune(t.Context(), b, 80)
+	must(t, err)
+	_, err = im.Verify(t.Context(), keys.Span{})
+	must(t, err)
+}

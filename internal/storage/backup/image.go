@@ -65,6 +65,9 @@ func (im *Image) Outline() *Manifest {
 	return outline
 }
 
+// Base returns the time of its full backup.
+func (im *Image) Base() int64 { return im.base.Timestamp }
+
 func (im *Image) chain() []*Manifest { return append([]*Manifest{im.base}, im.changes...) }
 
 // around returns the manifest that ends at the image's time, or else those on either side. Their doubts all count, as a later one may have been cleared.

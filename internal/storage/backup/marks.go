@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -72,28 +73,29 @@ func requireNoFork(ctx context.Context, b Bucket) error {
 
 // A Hold keeps a prune from the files of a time that is being restored.
 type Hold struct {
+	// At is its image's Base. A later time could come to rest on another full backup, while the restore reads on from this one.
 	At int64
 	// By tells restores apart. It is the same in each run of one.
 	By string
 }
 
-func (h Hold) file() string {
-	return fmt.Sprintf("%s%019d-%016x", holdPrefix, h.At, hashOf([]byte(h.By)))
-}
+func (h Hold) holder() string { return fmt.Sprintf("-%016x-", hashOf([]byte(h.By))) }
 
 // Take begins the hold, or renews it. A salvage needs none.
 func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
 	if h.At == 0 {
 		return nil
 	}
-	return writeMark(ctx, b, fmt.Sprint(h.file(), "-", now.Unix()))
+	return writeMark(ctx, b, fmt.Sprintf("%s%019d%s%d", holdPrefix, h.At, h.holder(), now.Unix()))
 }
 
 // Release ends it.
 func (h Hold) Release(ctx context.Context, b Bucket) error {
-	files, err := b.List(ctx, h.file())
+	files, err := b.List(ctx, holdPrefix)
 	for _, file := range files {
-		err = errors.Join(err, b.Delete(ctx, file))
+		if strings.Contains(file, h.holder()) {
+			err = errors.Join(err, b.Delete(ctx, file))
+		}
 	}
 	return err
 }
@@ -109,7 +111,7 @@ func DropLapsedHolds(ctx context.Context, b Bucket, now time.Time) error {
 	return err
 }
 
-// EarliestHeld returns the earliest time that is being restored, or math.MaxInt64.
+// EarliestHeld returns the earliest time that a restore needs, or math.MaxInt64.
 func EarliestHeld(ctx context.Context, b Bucket) (earliest int64, _ error) {
 	files, err := b.List(ctx, holdPrefix)
 	earliest = math.MaxInt64
