@@ -1,6 +1,7 @@
 package backupapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -31,7 +32,9 @@ type chainWatch struct {
 
 // checkPlace requires the place that the job has claimed and is alone in, and the first and the last of the manifests that changes are added to.
 func (r *round) checkPlace(ctx context.Context) error {
-	if err := r.requireFiles(ctx); err != nil {
+	if err := r.requireFiles(ctx); status.Code(err) == codes.DataLoss || status.Code(err) == codes.OutOfRange {
+		return cmp.Or(r.requireAlone(ctx), err) // a copy whose parents were pruned must not begin anew
+	} else if err != nil {
 		return err
 	}
 	if next := r.chain.nextLook.Load(); next != nil && time.Now().Before(*next) && !r.awaited && !r.name.Full() {

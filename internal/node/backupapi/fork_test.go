@@ -99,3 +99,10 @@ func TestStoppedJobOfAnEarlierReleaseIsNoCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyWhoseParentsWerePrunedRecordsAFork(t *testing.T) {
+	job := &seampb.BackupJob{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 40, After: 10}}
+	r := roundBesideALaterBackup(t, job, backup.Name{Since: 10, Timestamp: 40})
+	r.restsOn = []string{backup.Name{Timestamp: 10}.File()}
+	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 10)
+}
