@@ -231,6 +231,24 @@ func TestTransferAppliesOnceWhereverThePowerIsCut(t *testing.T) {
 	}
 }
 
+// Nothing lets the coordinator ask about a Commit that meets a reboot, so from then on it may not know the outcome.
+func TestTransferWithNoIDAppliesAtMostOnceWhereverThePowerIsCut(t *testing.T) {
+	t.Parallel()
+	for i, name := range []string{"OPEN", "lock a", "lock z", "COMMIT", "unlock a", "unlock z"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSurvivor(t)
+			s.deaf, s.after[name] = true, s.powerCut
+			s.transfer("")
+			unknown, values := i >= 2 && s.response.Error != nil, "-1,1"
+			if unknown && name == "lock z" {
+				values = ","
+			}
+			s.expect(unknown, values)
+		})
+	}
+}
+
 // The backup has the batch and a lock. The next Commit, which says that the part has applied, arrives after the restore.
 func TestCommitThatOutlivesARestoreDropsNoBatch(t *testing.T) {
 	t.Parallel()
