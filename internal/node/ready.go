@@ -82,7 +82,7 @@ func (in *instance) reviewCatchUp(ranges *admin.Client, spans []keys.Span) (pend
 	if err != nil {
 		return spans, fmt.Errorf("%w: %v", errUnconfirmed, err)
 	}
-	stores, stopped := in.usableStores(), in.stoppedRanges()
+	stores, stopped := in.cluster().MostVoters(), in.stoppedRanges()
 	var voters []uint64
 	for _, part := range asked {
 		if err = inquiry.HasCaughtUp(in.id, part, tiling); err == nil && filling {
@@ -103,15 +103,6 @@ func (in *instance) reviewCatchUp(ranges *admin.Client, spans []keys.Span) (pend
 		}
 	}
 	return pending, why
-}
-
-// usableStores counts those that could hold a replica.
-func (in *instance) usableStores() int {
-	cluster := in.cluster()
-	return len(slices.DeleteFunc(cluster.IDs(), func(id uint64) bool {
-		s, _ := cluster.Store(id)
-		return s.Status != placement.Live || s.Leaving || s.Full
-	}))
 }
 
 // stoppedRanges returns a test for the ranges in which the store cannot catch up, since its replica has halted or

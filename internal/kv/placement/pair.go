@@ -7,13 +7,26 @@ import "slices"
 
 // weakens reports whether four voters would need a zone or a machine that three of them can do without.
 func (p *plan) weakens(three []*store, fourth *store) bool {
-	if !p.r.Pairs || len(three) != Replication {
-		return false
-	}
+	return p.r.Pairs && len(three) == Replication && weakenedBy(three, fourth)
+}
+
+func weakenedBy(three []*store, fourth *store) bool {
 	return slices.ContainsFunc([]func(*store) int{zoneOf, hostOf}, func(domain func(*store) int) bool {
 		a, b, c, d := domain(three[0]), domain(three[1]), domain(three[2]), domain(fourth)
 		return a != b && b != c && a != c && (d == a || d == b || d == c)
 	})
+}
+
+// MostVoters returns how many voters a range can be sure to get, if it wants them all.
+func (c *Cluster) MostVoters() int {
+	if len(c.usable) == Replication+1 {
+		for i, fourth := range c.usable {
+			if weakenedBy(slices.Delete(slices.Clone(c.usable), i, i+1), fourth) {
+				return Replication
+			}
+		}
+	}
+	return len(c.usable)
 }
 
 func hostOf(s *store) int { return s.host }

@@ -44,3 +44,11 @@ func TestRangeStaysAtThreeIfAFourthVoterWouldWeakenIt(t *testing.T) {
 		t.Errorf("with a learner and no fifth store, it takes the step %+v", step)
 	}
 }
+
+func TestNobodyWaitsForAFourthVoterThatWouldWeakenARange(t *testing.T) {
+	for stores, want := range map[string]int{"a1 b2": 2, "a1 b2 c3 a4": 3, "a1 b2 c3 d4": 4, "a1 b2 a3 b4": 4, "a1 b2 c3 a4 b5": 5} {
+		if got := NewCluster(parseStores(stores)).MostVoters(); got != want {
+			t.Errorf("on %s a range is expected to get %d voters, want %d", stores, got, want)
+		}
+	}
+}
