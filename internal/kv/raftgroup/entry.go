@@ -43,6 +43,11 @@ func ReadEntry(at rangestate.Position, data []byte) (Entry, bool) {
 // since one that no frame could carry would never commit, and nor would any after it.
 const maxUnapplied = 16 << 20
 
+// maxSendable is the most that a frame can carry. Only an earlier release can have logged a larger entry.
+const maxSendable = 64 << 20
+
+var errUnsendable = errors.New("it is too large to send; restart this node once the range has another leader")
+
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	return g.propose(g.compress(wire.EncodeChecked(writesTag, writes)))

@@ -120,6 +120,10 @@ func (g *Group) sendEntries(f *follower) bool {
 		g.Halt(f.next+uint64(i), ErrAltered)
 		return false
 	}
+	if len(m.Entries[0]) > maxSendable && f.next > g.meta.Commit && g.members.Voters().Len() > 1 { // likewise
+		g.Halt(f.next, errUnsendable)
+		return false
+	}
 	m.EntriesTerm, _ = g.log.Term(f.next)
 	after, bytes := f.next-1, 0
 	for _, e := range m.Entries {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -157,5 +158,18 @@ func TestNoEntryIsTooLargeToSend(t *testing.T) {
 		t.Error("it logged one")
 	} else if _, ok := g.ProposeWrites(new(wire.Writes)); !ok {
 		t.Error("it takes no other")
+	}
+}
+
+func TestLeaderGivesWayAtAnOldEntryThatIsTooLargeToSend(t *testing.T) {
+	g, host := ofThree(t)
+	before := g.log.LastIndex()
+	g.appendToLog(before+1, 5, wire.EncodeChecked(writesTag, &wire.Writes{Writes: []*seampb.Write{{Key: make([]byte, maxSendable)}}}))
+	g.seekVotes()
+	host.sync(math.MaxInt)
+	hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
+	hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: 2, Term: 6, Index: before})
+	if g.Halted() == "" {
+		t.Error("it goes on leading, though it can commit nothing")
 	}
 }
