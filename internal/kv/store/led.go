@@ -3,14 +3,27 @@ package store
 import (
 	"bytes"
 
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
 // LedKey returns a key of some range in which the store can commit. That is the last one if it will do, unless the
-// caller would move on. Otherwise it is the start of the next such range, going round.
+// caller would move on. Otherwise it is the start of the next such range, going round. One that needs a hung or full disk is a last resort.
 func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
-	if r := s.index.holder(last); r != nil && !moveOn && s.canCommit(r) {
+	if key, ok = s.nextKey(last, moveOn, func(r *replica.Replica) bool { return s.canCommit(r) && s.hasHealthyMajority(r) }); ok {
+		return key, true
+	}
+	return s.nextKey(last, moveOn, s.canCommit)
+}
+
+func (s *Store) hasHealthyMajority(r *replica.Replica) bool {
+	members := r.View().Members
+	return members.Majority(members.Where(func(m quorum.Member) bool { return s.env.Peers.Health(m.Store) == peers.Healthy }))
+}
+
+func (s *Store) nextKey(last []byte, moveOn bool, suits func(*replica.Replica) bool) (key []byte, ok bool) {
+	if r := s.index.holder(last); r != nil && !moveOn && suits(r) {
 		return last, true
 	}
 	// sooner orders the keys after the last one before the rest.
@@ -21,7 +34,7 @@ func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
 		return bytes.Compare(a, b) < 0
 	}
 	for _, r := range s.index.unordered() {
-		if v := r.View(); (!ok || sooner(v.Span.Start, key)) && s.canCommit(r) {
+		if v := r.View(); (!ok || sooner(v.Span.Start, key)) && suits(r) {
 			key, ok = v.Span.Start, true
 		}
 	}
