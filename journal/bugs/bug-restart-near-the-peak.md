@@ -2,7 +2,7 @@
 
 This bug is open.
 
-One cause is fixed. What is left is the known issue `restart-near-the-peak`.
+Two causes are fixed. What is left is the known issue `restart-near-the-peak`.
 
 **Who found it.** [The run with 60 million accounts](../final-figures.md#sixty-million-accounts) at 550,000 ops/s, in which 0.019% of the requests failed.
 
@@ -24,9 +24,26 @@ The other could not carry them, and gave them all back some seconds later. The r
 
 **The cost.** While one of three nodes is drained or catching up, another that really is slow keeps its leaders.
 
-**What is left.** Two of those runs failed with the leaders shared evenly, from the moment of the return. When the node returns, the others must also send it what it missed. Profiles of the 8 s after the return, against those just before, put 5 to 7% of their time in reading old entries.
+**The second cause.** Two of those runs failed with the leaders shared evenly, from the moment of the return. When the node returns, the others must also send it what it missed. Profiles of the 8 s after the return, against those just before, put 5 to 7% of their time in reading old entries.
 The returned node fills its own core with applying them, and may be avoided for that. So it takes 10 to 25 s before it relieves anyone. A load that the two could only just carry then builds a backlog, whose oldest requests run out of their 10 s.
-Pacing those reads by the pressure was not built: it would lengthen the time with two copies. The full size was not run again.
-`TestLedgerNearItsPeakOutlastsARestart` is the expected failure.
 
-**The node that took itself for hung** was seen once, under the race detector at a low priority. It was not reproduced or traced.
+**Its fix** is in `store/catchup.go`. Reading old entries now gives way to requests, as snapshots do. While it does, one range at a time is brought up to date, since a follower that has caught up needs no more reads.
+A range that can commit nothing without that follower is not slowed. `TestOverworkedLeadersSendOldEntriesSlowly` and `TestOverworkedLeaderHurriesForAFollowerThatItNeeds` show both.
+
+These runs had three nodes of one core, 500,000 accounts in 1,000 ranges, 120,000 ops/s and deadlines of 1 s. One node was away for about 18 s of the load. They alternated, on a busy machine.
+
+| | before | after |
+| --- | --- | --- |
+| a leader's time in sending old entries, from 1 to 7 s after the return | 33%, 25%, not read | 12%, 12%, 15% |
+| seconds until the node was ready | 9, 8, 12 | 5, 13, 7 |
+| the worst second's write p99 from 2 to 22 s after the return, ms | 206, 141, 1,012 | 138, 531, 105 |
+| failed requests | 0, 0, 15,863 | 0, 22,035, 0 |
+
+In the run that failed after the fix, the two nodes were already a second behind when the third returned, and they recovered while it caught up. So the runs show that catching up costs the others less, but not that fewer requests fail.
+
+**The cost.** Leaders whose work waits for 80 ms or more read about 8,000 old entries a second on each worker. Their ranges can then have two copies for longer.
+
+**What is left.** Catching up still takes some of the others' time, and latency rises again 15 to 20 s after the return, probably as leaders move to a node with cold caches. The full size was not run again.
+`TestLedgerNearItsPeakOutlastsARestart` is the expected failure. It is a rough one: its nodes share a core, and in one pair of runs 166,401 requests failed with the restart and 64,209 with none.
+
+[The node that took itself for hung](bug-slow-node-took-itself-for-hung.md) was another bug.

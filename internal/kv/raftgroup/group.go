@@ -40,6 +40,8 @@ type Host interface {
 	// are behind. AwaitReplay asks for ResumeReplay, in a round that has some left.
 	ReplayAllowance() *int
 	AwaitReplay(*Group)
+	// HurryReplay says that a range can commit nothing until then.
+	HurryReplay()
 
 	// Fetch runs a read of the disk in the background, and then a callback.
 	Fetch(read func() error, then func())

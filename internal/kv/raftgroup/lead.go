@@ -189,6 +189,9 @@ func (g *Group) tickFollowers() {
 			}
 		}
 		f.checkedMatch, f.checkedLast = f.match, last
+		if l.awaitsReplay && f.match < g.applied.Index && g.meta.Commit < last && g.Needs(f.store) {
+			g.host.HurryReplay()
+		}
 		g.notify(f)
 		g.considerSnapshot(f)
 		if behind || f.told < last {

@@ -45,9 +45,6 @@ func (w *worker) Draft() *wire.Message {
 	return &w.draft
 }
 
-func (w *worker) ReplayAllowance() *int          { return &w.replayAllowance }
-func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays = append(w.replays, g) }
-
 func (w *worker) Local(rangeID uint64) *replica.Replica { return w.store.index.get(rangeID) }
 func (w *worker) Held() int                             { return w.store.index.len() }
 func (w *worker) Resubmit(c admission.Call)             { w.resubmits = append(w.resubmits, c) }

@@ -25,6 +25,8 @@ type pace struct {
 var (
 	// A repair may be waiting for a snapshot, whose other end gives up if it goes quiet.
 	snapshotPace = pace{5 * time.Millisecond, 16, 250 * time.Millisecond}
+	// A follower that was away waits for old entries, but its ranges go on without it.
+	replayPace = pace{2 * time.Millisecond, 40, 100 * time.Millisecond}
 	// A split or a merge is waiting for an urgent job.
 	urgentPace = pace{5 * time.Millisecond, 3, 250 * time.Millisecond}
 	// The room of deleted data is promised within minutes.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
@@ -22,8 +21,6 @@ const (
 	// A round takes only so many timers and visits, so that requests are not kept
 	// waiting while thousands of ranges are looked over.
 	maxTimers, maxBulk = 48, 96
-	// Likewise it reads only so many old entries for followers that are behind.
-	maxReplayed = 96
 )
 
 // worker runs a fixed share of the store's replicas, in rounds. A round takes all
@@ -62,14 +59,13 @@ type worker struct {
 	// Until waveUntil, it is taken to serve only a coordinator's rounds.
 	waveUntil time.Duration
 	// awaitsLog is set from AwaitLog until all its writes are durable.
-	awaitsLog       bool
-	bulk            []visit
-	scheduled       []*replica.Replica
-	active          []*replica.Replica
-	replays         []*raftgroup.Group
-	replayAllowance int
-	turns           turns
-	commits         commits
+	awaitsLog bool
+	bulk      []visit
+	scheduled []*replica.Replica
+	active    []*replica.Replica
+	replays   replays
+	turns     turns
+	commits   commits
 
 	applier  applier
 	scratch  apply.Scratch
@@ -164,7 +160,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.mu.Unlock()
 
 	w.links.round++
-	w.resumeReplays()
+	w.replays.resume(w.now, w.store.Pressure())
 	for _, lw := range in.durable {
 		w.takeDurable(lw)
 	}
@@ -194,17 +190,6 @@ func (w *worker) takeInputs() time.Duration {
 	return in.since
 }
 
-// resumeReplays gives the round's allowance to those who have waited for it first.
-func (w *worker) resumeReplays() {
-	w.replayAllowance = maxReplayed
-	for len(w.replays) > 0 && w.replayAllowance > 0 {
-		g := w.replays[0]
-		w.replays[0], w.replays = nil, w.replays[1:]
-		g.ResumeReplay()
-		w.replayAllowance--
-	}
-}
-
 // flush hands on what the replicas have produced.
 func (w *worker) flush() {
 	s := w.store
@@ -221,8 +206,11 @@ func (w *worker) flush() {
 
 func (w *worker) nextRound() time.Duration {
 	next := w.applier.nextDue(w.now + time.Hour)
-	if len(w.bulk)+len(w.replays)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
+	if len(w.bulk)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
 		return w.now
+	}
+	if len(w.replays.line) > 0 {
+		next = min(next, max(w.now, w.replays.restUntil))
 	}
 	if w.gathered {
 		next = min(next, w.wroteAt+gatherTimeout)

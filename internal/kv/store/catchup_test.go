@@ -1,0 +1,77 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
+)
+
+const missedRanges, missedEntries = 24, 400
+
+func (c *stepped) writeToEachRange() {
+	for i := range missedRanges {
+		for _, s := range c.stores {
+			if !s.paused {
+				s.Submit([]*seampb.Request{c.plainPut(fmt.Sprint("k", i), "v")}, responder(func(*seampb.Response) {}))
+			}
+		}
+	}
+}
+
+// returnToOverworkedStores has a store miss many entries, and returns how long it then takes to have logged them all.
+func returnToOverworkedStores(t *testing.T, before func(*stepped)) time.Duration {
+	t.Parallel()
+	c := newStepped(t, func(s *settings.Settings) { s.NodeMemory, s.LogMaxBytes, s.LogMaxEntries = 64<<20, 64<<20, 1<<20 })
+	for i := range missedRanges {
+		if !c.runUntil(time.Minute, func() bool { return c.ask(split(fmt.Sprint("k", i))) }) {
+			t.Fatal("a split failed")
+		}
+	}
+	c.run(time.Second)
+	away := c.stores[2]
+	away.paused = true
+	c.run(5 * time.Second)
+	for range missedEntries {
+		c.writeToEachRange()
+		c.run(5 * time.Millisecond)
+	}
+	before(c)
+	began := c.now
+	away.paused = false
+	c.runUntil(time.Minute, func() bool {
+		for _, s := range c.stores[:2] {
+			s.control.pressure.mean.Store(int64(time.Second))
+		}
+		for _, r := range c.stores[0].index.all() {
+			if _, last := away.index.get(r.RangeID()).Raft().LogEnd(); last < r.View().Applied() {
+				return false
+			}
+		}
+		return true
+	})
+	t.Log(c.now - began)
+	return c.now - began
+}
+
+// pacedReplay is how long one store's workers take over all those entries, if they rest as long as they may.
+var pacedReplay = missedRanges * missedEntries / 3 * replayCost * replayPace.parts
+
+func TestOverworkedLeadersSendOldEntriesSlowly(t *testing.T) {
+	if took := returnToOverworkedStores(t, func(*stepped) {}); took < pacedReplay/2 || took > 10*time.Second {
+		t.Errorf("catching up took %v", took)
+	}
+}
+
+func TestOverworkedLeaderHurriesForAFollowerThatItNeeds(t *testing.T) {
+	took := returnToOverworkedStores(t, func(c *stepped) {
+		c.stores[1].paused = true
+		c.writeToEachRange()
+		c.run(5 * time.Second)
+	})
+	if took > pacedReplay {
+		t.Errorf("catching up took %v", took)
+	}
+}
