@@ -10,6 +10,9 @@ The leader logged an entry of over 64 MiB, which no frame can carry.
 
 **The fix.** A batch is charged for a key once for each span that covers it. A leader refuses a step of over 8 MiB. Raft takes no entry of over 16 MiB, whatever made it. That had been its limit for all but the first unapplied entry.
 
-**The cost.** None. A log that already has such an entry is not mended.
+**The cost.** None.
+
+**A log that already has such an entry,** from an earlier release, won every election and then committed nothing. Its replica now halts when it comes to send the entry, so another leads. After a restart the new leader's log replaces it.
+`TestLeaderGivesWayAtAnOldEntryThatIsTooLargeToSend` shows the halt. This was not run on folders of that release.
 
 **The tests** are `TestBatchIsChargedForAKeyInEachSpanThatCoversIt` and `TestNoEntryIsTooLargeToSend`.

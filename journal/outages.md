@@ -1,0 +1,46 @@
+# The outages that were known at ef3e152a
+
+The manual and this journal admitted outages that were neither in [the index of bugs](bug-index.md) nor among the known issues. This is how each stands.
+
+## Fixed
+
+| outage | where |
+| --- | --- |
+| A request ID that is dated hours ahead was retried until the deadline. | The Go client calls it invalid. |
+| A session's home had followers that could store nothing. | [Its file](bugs/bug-home-with-useless-followers.md) |
+| A restarted node took itself for hung. | [Its file](bugs/bug-slow-node-took-itself-for-hung.md) |
+
+## No fix is possible
+
+| outage | why |
+| --- | --- |
+| A range stops if one machine reboots while another is down. After a forced removal it waits for every other store. | [X13](undecidable-disks.md#x13-a-reboot-while-another-voter-is-away) |
+| A node that was away during a restore and a power cut keeps out its peers. | [X12](undecidable-disks.md#x12-what-a-node-has-not-heard) |
+| A disputed range waits for an operator. | Two replicas differ, and no independent third agrees with either. The disks are the same whichever went wrong, so any choice gives wrong answers in one of the two histories. |
+| A batch's keys stay locked while its home has no majority. | The other ranges see the same whether or not the Commit was logged there. To apply or to drop their parts would halve a transaction in one of those cases. A decision that is kept in more places survives more faults, but blocks in the same way once those are lost. |
+| A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes. |
+| An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
+| A slow voter falls behind a range that keeps splitting. | [It does so](review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) only while data comes faster than it can take it. Only holding the majority to its speed would prevent that. |
+| A node whose clock is past its certificates' expiry is shut out. | It sees the same as if they had expired. Only the holders of those certificates could tell it otherwise. |
+
+## Open
+
+Each has an expected failure, and a row in the known issues. No fix for any of them has been built.
+
+| name | what a fix would need |
+| --- | --- |
+| `two-restores-in-power-cuts` | A record that every range had taken in the first old disk before the second was trusted. The verdict now counts stores, whenever each was trusted. |
+| `neighbor-waits-for-lost-range` | A way to keep the right half's keys with no replica, which [was removed](no-remnants.md). |
+| `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
+| `lone-node-moved-waits` | An operator's word that the copy is the newest. [Nothing else shows it](undecidable-disks.md#x3-the-image-of-a-sole-voter). |
+| `halted-replica-stays` | A way to tell a damaged entry from one that [its replacement would not understand either](halting.md). |
+| `senseless-data-exits` | A way to fence off keys whose owner is not known. |
+| `watch-falsely-compacted` | Sending one revision in parts, without holding all of it. |
+
+## Limits that the manual states, or that break no promise
+
+These have no expected failure.
+
+- An etcd client stays with a node that is slow but answers. Its library chooses the connection.
+- Span deletes, long scans and the replicas themselves come on top of `node.memory`.
+- If a damaged node also moves, a leader that never saw its new store waits `node.dead-after` before it replaces the old one.
