@@ -49,6 +49,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
 | [system-keyspace](system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
 | [pins](pins.md) | How is history kept for a reader, without a request ever waiting for that? |
+| [outages](outages.md) | Which of the admitted outages are fixed, open or impossible to fix? |
 | [halting](halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 

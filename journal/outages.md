@@ -19,8 +19,9 @@ The manual and this journal admitted outages that were neither in [the index of 
 | A disputed range waits for an operator. | Two replicas differ, and no independent third agrees with either. The disks are the same whichever went wrong, so any choice gives wrong answers in one of the two histories. |
 | A batch's keys stay locked while its home has no majority. | The other ranges see the same whether or not the Commit was logged there. To apply or to drop their parts would halve a transaction in one of those cases. A decision that is kept in more places survives more faults, but blocks in the same way once those are lost. |
 | A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes. |
+| A survivor refuses reads at the last writes. | [Its file](bugs/bug-survivor-behind.md) |
 | An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
-| A slow voter falls behind a range that keeps splitting. | [It does so](review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) only while data comes faster than it can take it. Only holding the majority to its speed would prevent that. |
+| A slow voter falls behind a range that keeps splitting. | [It does so](review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) only while ranges are made faster than it can install them. Only holding the majority to its speed would prevent that. |
 | A node whose clock is past its certificates' expiry is shut out. | It sees the same as if they had expired. Only the holders of those certificates could tell it otherwise. |
 
 ## Open
