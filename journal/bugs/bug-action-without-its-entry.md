@@ -10,7 +10,7 @@
 
 No mending is lost by this:
 
-- If the first range serves though no other node answers, as when new nodes were lost before they voted, the entry goes straight to the trail, and the action goes ahead.
+- If the first range serves though no other node answers, as when new nodes were lost before they voted, the entry goes straight to the trail, and the action goes ahead. A read comes first: without it, the test once in 40 runs found the entry of a refused action, which a lone leader had logged.
 - Otherwise the first range has no majority. `seam node remove`, `node drain` and `upgrade` refuse then anyway, and none of them brings a majority back. The cures are to start a node or to salvage, and neither needs an entry.
 
 No node is in the cluster before `seam init`, so none can keep its entry beforehand. The founder saves it on its own disk, and writes it to the first range as soon as it has offered the others the cluster. The range then carries it to them.

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -90,6 +91,9 @@ func (s *Service) Secure() error {
 func (s *Service) WriteActions(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, shareWithin)
 	defer cancel()
+	if _, err := s.ask(ctx, nil, system.UsedKey); err != nil { // a leader with no majority would log the write, to commit it after the refusal
+		return err
+	}
 	u, update := &s.unwritten, &seampb.SystemUpdate{Trims: trims}
 	u.mu.Lock()
 	for a := range u.actions {
