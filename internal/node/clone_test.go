@@ -150,6 +150,7 @@ func TestDamagedCopyThatNobodyAnswersSparesTheOriginal(t *testing.T) {
 	t.Parallel()
 	b := startBackedUp(t)
 	scribble(t, filepath.Join(b.backups[0], "store"))
+	setAsideUnasked(t, b.startCopy(0, b.oldAddrs[0]))
 	copied := b.startCopy(0, b.oldAddrs[0])
 	b.openDoors()
 	b.WaitStatus("the copy to join as a new store", func(s *seampb.StatusResponse) bool {
@@ -255,6 +256,9 @@ func TestStoreThatWasOustedAndThenDamagedIsNotReleased(t *testing.T) {
 	defer copied.Close()
 	c.WaitStatus("the copy to take over", func(s *seampb.StatusResponse) bool { return admin.Addr(s, original) == copied.Addr() })
 	scribble(t, filepath.Join(c.Dir(0), "store"))
+	c.Restart(0)
+	expectRefusedAsACopy(t, c.Node(0))
+	setAsideUnasked(t, c.Node(0))
 	c.Restart(0)
 	time.Sleep(time.Second)
 	if names, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {

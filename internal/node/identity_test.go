@@ -197,7 +197,13 @@ func TestDamagedCopyAtItsOldAddressSparesTheOriginal(t *testing.T) {
 	moved = true
 	c.Restart(0)
 	c.WaitHealthy()
-	n, err := node.Start(node.Config{Dir: backup, Listen: oldAddr, Insecure: true, Logger: slog.New(slog.DiscardHandler)})
+	cfg := node.Config{Dir: backup, Listen: oldAddr, Insecure: true, Logger: slog.New(slog.DiscardHandler)}
+	n, err := node.Start(cfg)
+	must(t, err)
+	defer n.Close()
+	expectRefusedAsACopy(t, n)
+	setAsideUnasked(t, n)
+	n, err = node.Start(cfg)
 	must(t, err)
 	defer n.Close()
 	c.WaitStatus("the copy to join as a new store", func(s *seampb.StatusResponse) bool {

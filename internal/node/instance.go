@@ -141,6 +141,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 func (in *instance) startUpkeep() {
 	in.wg.Go(in.watchSpace)
 	in.every(reclaimEvery, in.reclaim)
+	in.every(parityEvery, in.saveParity)
 	in.every(keptEvery, in.reviewKept)
 	in.every(retireEvery, in.retire)
 	in.every(disownEvery, in.disown)
@@ -166,6 +167,7 @@ func (in *instance) shutDown() (err error) {
 	in.wg.Wait()
 	if in.store != nil {
 		err = in.store.Stop()
+		in.saveParity()
 	}
 	if in.syncCounter != nil {
 		err = errors.Join(err, in.syncCounter.Close())
@@ -216,6 +218,15 @@ func (in *instance) version() version.Version {
 func (in *instance) reclaim() {
 	if err := in.store.Engine().Reclaim(in.ctx); err != nil && in.ctx.Err() == nil {
 		in.n.cfg.Logger.Warn("cannot reclaim disk space", "err", err)
+	}
+}
+
+// parityEvery bounds the writes that have no parity after a crash.
+const parityEvery = 5 * time.Second
+
+func (in *instance) saveParity() {
+	if err := in.store.SaveParity(); err != nil { // the store will meet whatever ails the disk
+		in.n.cfg.Logger.Debug("cannot save the parity of the logs", "err", err)
 	}
 }
 

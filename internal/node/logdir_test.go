@@ -143,6 +143,7 @@ func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 			log := logOf(t, configs[2])
 			must(t, os.RemoveAll(log))
 			must(t, os.Rename(wrong, log))
+			must(t, os.RemoveAll(filepath.Join(configs[2].Dir, "store", "parity"))) // or it could bring a log that lacks only a page up to date
 			cluster.Restart(2)
 			eventually(t, "a store to run", func() bool { return cluster.Node(2).StoreID() != 0 })
 			if _, err := os.Stat(filepath.Join(configs[2].Dir, "store.aside")); err != nil || logOf(t, configs[2]) == log {

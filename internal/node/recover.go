@@ -243,7 +243,7 @@ func (n *Node) replace(old *instance, cause error) error {
 			n.client.ForgetRoutes() // those of an old copy of a store would pass for newer than the cluster's
 			n.cfg.Logger.Info("the store is running again", "store", n.StoreID())
 			return nil
-		case errors.Is(err, errNoPeers), errors.Is(err, errLeft), errors.Is(err, membership.ErrLeftBehind):
+		case errors.Is(err, errNoPeers), errors.Is(err, errLeft), errors.Is(err, membership.ErrCopy), errors.Is(err, membership.ErrLeftBehind):
 			return err
 		}
 		n.cfg.Logger.Warn("cannot open the store yet", "err", err)

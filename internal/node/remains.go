@@ -73,8 +73,9 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
 	defer n.broken.Store(nil)
 	if irreplaceable != nil {
 		n.cfg.Logger.Error(aloneWarning, "cause", cause)
-	} else {
-		n.askUntilSpared(saved, cluster, cause)
+	} else if err := n.askUntilSpared(saved, cluster, cause); err != nil {
+		b.release(true)
+		return err
 	}
 	if irreplaceable != nil || !b.release(false) {
 		<-n.ctx.Done()
@@ -84,7 +85,8 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
 }
 
 // askUntilSpared returns once every range can do without the folder's store, or the node closes.
-func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause error) {
+// They always can if the folder is a copy and its original runs, and the node must then not join them.
+func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause error) error {
 	peers := slices.DeleteFunc(slices.Concat(saved.Peers(), n.company()), func(addr string) bool { return addr == n.addr })
 	pending := []keys.Span{{}}
 	for warned := false; len(pending) > 0 && n.ctx.Err() == nil; {
@@ -97,6 +99,14 @@ func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause err
 		}
 		peers = append(peers[1:], peers[0]) // the first may know of no range
 	}
+	nodes := n.operator(peers...).Within(cluster)
+	defer nodes.Close()
+	if id := saved.Store(); id != 0 {
+		if addr := nodes.Locate(n.ctx, id, saved.Addresses()[id]); addr != "" {
+			return fmt.Errorf("%w of the folder of store %d, which is running at %s, and it cannot open: %v", membership.ErrCopy, id, addr, cause)
+		}
+	}
+	return nil
 }
 
 // unspared returns the parts of some spans that may need a store. It takes no more writes, so a range that has once done without it always can.
@@ -127,7 +137,11 @@ func (b *broken) release(closing bool) bool {
 
 func (b *broken) open() (*store.Remains, error) {
 	cfg := store.Config{FS: b.n.cfg.FS, Dir: b.n.path(storeFolder), Settings: b.n.cfg.Settings, Affiliation: b.saved.Affiliation()}
-	return store.OpenRemains(cfg, b.saved.Store(), b.cause)
+	var founder uint64
+	if id := b.saved.Identity(); id.GetNeverLegacy() {
+		founder = id.Founder
+	}
+	return store.OpenRemains(cfg, b.saved.Store(), founder, b.cause)
 }
 
 // ownCluster returns the one that the store names, if that can be read.

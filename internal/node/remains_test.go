@@ -108,16 +108,23 @@ func TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole(t *testing.T) {
 			}
 		}
 	}
+	flipping := func(t *testing.T, dir string, node int) {
+		losing("parity")(t, dir, node)
+		flipLogged(t, dir, 10+20*node)
+	}
 	for name, harm := range map[string]func(t *testing.T, dir string, node int){
-		"a bit of each log":  func(t *testing.T, dir string, node int) { flipLogged(t, dir, 10+20*node) },
-		"the logs":           losing("log"),
-		"the engines":        losing("state"),
-		"their logs":         losing("state/*.log"),
-		"a key and a marker": losing("state/KEY", "state/marker.manifest.*"),
+		"a bit of each log": flipping,
+		"the logs":          losing("log"),
+		"the engines":       losing("state"),
+		"their logs":        losing("state/*.log"),
+		"a key and a marker": func(t *testing.T, dir string, node int) {
+			losing("state/KEY", "state/marker.manifest.*")(t, dir, node)
+			losing("log")(t, dir, node) // or they would open
+		},
 		"the cluster's name": losing("../CLUSTER"),
 		"the engines, and a bit of each log": func(t *testing.T, dir string, node int) {
 			losing("state")(t, dir, node)
-			flipLogged(t, dir, 10+20*node)
+			flipping(t, dir, node)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -233,6 +240,7 @@ func TestOnlyNodeIsSalvagedThoughItsStoreCannotRun(t *testing.T) {
 		mayLose int
 	}{
 		"its log":            {harm: losing("store/log")},
+		"its engine":         {harm: losing("store/state")},
 		"the cluster's name": {harm: losing("CLUSTER")},
 		"a page":             {harm: func(w *wreck) { flipBitOf(w.t, w.Dir(0), blobOf(10, 1, size)) }, mayLose: 4},
 	} {
@@ -240,7 +248,9 @@ func TestOnlyNodeIsSalvagedThoughItsStoreCannotRun(t *testing.T) {
 			t.Parallel()
 			lone := testcluster.Start(t, testcluster.Config{Nodes: 1})
 			w := &wreck{Cluster: lone, t: t, kv: connect(t, lone.Endpoints(), nil), written: map[string][]byte{}}
-			w.write(0, 20, 1, size)
+			w.write(0, 18, 1, size)
+			must(t, w.kv.Split(t.Context(), statementKey(15)))
+			w.write(18, 20, 1, size)
 			w.Stop(0)
 			w.Restart(0) // which flushes
 			w.Stop(0)

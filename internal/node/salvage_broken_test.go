@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/node/membership"
 )
 
 // restartWithout starts the machines again with some of their files lost.
@@ -68,4 +71,32 @@ func TestSalvageEndsABrokenStoreOnlyIfItIsNamed(t *testing.T) {
 	if !slices.ContainsFunc(run.Survivors, func(v *salvage.Survivor) bool { return v.Broken != "" }) {
 		t.Errorf("it is left out: %v", run.Missing())
 	}
+}
+
+func TestCopyThatCannotOpenDoesNotJoinItsOriginal(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	stray := s.add(1, all...)[0]
+	must(t, all[0].node.SavePeers())
+	stray.dir = all[0].backUp()
+	s.awaitWhole(all...)
+	s.restartWithout([]string{"store/log"}, stray)
+	expectRefusedAsACopy(t, stray.node)
+}
+
+func expectRefusedAsACopy(t *testing.T, n *node.Node) {
+	t.Helper()
+	eventually(t, "the copy to give up or run", func() bool { return len(n.Failed()) > 0 || n.StoreID() != 0 })
+	if n.StoreID() != 0 {
+		t.Fatal("the copy runs a new store")
+	} else if err := <-n.Failed(); !errors.Is(err, membership.ErrCopy) {
+		t.Fatal(err)
+	}
+}
+
+// setAsideUnasked closes a node with a broken store, and leaves its folder as if its original had not been found.
+func setAsideUnasked(t *testing.T, n *node.Node) {
+	t.Helper()
+	must(t, errors.Join(n.Close(), n.SetAsideUnasked()))
 }

@@ -3,7 +3,6 @@
 package node_test
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,21 +10,32 @@ import (
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
-// Two nodes each find a flipped bit in their Raft log, at different entries.
-func TestTwoStoresWithBadLogsLeaveRangesTheirMajority(t *testing.T) {
+func TestTwoStoresWithoutEnginesLeaveRangesTheirMajority(t *testing.T) {
 	if knownbug.Shows(t, "two-stores-cannot-open") {
 		return
 	}
-	key := 0
-	checkTwoDamagedStarts(t, func(dir string, _ []byte) {
-		key += 10
-		paths, _ := filepath.Glob(filepath.Join(dir, "store", "log", "*.log"))
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			must(t, err)
-			if at := bytes.Index(content, blobOf(key, 1, 1<<10)); at >= 0 {
-				flipBitAt(t, path, at)
-			}
+	checkTwoDamagedStarts(t, func(dir string, _ []byte) { must(t, os.RemoveAll(filepath.Join(dir, "store", "state"))) })
+}
+
+// The third node has missed the writes. The other two lose their engines, and the same entry of their logs.
+func TestSalvageKeepsAWriteThatEveryStoreHasLost(t *testing.T) {
+	if knownbug.Shows(t, "salvage-of-damaged-stores") {
+		return
+	}
+	w := newWreck(t)
+	w.Stop(2)
+	w.write(0, 20, 1, 1<<10)
+	for i := range 2 {
+		w.Stop(i)
+		for _, folder := range []string{"state", "parity"} {
+			must(t, os.RemoveAll(filepath.Join(w.Dir(i), "store", folder)))
 		}
-	})
+		flipLogged(t, w.Dir(i), 19)
+	}
+	for i := range 3 {
+		w.Restart(i)
+	}
+	if _, lost := w.salvage(0, 1, 2); len(lost) > 0 {
+		t.Errorf("it lost %v", lost)
+	}
 }

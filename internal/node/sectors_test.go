@@ -278,6 +278,30 @@ func TestTwoStoresThatCannotOpenLeaveRangesTheirMajority(t *testing.T) {
 	})
 }
 
+// Two nodes each find a flipped bit in their Raft log, at different entries.
+func TestTwoStoresWithBadLogsLeaveRangesTheirMajority(t *testing.T) {
+	t.Parallel()
+	key := 0
+	checkTwoDamagedStarts(t, func(dir string, _ []byte) {
+		key += 10
+		flipLogged(t, dir, key)
+	})
+}
+
+func TestTwoStoresWithBadEngineLogsLeaveRangesTheirMajority(t *testing.T) {
+	t.Parallel()
+	checkTwoDamagedStarts(t, func(dir string, _ []byte) { flipBitAt(t, slices.Max(filesOf(dir, "state/*.log")), 20) })
+}
+
+func TestTwoStoresWithoutKeysOrMarkersLeaveRangesTheirMajority(t *testing.T) {
+	t.Parallel()
+	checkTwoDamagedStarts(t, func(dir string, _ []byte) {
+		for _, path := range append(filesOf(dir, "state/KEY"), filesOf(dir, "state/marker.*")...) {
+			must(t, os.Remove(path))
+		}
+	})
+}
+
 // flipBitAt counts a negative offset from the end, as far as the file goes.
 func flipBitAt(t *testing.T, path string, offset int) {
 	content, err := os.ReadFile(path)

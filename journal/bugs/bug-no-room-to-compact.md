@@ -1,6 +1,8 @@
 # A disk that is far past full can be left with no room to compact
 
-This bug cost availability, and no data. It was fixed in steps, of which [the last](#ballast-for-every-store-and-every-backlog) is at the end.
+This bug is open.
+
+It costs availability, and no data. Most of it was fixed in steps, of which [the last](#spent-ballast-comes-back-first) is at the end, with what is left.
 
 **How it showed.** `TestFullDiskDoesNotStayOverloaded` failed in CI, and then in 2 of 26 runs on a crowded machine. It usually takes 2 s, and those runs waited a minute, so it is a hang and not slowness.
 A user would see a store whose free space is down to about a quarter of its reserve go on refusing writes, and deletes too, until an operator makes room.
@@ -160,3 +162,15 @@ The new one has a small store's real options, a deeper backlog, and must get its
 
 **What is left** is `no-room-to-compact`. Ballast can be made only while there is room, so a store that lacks it when the disk fills is stuck as before. That is a small store of ef3e152a, or one that has just spent its ballast.
 A second reader put `TestBacklogIsCompactedWithoutBallast` back as an expected failure. It now allows ballast once the disk is full.
+
+## Spent ballast comes back first
+
+Ballast was made again only with nearly two reserves free, but a disk takes writes again with one and a quarter. Between the two a store could run for months with none, and was stuck at the next backlog on a full disk.
+
+Now, once no backlog and no reclaiming needs the room, the ballast takes all but three quarters of a reserve until it is whole. The disk counts as full meanwhile, so the ballast gets the room before new data does.
+The same holds for a store that opens without any. The cost is that a full disk needs up to a ballast's worth more room before it takes writes again. `TestSpentBallastIsMadeAgainBeforeNewDataHasTheRoom` fails without it.
+
+**What is left** takes other files that seize the spent ballast before the backlog is compacted, or a store of ef3e152a that first starts on a full disk.
+
+- **With no byte free, as in the expected failure, no fix is possible.** Every table has live keys, so none can go until they are written elsewhere and the manifest says so, and either write needs a block. Taking the deletes would not help, since they need room in the log.
+- **With a little free,** but less than a table of each sublevel, the sweep and the cuts above were built and failed. Punching out the dead parts of files was not tried, since a mistake there destroys data.

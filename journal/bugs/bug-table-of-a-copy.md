@@ -1,5 +1,9 @@
 # A table from a copy of the same store could pass for its own
 
+This bug is open.
+
+What is left (`table-of-a-copy`) concerns [the tables of earlier releases](#the-tables-of-earlier-releases).
+
 **Who found it.** It was left by [the fix of stale sectors](f07-stale-sectors.md), and is shown on one engine.
 
 **How it showed.** A folder was copied, and both went on. A table of the copy was put in the place of the original's, with the same name, size and first entry. The engine opened, and had the copy's keys.
@@ -15,6 +19,17 @@ Pebble takes the number from a file that it is shown as it opens, and that is on
 | Put a random ID of the run in each seal, and keep a list of the runs | It changes the format of tables, and the list is one more file whose damage would make every table look foreign. |
 | Compare the last entry too | Tables that differ only in between would still pass. |
 
-**What it cost.** Names have 18 digits. Tables that earlier releases wrote keep their names until they are compacted, and a machine that is cloned with its memory goes on in the same run. Those are still told apart only by their size and first entry.
+**What it cost.** Names have 18 digits. A machine that is cloned with its memory goes on in the same run, so its tables are still told apart only by their size and first entry.
 
 **The test** is `TestTableOfACopyIsFoundThoughItBeginsAlike`, which was the expected failure. The older tests of twins now fix the seed, so that they still meet tables of one name.
+
+## The tables of earlier releases
+
+These keep their names until they are compacted, but each has always had a random salt. The engine now notes the salts of such tables beside its receipts, when it first opens with them. Each later start compares them
+before any compaction can run, and a salvage takes a table with another salt as lost. That costs one step after an upgrade, and a read of each such footer at a start. The test is `TestTableThatAnEarlierReleaseWroteInACopyIsFound`.
+
+**A table that was swapped before that first start cannot be found by its store.** Take a folder whose table holds a balance of 100, and give it the copy's table, which holds 999. Take another whose own history wrote 999.
+An earlier release kept only a table's name, size, bounds and sequence numbers outside it, and those are alike. Once the logs have been truncated, the two folders can be the same in every byte, and the second must open.
+Only the other replicas can tell, as a consistency check does. `TestTableThatWasSwappedBeforeTheUpgradeIsFound` is expected to fail.
+
+The notes are compared only at a start, so they do not cover a swap under a running node. Nor do they cover what ef3e152a writes after a node is taken back to it, since those tables have long names.

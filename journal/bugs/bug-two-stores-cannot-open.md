@@ -71,13 +71,40 @@ The runbook's step of renaming `store.aside` back could so have started a voter 
 **The tests** are `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole`, `TestStoresWhoseLogsArePutBackGoOn`, `TestStoresThatCannotOpenLendTheirLogsAndHaveNoVote`, `TestRemainsHaveAnEarlierStateOrNone`,
 `TestLostTableCostsRemainsOnlyItsKeys`, and `TestHalvesOfAStoreVouchForEachOther`, which now opens each store three times.
 
-## Open: the logs
+## Fixed: a bad page of either log, and a lost key or marker
 
-A store still cannot open, and so cannot vote, after damage to its Raft log or its engine's log, a missing file other than a manifest, an unreadable sector of its key, or two bad pages in one table that opening needs.
-`TestTwoStoresWithBadLogsLeaveRangesTheirMajority` shows the first, and is expected to fail.
+It had been held that a log's parity must be written with every sync. That was wrong. Synced bytes never change, so parity that is late is still right for the part that it covers.
 
-A log grows with every sync, so parity or a copy would have to be written with every sync too, which doubles the cost of each acknowledged write. Correcting a single bit by a frame's checksum would cost nothing, but could
-turn a torn frame into one that was never written, so it was not done. The next section says why the two stores cannot mend each other.
+**Each file of the Raft log and of the engine's log has a record** in `store/parity`, with the XOR of its synced pages and the checksum of each. The node saves those that have grown every 5 s and as it stops, with no sync.
+If just one covered page is wrong, opening rebuilds it. That gives back the very bytes, so the store's votes and entries need no further argument, and the usual proofs still judge the whole. The store then drains, as for any bad page.
+
+The Raft log may write over a tail that it took for torn, which would make a record false. So opening durably removes any record that covers more than was recovered, and no record may change a sound frame, in case an earlier release ran meanwhile.
+
+**The key and Pebble's markers are worked out from the manifest.** Its second word is always the comparer's name, which gives away its mask. They are written anew only once the engine has proved whole with them.
+
+| other option | why not |
+| --- | --- |
+| Correct one bit by a frame's checksum | It does nothing for a lost sector. And noise in a frame of 1 MiB would pass for one flipped bit once in 500 times. |
+| Restate every range's vote and last index now and then, and skip a bad frame before that | It must prove that nothing lost is needed, where parity loses nothing. |
+
+**The cost.** Each logged byte takes an XOR and a second checksum, after the Raft log's callbacks. That was not measured. A file of 16 MiB has a record of 20 KiB, and a start reads the engine's logs twice as often.
+
+**The tests** are `TestTwoStoresWithBadLogsLeaveRangesTheirMajority`, which was the expected failure, `TestTwoStoresWithBadEngineLogsLeaveRangesTheirMajority` and `TestTwoStoresWithoutKeysOrMarkersLeaveRangesTheirMajority`.
+`TestParityOfFramesThatWereGivenUpIsNeverUsed`, `TestParityOverrulesNoSoundFrame`, `TestKeyAndMarkersThatAreLostAreWorkedOut` and those of package `logparity` hold the other side.
+
+**Changed tests.** Four cases needed a store that cannot open, and now do more harm to get one. `TestStaleOrSwappedLogIsNeverServedFrom` and the flipped bits of `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole` lose the parity too,
+and the latter's "a key and a marker" loses the log. Their demands are the same.
+
+## Open: bytes that are gone
+
+A store still cannot open after it loses a whole log, table or folder, two pages of one file, an unreadable sector of its key, or a page that it wrote in the last seconds before a crash.
+`TestTwoStoresWithoutEnginesLeaveRangesTheirMajority` is expected to fail.
+
+- **If both have lost a part of their Raft logs,** no fix is possible, as shown above and below.
+- **If their Raft logs are whole, and the third replica is behind where those begin,** none is possible either. The entries between were only in the two engines, so two histories that differ in them leave the same disks.
+- **If their logs are whole and the third replica can catch up from them,** every write survives, and a salvage keeps them all. To go on in place, the two would have to vote. This is not shown to be impossible, and was not built.
+  A store's incarnations and tombstones are in its engine. Without them its log cannot be told from an old copy's, and [a quorum](../../internal/kv/quorum/quorum.go) allows for one such voter, not two. A sync counter could
+  vouch for a log until its machine reboots, but that needs a new kind of voter, which has no data and does not know its range's members.
 
 ## What a second look settled
 

@@ -41,6 +41,15 @@ func Founded(desc *seampb.Descriptor, incarnation uint64) State {
 	return s
 }
 
+// First returns the state with which a store founds a cluster.
+func First(cluster string, store uint64) State {
+	s := Founded(&seampb.Descriptor{
+		Cluster: cluster, Id: FirstRange, Generation: 1, NextReplica: 2, Members: []*seampb.Member{{Store: store, Replica: 1}},
+	}, store)
+	s.NextRangeId = FirstRange + 1
+	return s
+}
+
 // Initialized reports whether the State is not zero.
 func (s State) Initialized() bool { return s.RangeState != nil }
 

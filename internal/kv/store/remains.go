@@ -12,10 +12,12 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
 // endedFile stands for the record of its end in a store that cannot open.
@@ -35,7 +37,8 @@ type Remains struct {
 }
 
 // OpenRemains reads the store that cause keeps from opening. id is the one that its folder last ran, or 0.
-func OpenRemains(cfg Config, id uint64, cause error) (*Remains, error) {
+// founder is the cluster's, or 0 if its first entries may have an older format.
+func OpenRemains(cfg Config, id, founder uint64, cause error) (*Remains, error) {
 	r := &Remains{
 		Cluster: cfg.Affiliation.Cluster, log: &stoppedLog{disk: cfg.FS, dir: cfg.Dir}, drafts: map[uint64]*draft{},
 		survivor: &salvage.Survivor{Store: id, Damaged: true, Borrows: true, Broken: cause.Error()},
@@ -53,11 +56,34 @@ func OpenRemains(cfg Config, id uint64, cause error) (*Remains, error) {
 		r.survivor.Store = writers[0]
 	}
 	r.log.store = r.survivor.Store
+	if err != nil && founder != 0 && founder == r.survivor.Store {
+		if err := r.refound(); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
 	return r, nil
 }
 
+// refound gives a founder that has lost its engine the empty range that it began with, if its log goes back to that.
+func (r *Remains) refound() (err error) {
+	id, origin := r.survivor.Store, rangestate.Origin
+	if !slices.ContainsFunc(r.log.byStore[id], func(s *raftlog.Stretch) bool { return s.Range == rangestate.FirstRange && s.First() == origin.Index+1 }) {
+		return nil
+	}
+	_ = r.Close() // it was only read
+	if r.engine, err = mvcc.EmptyRemains(); err != nil {
+		return err
+	}
+	state, m := rangestate.First(r.Cluster, id), apply.New(rangestate.FirstRange)
+	m.Install(state, eval.State{})
+	described := &salvage.Replica{Id: state.Range.Members[0].Replica, Last: origin.Wire()}
+	described.Follow(state, origin, nil)
+	r.survivor.Replicas, r.drafts = []*salvage.Replica{described}, map[uint64]*draft{rangestate.FirstRange: {Machine: &m, applied: origin.Index}}
+	return nil
+}
+
 func (r *Remains) readEngine(cfg Config) (err error) {
-	r.engine, err = mvcc.OpenRemains(lenientFS{cfg.FS}, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
+	r.engine, err = mvcc.OpenRemains(paritiesOf(cfg.FS, cfg.Dir).forEngine(lenientFS{cfg.FS}, nil), cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
 		CacheBytes: memory.PlanFor(cfg.Settings.NodeMemory).EngineCache, MemTableBytes: cfg.memTableBytes(),
 	})
 	if err != nil {

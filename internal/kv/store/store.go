@@ -48,6 +48,7 @@ type Store struct {
 	syncsAtOpen uint64
 	staging     *staging.Area
 	keeper      keeper
+	parity      parities
 	// endedIn is the incarnation that the store had ended in when it was opened, or 0.
 	endedIn      uint64
 	hearsayAtEnd *salvage.Survivor
@@ -112,7 +113,7 @@ func Open(cfg Config) (*Store, error) {
 	} else if cfg.BadPage != nil {
 		s.noteDamage(cfg.BadPage)
 	}
-	s.spared = cfg.Spared
+	s.spared, s.parity = cfg.Spared, paritiesOf(cfg.FS, cfg.Dir)
 	if cfg.FS = (watchedFS{cfg.FS, s.fail, cfg.LostSector != nil}); cfg.watchReads {
 		cfg.FS = s.reads.Wrap(cfg.FS)
 	}
@@ -161,7 +162,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, LogFolder), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, CalledBack: s.endWrites, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
-		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile),
+		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile), Parity: s.parity.log, Mended: s.noteDamage,
 		Expected: func() bool { names, _ := cfg.FS.List(cfg.FS.PathJoin(cfg.Dir, StateFolder)); return len(names) > 0 },
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.
@@ -174,7 +175,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		}
 		return err
 	}
-	s.env.Engine, err = mvcc.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
+	s.env.Engine, err = mvcc.Open(s.parity.forEngine(cfg.FS, s.noteDamage), cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
 		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail, Damaged: s.noteDamage,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has

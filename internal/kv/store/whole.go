@@ -58,19 +58,19 @@ func checkLogEnd(sequence, synced uint64) error {
 // It writes nothing. If a read fails, it returns that ReadError.
 func Prove(disk vfs.FS, dir string, counted func(store uint64) (syncs uint64)) error {
 	var unread atomic.Pointer[error]
-	err := prove(watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}, dir, counted)
+	err := prove(watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}, dir, paritiesOf(disk, dir), counted)
 	if first := unread.Load(); first != nil { // err is then only its consequence
 		return *first
 	}
 	return err
 }
 
-func prove(disk vfs.FS, dir string, counted func(uint64) uint64) error {
-	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile))
+func prove(disk vfs.FS, dir string, parity parities, counted func(uint64) uint64) error {
+	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile), parity.log)
 	if err != nil {
 		return classify(err)
 	}
-	synced, err := mvcc.Prove(disk, disk.PathJoin(dir, StateFolder), stamp.Step)
+	synced, err := mvcc.Prove(parity.forEngine(disk, nil), disk.PathJoin(dir, StateFolder), stamp.Step)
 	if err != nil {
 		return classify(err)
 	}

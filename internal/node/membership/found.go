@@ -75,7 +75,7 @@ func (m *Membership) Found(ctx context.Context, force bool) (Founding, error) {
 		giveUp()
 		return Founding{}, err
 	}
-	id := &Identity{Cluster: rand.Text()[:16], Key: make([]byte, keySize), Founding: true, Founder: m.self.store, History: m.cfg.Self.Incarnation}
+	id := &Identity{Cluster: rand.Text()[:16], Key: make([]byte, keySize), Founding: true, Founder: m.self.store, History: m.cfg.Self.Incarnation, NeverLegacy: true}
 	rand.Read(id.Key)
 	if first, err := m.adopt(id, 0); err != nil {
 		return Founding{}, err

@@ -154,7 +154,9 @@ type Identity struct {
 	// The store that founded the cluster, and so the only one that can begin a history.
 	Founder uint64 `protobuf:"varint,5,opt,name=founder,proto3" json:"founder,omitempty"`
 	// The recoveries in place that earlier versions put the cluster through (leftout.go).
-	Lineage       []uint64 `protobuf:"fixed64,6,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint64 `protobuf:"fixed64,6,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// Its logs are known to have begun in the present format, and not in that of 9dd52c34.
+	NeverLegacy   bool `protobuf:"varint,8,opt,name=never_legacy,json=neverLegacy,proto3" json:"never_legacy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *Identity) GetLineage() []uint64 {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Identity) GetNeverLegacy() bool {
+	if x != nil {
+		return x.NeverLegacy
+	}
+	return false
 }
 
 // Facts are a store's own account of itself.
@@ -1918,14 +1927,15 @@ var File_internal_node_membership_membership_proto protoreflect.FileDescriptor
 
 const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\n" +
-	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x18api/seampb/changes.proto\x1a\x13api/seampb/kv.proto\"\xa6\x01\n" +
+	")internal/node/membership/membership.proto\x12\x12seam.membership.v1\x1a\x16api/seampb/admin.proto\x1a\x18api/seampb/changes.proto\x1a\x13api/seampb/kv.proto\"\xc9\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\bR\bfounding\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
 	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
-	"\alineage\x18\x06 \x03(\x06R\alineageJ\x04\b\a\x10\b\"\xc8\x03\n" +
+	"\alineage\x18\x06 \x03(\x06R\alineage\x12!\n" +
+	"\fnever_legacy\x18\b \x01(\bR\vneverLegacyJ\x04\b\a\x10\b\"\xc8\x03\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +

@@ -132,6 +132,17 @@ func (c *Client) Runs(ctx context.Context, store uint64) (bool, error) {
 	}), err
 }
 
+// Locate returns the address at which a store answers, or "". It tries one that is given, and the one that an endpoint knows.
+func (c *Client) Locate(ctx context.Context, store uint64, given string) string {
+	status, _ := c.Status(ctx) // the given one may still answer
+	for _, n := range append(status.GetNodes(), &seampb.NodeStatus{Store: store, Addr: given}) {
+		if n.Store == store && n.Addr != "" && c.inspectNode(ctx, n, brief).GetStore() == store {
+			return n.Addr
+		}
+	}
+	return ""
+}
+
 // AllAnswer returns nil if each of some stores answers at its address.
 func (c *Client) AllAnswer(ctx context.Context, stores []uint64) error {
 	status, err := c.Status(ctx)

@@ -58,7 +58,11 @@ func writeKey(disk vfs.FS, dir string) error {
 	if err := makeFolder(disk, dir); err != nil {
 		return err
 	}
-	b := binary.LittleEndian.AppendUint64(nil, unique())
+	return Key(unique()).write(disk, dir)
+}
+
+func (k Key) write(disk vfs.FS, dir string) error {
+	b := binary.LittleEndian.AppendUint64(nil, uint64(k))
 	b = binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))
 	return writeVia(disk, disk.PathJoin(dir, newKeyFile), disk.PathJoin(dir, keyFile), slices.Concat(b, make([]byte, pageBytes-len(b)), b))
 }

@@ -37,11 +37,17 @@ func (fs *FS) List(dir string) ([]string, error) {
 	return append(names, fs.shown), err
 }
 
+// IsEarlier reports whether a file's number is from before runs began so.
+func IsEarlier(number uint64) bool { return number < firstNumber }
+
+// Salt tells a table from any other of its name.
+func (t *Table) Salt() uint64 { return t.salt }
+
 // HasEarlierLog reports whether dir has a log from before runs began so.
 func HasEarlierLog(disk vfs.FS, dir string) bool {
 	names, _ := disk.List(dir) // Pebble will meet the same error
 	return slices.ContainsFunc(names, func(name string) bool {
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 63)
-		return err == nil && number < firstNumber
+		return err == nil && IsEarlier(number)
 	})
 }

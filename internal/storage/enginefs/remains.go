@@ -2,13 +2,11 @@ package enginefs
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,21 +23,7 @@ type Remains struct {
 func (r *Remains) Unwrap() vfs.FS { return r.FS }
 
 func (r *Remains) List(dir string) ([]string, error) {
-	names, err := r.FS.List(dir)
-	var manifest uint64
-	for _, name := range names {
-		if number, ok := strings.CutPrefix(strings.Replace(name, copyPrefix, manifestPrefix, 1), manifestPrefix); ok {
-			n, _ := strconv.ParseUint(number, 10, 64)
-			manifest = max(manifest, n)
-		}
-	}
-	supply := func(marker, value string) {
-		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, marker) }) {
-			names = append(names, marker+"000001."+value)
-		}
-	}
-	supply("marker.manifest.", fmt.Sprintf("%s%06d", manifestPrefix, manifest))
-	supply("marker.format-version.", pebble.FormatTableFormatV6.String())
+	names, err := Marked{r.FS}.List(dir)
 	names = append(names, r.Lost...)
 	slices.Sort(names)
 	return slices.Compact(names), err

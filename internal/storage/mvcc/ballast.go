@@ -38,6 +38,8 @@ type ballast struct {
 	pieces int
 	// kept is set from when the disk has room for the ballast until that is given up.
 	kept bool
+	// whole is set from when all of it has been made until it is given up.
+	whole bool
 	// needed is set when a compaction has found no room.
 	needed atomic.Bool
 	// off lets tests show what is done without it.
@@ -94,7 +96,7 @@ func (e *Engine) tendBallast() {
 func (e *Engine) spendBallast() {
 	if b := &e.room.ballast; b.needed.Swap(false) && e.lacks(ballastGrownAbove) {
 		b.mu.Lock()
-		b.kept = false
+		b.kept, b.whole = false, false
 		e.shedBallast(0)
 		b.mu.Unlock()
 		e.fs.Backoff.End(false)
@@ -105,7 +107,8 @@ func (e *Engine) ballastPieceBytes(piece int) int64 {
 	return min(smallestPiece<<min(piece/2, 10), max(2*e.opts.KeepFree/ballastPieces, 1))
 }
 
-// fitBallast takes no room back from the compactions that it was given to. A piece that it cannot make costs only room.
+// fitBallast takes no room back from the compactions that it was given to. Once they are done, it comes
+// before new data, so the disk counts as full until it is whole again. A piece that it cannot make costs only room.
 func (e *Engine) fitBallast(bytes int64, backlog bool) {
 	pieces := 0
 	for ; bytes > 0; pieces++ {
@@ -114,7 +117,7 @@ func (e *Engine) fitBallast(bytes int64, backlog bool) {
 	b, above := &e.room.ballast, int64(ballastMadeAbove)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if backlog && b.kept {
+	if backlog && b.kept || !backlog && !b.whole && e.room.reclaiming.Load() == 0 {
 		above = ballastGrownAbove
 	}
 	for e.shedBallast(pieces); b.pieces < pieces && !e.lacks(above); b.pieces, b.kept = b.pieces+1, true {
@@ -123,6 +126,7 @@ func (e *Engine) fitBallast(bytes int64, backlog bool) {
 			return
 		}
 	}
+	b.whole = b.whole || b.pieces == pieces
 }
 
 // shedBallast leaves so many pieces at most. The caller holds the ballast's lock.

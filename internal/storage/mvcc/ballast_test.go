@@ -73,6 +73,23 @@ func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
 	checkBacklogShrinks(t, e, disk)
 }
 
+// The disk gets just the room with which a store would take writes again. A backlog follows, and other files take the rest.
+func TestSpentBallastIsMadeAgainBeforeNewDataHasTheRoom(t *testing.T) {
+	t.Parallel()
+	e, disk := openBallasted(t, 0)
+	e.room.ballast.needed.Store(true)
+	e.spendBallast()
+	equal(t, ballastBytes(disk), 0)
+	disk.leave(smallReserve * 7 / 4)
+	if e.Tidy(); ballastBytes(disk) < 2*smallKeepFree {
+		t.Fatalf("the ballast has only %d bytes", ballastBytes(disk))
+	}
+	disk.leave(0)
+	buildBacklog(t, e)
+	disk.leave(smallReserve / 2)
+	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
+}
+
 func ballastBytes(disk vfs.FS) (bytes int64) {
 	for _, name := range must(disk.List("db")) {
 		if info, err := disk.Stat("db/" + name); err == nil && strings.HasPrefix(name, ballastPrefix) {

@@ -68,6 +68,8 @@ type Options struct {
 	packTableBytes int64
 	// replaying is set if the engine opens only to replay its logs.
 	replaying bool
+	// earlierNames lets tests number the files as earlier releases did.
+	earlierNames bool
 }
 
 // Engine is one store's data. It is safe for concurrent use.

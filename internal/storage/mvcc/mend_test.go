@@ -80,3 +80,30 @@ func TestManifestAndCopyThatBothEndEarlyHideNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// Each is tried alone and beside every other damage, which must then hide no loss.
+func TestKeyAndMarkersThatAreLostAreWorkedOut(t *testing.T) {
+	t.Parallel()
+	whole, want, vouched := history(t, true, flush)
+	opensWithout := func(disk vfs.FS, how string, prefixes ...string) bool {
+		for _, name := range must(disk.List("db")) {
+			if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+				check(t, disk.Remove("db/"+name))
+			}
+		}
+		var told atomic.Bool
+		e, err := Open(disk, "db", Options{Vouched: vouched, Damaged: func(error) { told.Store(true) }})
+		if err == nil {
+			equal(t, fmt.Sprint(how, told.Load(), metadata(t, e, "n")), fmt.Sprint(how, true, want))
+			_ = e.Close() // a compaction may have met a bad page
+		}
+		return err == nil
+	}
+	for _, lost := range []string{"KEY", "marker.manifest", "marker.format"} {
+		disk := whole.CrashClone(vfs.CrashCloneCfg{})
+		equal(t, fmt.Sprint(lost, opensWithout(disk, lost, lost)), fmt.Sprint(lost, true))
+		got, _ := recovered(t, disk, lost, vouched) // it is whole again
+		equal(t, got, want)
+	}
+	eachDamage(t, whole, func(disk vfs.FS, how string) { opensWithout(disk, how, "KEY", "marker") })
+}

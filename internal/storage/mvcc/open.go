@@ -30,6 +30,9 @@ func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine 
 // using dir. If the error is ErrDamaged, no file has been deleted. If Options.Damaged is set,
 // a bad page of a table that opening needs is rebuilt from the table's parity, and reported.
 func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
+	if err := reinstate(disk, dir, opts); err != nil {
+		return nil, openError(dir, err)
+	}
 	key, err := enginefs.EnsureKey(disk, dir)
 	if err != nil {
 		return nil, openError(dir, err)
@@ -48,6 +51,28 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 		}
 	}
 	return openMending(disk, dir, key, opts, openOnce)
+}
+
+// reinstate writes the key and the markers anew if any is lost, provided that the engine proves whole with them.
+func reinstate(disk vfs.FS, dir string, opts Options) error {
+	if opts.Damaged == nil || opts.Vouched == 0 { // an engine that is being made lacks them too
+		return nil
+	}
+	key, deduced, err := enginefs.DeduceKey(disk, dir, comparer.Name)
+	if err != nil {
+		return err
+	}
+	names, err := disk.List(dir)
+	markers := enginefs.MissingMarkers(names)
+	if err != nil || !deduced && len(markers) == 0 {
+		return err
+	}
+	opts.packTableBytes = enginefs.LoggedMemTableBytes(disk, dir)
+	if _, err := prove(enginefs.Marked{FS: disk}, dir, key, opts); err != nil {
+		return err
+	}
+	opts.Damaged(fmt.Errorf("%w: %s had lost its key or a marker, which its manifest has made up for", ErrDamaged, dir))
+	return enginefs.Reinstate(disk, dir, key, markers)
 }
 
 func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options, open func(vfs.FS, string, enginefs.Key, Options) (*Engine, error)) (*Engine, error) {
@@ -76,7 +101,9 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	defer e.tuning.Cache.Unref() // Pebble holds it while it is open
 	e.fs.DropSpareLog()          // an earlier run's, which may hold the room that opening needs
 	e.dropLeftovers()
-	e.fs.Leap(opts.Seed)
+	if !opts.earlierNames {
+		e.fs.Leap(opts.Seed)
+	}
 	if opts.replaying {
 		e.unwedger.attach(e.tuning)
 	}
@@ -106,6 +133,9 @@ func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engin
 	}
 	if err == nil {
 		err = e.withdrawSlips(slips)
+	}
+	if err == nil {
+		err = e.noteSalts()
 	}
 	if err == nil {
 		err = e.flusher.loadFleeting(e.db)
@@ -164,7 +194,9 @@ func prove(disk vfs.FS, dir string, key enginefs.Key, opts Options) (stamp uint6
 	defer e.tuning.Cache.Unref()
 	e.tuning.ReadOnly = true
 	if e.db, err = e.openPebble(); err == nil {
-		_, err = e.checkReceipts()
+		if _, err = e.checkReceipts(); err == nil {
+			err = e.checkSalts()
+		}
 		err = errors.Join(cmp.Or(e.err(), err), e.closePebble())
 	}
 	return e.RecoveredStamp(), err

@@ -47,6 +47,8 @@ const (
 	kindIngests = 'i'
 	// 9dd52c34 wrote a slip before each ingest, which took it away. The receipts in between list it.
 	kindSlip = 's'
+	// This has a table's number in place of a step (salts.go).
+	kindSalt = 't'
 )
 
 func appendReceiptKey(dst []byte, kind byte, step uint64) []byte {

@@ -16,7 +16,7 @@ import (
 // OpenRemains opens a damaged engine for batches that are never committed. It has some earlier state of the engine, and perhaps later Installs.
 // The reads that need a lost table fail. No file changes, unless its parity mends it. End it with CloseRemains.
 func OpenRemains(disk vfs.FS, dir string, opts Options) (*Engine, error) {
-	key, err := enginefs.ReadKey(disk, dir)
+	key, _, err := enginefs.DeduceKey(disk, dir, comparer.Name)
 	if err != nil {
 		return nil, openError(dir, err)
 	}
@@ -36,6 +36,19 @@ func OpenRemains(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	return e, err
 }
 
+// EmptyRemains returns those of an engine that holds nothing, and is on no disk.
+func EmptyRemains() (*Engine, error) {
+	disk, small := vfs.NewMem(), Options{CacheBytes: 1 << 20, MemTableBytes: 1 << 20}
+	e, err := Open(disk, "empty", small)
+	if err == nil {
+		err = e.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return OpenRemains(disk, "empty", small)
+}
+
 // openView fails if it finds more tables that are lost, and adds them to the view's.
 func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err error) {
 	e := newEngine(new(*view), dir, view.Key, opts)
@@ -53,9 +66,10 @@ func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err 
 			}
 		}
 	}
-	levels, err := e.db.SSTables() // which fails if any is missing
+	swapped, _ := e.swappedTables() // the notes may be lost with the receipts
+	levels, err := e.db.SSTables()  // which fails if any is missing
 	for _, t := range slices.Concat(levels...) {
-		if name := view.PathBase(e.pathOf(t)); !slices.Contains(view.Lost, name) && e.isLost(t) {
+		if name := view.PathBase(e.pathOf(t)); !slices.Contains(view.Lost, name) && (e.isLost(t) || slices.Contains(swapped, name)) {
 			view.Lost, err = append(view.Lost, name), ErrDamaged
 		}
 	}

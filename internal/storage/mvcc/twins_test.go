@@ -87,7 +87,7 @@ func swapLargestTable(t *testing.T, own, other *vfs.MemFS) {
 		t.Fatalf("the tables have %d and %d bytes", len(was), len(data))
 	}
 	rewrite(t, own, "db/"+name, func([]byte) []byte { return data })
-	if e, err := Open(own, "db", Options{}); err == nil {
+	if e, err := Open(own, "db", Options{Vouched: 1}); err == nil {
 		t.Errorf("it opened, and has %.40v", fmt.Sprint(scan(t, must(e.Pin(everything, Tombstones{})), never)))
 	} else if !errors.Is(err, ErrDamaged) {
 		t.Error(err)
@@ -179,18 +179,38 @@ func TestTableOfACopyIsFoundThoughItsFirstBlockIsBad(t *testing.T) {
 }
 
 func TestTableOfACopyIsFoundThoughItBeginsAlike(t *testing.T) {
+	own, other := copiesThatBeginAlike(t, Options{})
+	swapLargestTable(t, own, other)
+}
+
+func TestTableThatAnEarlierReleaseWroteInACopyIsFound(t *testing.T) {
+	own, other := copiesThatBeginAlike(t, Options{earlierNames: true})
+	for range 2 {
+		e := must(Open(own, "db", Options{Vouched: 1}))
+		check(t, errors.Join(e.Sync(), e.Close()))
+	}
+	swapLargestTable(t, own, other)
+	if e, err := OpenRemains(own, "db", Options{}); err == nil {
+		if v, err := e.Get([]byte("b"), never, Tombstones{}); err == nil {
+			t.Errorf("its remains have %v", v)
+		}
+		check(t, e.CloseRemains())
+	}
+}
+
+func copiesThatBeginAlike(t *testing.T, opts Options) (own, other *vfs.MemFS) {
 	noise := make([]byte, 2<<10)
 	must(rand.NewChaCha8([32]byte{}).Read(noise))
 	first := vfs.NewCrashableMem()
-	check(t, must(Open(first, "db", Options{})).Close())
+	check(t, must(Open(first, "db", opts)).Close())
 	// Both are copies, so that opening uses up as many names in each.
-	own, other := first.CrashClone(vfs.CrashCloneCfg{}), first.CrashClone(vfs.CrashCloneCfg{})
+	own, other = first.CrashClone(vfs.CrashCloneCfg{}), first.CrashClone(vfs.CrashCloneCfg{})
 	for disk, balance := range map[*vfs.MemFS]string{own: "100", other: "999"} {
-		e := must(Open(disk, "db", Options{}))
+		e := must(Open(disk, "db", opts))
 		b := e.NewBatch()
 		check(t, b.Put([]byte("a"), Version{Timestamp: 1, Created: 1, Count: 1, Value: noise}))
 		check(t, b.Put([]byte("b"), Version{Timestamp: 1, Created: 1, Count: 1, Value: []byte(balance)}))
 		check(t, errors.Join(b.Commit(), flush(e), e.Sync(), e.Close()))
 	}
-	swapLargestTable(t, own, other)
+	return own, other
 }

@@ -112,6 +112,7 @@ func (l *Log) flushOnce() error {
 	}
 	l.queued, l.flushing = l.flushing, l.queued
 	f := l.flushing
+	unpadded := f.bytes
 	l.mu.Unlock()
 
 	if s != nil {
@@ -137,6 +138,9 @@ func (l *Log) flushOnce() error {
 	}
 	if len(f.callbacks) > 0 && l.opts.CalledBack != nil {
 		l.opts.CalledBack()
+	}
+	if s != nil { // after the callbacks, so that nobody waits for it
+		l.cover(s, unpadded, int64(f.position-s.start))
 	}
 	clear(f.callbacks)
 	l.mu.Lock()

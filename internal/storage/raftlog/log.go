@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
 var (
@@ -63,6 +65,10 @@ type Options struct {
 	Alone    func() bool
 	MarkPath string
 	Logger   *slog.Logger
+	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).
+	// Mended is told of each such page, which is written anew. Open needs both or neither.
+	Parity *logparity.Folder
+	Mended func(error)
 	// Uncached lets a simulation say, in place of the kernel, that a read would wait for the disk.
 	Uncached func() bool
 }

@@ -7,10 +7,13 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
 // recovery is the state of reading the segment files in order.
 type recovery struct {
+	log    *Log
 	replay *replay
 	// chain is the latest run of segments with no frame missing between them.
 	chain []*segment
@@ -48,8 +51,8 @@ func (l *Log) recover() error {
 
 // Prove returns ErrCorrupt unless the log in dir is whole, and otherwise what Sequence and
 // RecoveredStamp would. It writes nothing.
-func Prove(fs vfs.FS, dir, markPath string) (sequence uint64, stamp Stamp, err error) {
-	l := newLog(fs, dir, Options{MarkPath: markPath})
+func Prove(fs vfs.FS, dir, markPath string, parity *logparity.Folder) (sequence uint64, stamp Stamp, err error) {
+	l := newLog(fs, dir, Options{MarkPath: markPath, Parity: parity})
 	numbers, err := l.listSegments()
 	if err == nil {
 		_, err = l.readSegments(numbers)
@@ -59,7 +62,7 @@ func Prove(fs vfs.FS, dir, markPath string) (sequence uint64, stamp Stamp, err e
 
 // readSegments fills the log's memory from its files, and leaves them open and unchanged.
 func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
-	rec := new(recovery)
+	rec := &recovery{log: l}
 	for _, number := range numbers {
 		file, err := l.fs.OpenReadWrite(l.segmentPath(number), writeCategory)
 		if err != nil {
@@ -122,14 +125,19 @@ func (rec *recovery) read(s *segment) error {
 	rest, last := rec.buf, []byte(nil)
 	for {
 		h, ok := parseHeader(rest, s.number)
-		if !ok {
-			break
-		}
-		if h.version != formatVersion {
+		if ok && h.version != formatVersion {
 			return fmt.Errorf("%w: it has version %d, and this Seam reads only %d", ErrOtherFormat, h.version, formatVersion)
 		}
-		records, ok := h.payload(rest)
+		var records []byte
+		if ok {
+			records, ok = h.payload(rest)
+		}
 		if !ok {
+			if mended, err := rec.log.mend(s, rec.buf, len(rec.buf)-len(rest)); err != nil {
+				return err
+			} else if mended {
+				continue
+			}
 			break
 		}
 		if last == nil {
@@ -147,6 +155,8 @@ func (rec *recovery) read(s *segment) error {
 	}
 	if last != nil {
 		rec.last = append(rec.last[:0], last...)
+		s.parity = rec.log.follow(s)
+		s.parity.Add(rec.buf[:len(rec.buf)-len(rest)])
 	}
 	if laterHeader(rest, s.number) != nil {
 		rec.damaged = s
@@ -189,5 +199,11 @@ func (l *Log) settle(rec *recovery) (err error) {
 			return err
 		}
 	}
-	return l.dir.Sync()
+	if err := l.dir.Sync(); err != nil {
+		return err
+	}
+	for _, s := range rec.chain {
+		s.parity.Synced()
+	}
+	return l.opts.Parity.Prune()
 }

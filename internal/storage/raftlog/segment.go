@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/seamkv/seam/internal/storage/logparity"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
@@ -28,6 +29,8 @@ type segment struct {
 	start uint64
 	size  int64
 	grown bool
+	// parity changes under Log.flushMu.
+	parity *logparity.File
 }
 
 // nearlyFull reports whether little of the file is left after a position.

@@ -25,7 +25,7 @@ var layers = strings.Fields(`base api clientlogic storage kv net client ops ledg
 var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`version prefetch yield keys memory seampb steps recovery room retry scan feed txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
+var core = strings.Fields(`version prefetch yield keys memory seampb steps recovery room retry scan feed txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache logparity enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
