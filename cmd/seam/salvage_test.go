@@ -304,3 +304,24 @@ func TestSecondSalvageKeepsTheDoubtOfTheFirst(t *testing.T) {
 		t.Errorf("the first report is %+v, and after its last span was cleared the second is %+v", first, second)
 	}
 }
+
+func TestSalvageIsNotTakenAsDoneOnceAStoreIsMended(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	want, dir, n := s.fill(), t.TempDir(), c.Node(0)
+	move := func(from, to string) {
+		n.Kill()
+		must(t, os.RemoveAll(filepath.Join(n.Dir, to)))
+		must(t, os.Rename(filepath.Join(n.Dir, from), filepath.Join(n.Dir, to)))
+		must(t, n.Start(t.Context()))
+	}
+	move("store/log", "mislaid")
+	s.salvage(dir, "--yes")
+	s.salvage(dir, "--yes")
+
+	move("mislaid", "store/log")
+	s.fails(1, "choose another folder", "salvage", "--to", dir, "--yes")
+	dir = t.TempDir()
+	s.salvage(dir, "--yes")
+	s.holds(dir, want)
+}

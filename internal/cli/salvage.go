@@ -130,6 +130,11 @@ func (s *session) repeatSalvage(run *admin.Salvage, earlier *backup.Manifest, to
 			return fmt.Errorf("nothing was changed: %s holds a salvage that was made without %s, so choose another folder", to, run.Addrs[v.Store])
 		}
 	}
+	for _, n := range report.Nodes {
+		if boot := run.Boot(n.ID); n.DamagedIn != 0 && boot != 0 && boot != n.DamagedIn {
+			return fmt.Errorf("nothing was changed: %s holds a salvage that met damage on %s, which may since have been mended, so choose another folder", to, n.Addr)
+		}
+	}
 	return s.printSalvage(report, to)
 }
 

@@ -38,6 +38,8 @@ type salvageJSON struct {
 type survivorJSON struct {
 	ID   uint64 `json:"id"`
 	Addr string `json:"addr"`
+	// DamagedIn is the opening of its store in which the salvage met damage, if it did. A later one may have been mended.
+	DamagedIn uint64 `json:"damaged_in,string,omitempty"`
 }
 
 type doubtfulSpanJSON struct {
@@ -84,7 +86,11 @@ func describeSalvage(run *admin.Salvage, result *salvage.Result) (salvageJSON, e
 		return r, fmt.Errorf("the report of an earlier salvage: %w", err)
 	}
 	for _, v := range run.Survivors {
-		r.Nodes = append(r.Nodes, survivorJSON{v.Store, run.Addrs[v.Store]})
+		node := survivorJSON{ID: v.Store, Addr: run.Addrs[v.Store]}
+		if v.Broken != "" || slices.ContainsFunc(result.Unreadable, func(s *salvage.Source) bool { return s.Store == v.Store }) {
+			node.DamagedIn = run.Boot(v.Store)
+		}
+		r.Nodes = append(r.Nodes, node)
 	}
 	for _, s := range result.Sources {
 		if s = earlier.lower(s); !s.Doubtful() {

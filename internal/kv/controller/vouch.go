@@ -60,7 +60,7 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 		v.until = min(v.until, now+tieTimeout) // the others' digests are no more work than its own
 	}
 	switch {
-	case alone, c != nil && c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited())+len(c.missed) == 0):
+	case alone, c != nil && c.urgent && (ctl.vouchedFor(c) && !ctl.addsCopy(step) || len(ctl.awaited())+len(c.missed) == 0):
 	case now >= v.until:
 		ctl.logger().Warn("no other replica has yet been compared with this one, though it was copied; checks go on until one has")
 	case c == nil || !c.urgent:
@@ -105,7 +105,8 @@ func (ctl *Controller) droppedWitnesses(step placement.Step) []uint64 {
 	})
 }
 
-// addsCopy reports whether a step makes a copy of the leader a fourth or fifth voter. The others could then outvote it no more.
+// addsCopy reports whether a step makes a copy of the leader a fourth or fifth voter. The others could then outvote neither
+// it nor a wrong follower, so one voucher is not enough for that step.
 func (ctl *Controller) addsCopy(step placement.Step) bool {
 	return step.Action == placement.EnterJoint && step.Outgoing == 0 && len(ctl.desc().Voters()) >= placement.Replication
 }

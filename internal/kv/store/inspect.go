@@ -75,6 +75,7 @@ func (s *Store) SetSpace(space storeenv.Space) { s.env.SetSpace(space) }
 
 // SetFree tells the store the size of its disk, and how much of it is free.
 func (s *Store) SetFree(free, total uint64) {
+	s.env.SetFree(free, total)
 	s.staging.SetFree(int64(free), int64(storeenv.Reserve(total)))
 }
 

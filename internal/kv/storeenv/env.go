@@ -50,6 +50,7 @@ type Env struct {
 
 	settings atomic.Pointer[settings.Settings]
 	space    atomic.Int32
+	leeway   leeway
 	drawnTo  uint64
 }
 

@@ -1,6 +1,8 @@
 package storeenv
 
 import (
+	"sync/atomic"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
@@ -20,7 +22,7 @@ const (
 	// no more data, and presses on it what is in the log already: deletes, reads and
 	// repair would all wait behind that.
 	Exhausted
-	// Spent stores are exhausted, and take no data even when they are pressed.
+	// Spent stores are exhausted, and even when they are pressed take no data beyond their leeway.
 	Spent
 )
 
@@ -32,7 +34,28 @@ func Reserve(diskBytes uint64) uint64 { return min(diskBytes/8, 1<<30) }
 func LastReserve(diskBytes uint64) uint64 { return Reserve(diskBytes) / 8 }
 
 // SetSpace may be called from anywhere.
-func (e *Env) SetSpace(s Space) { e.space.Store(int32(s)) }
+func (e *Env) SetSpace(s Space) {
+	if e.space.Store(int32(s)); s < Spent {
+		e.leeway.used.Store(0)
+	}
+}
+
+// leeway is for the entries that were on their way when the disk became Spent. It is too little to keep deletes from working.
+type leeway struct{ bytes, used atomic.Int64 }
+
+// SetFree sizes the leeway.
+func (e *Env) SetFree(free, diskBytes uint64) {
+	e.leeway.bytes.Store(int64(min(free, LastReserve(diskBytes)) / 4))
+}
+
+// TakeLeeway reports whether so many bytes of it were left.
+func (e *Env) TakeLeeway(bytes int) bool {
+	fits := e.leeway.used.Add(int64(bytes)) <= e.leeway.bytes.Load()
+	if !fits {
+		e.leeway.used.Add(-int64(bytes))
+	}
+	return fits
+}
 
 // Space may be called from anywhere.
 func (e *Env) Space() Space { return Space(e.space.Load()) }

@@ -210,6 +210,9 @@ func (s *Salvage) Missing() []string {
 	return reasons
 }
 
+// Boot names the present opening of a survivor's store.
+func (s *Salvage) Boot(store uint64) uint64 { return s.answers[store].GetBoot() }
+
 func (s *Salvage) addresses() []string { return slices.Compact(slices.Sorted(maps.Values(s.Addrs))) }
 
 // named returns every address in any answer. Two may be of one store, if its folder was copied.
@@ -321,7 +324,7 @@ func (s *Salvage) End(ctx context.Context) error {
 			d, err := s.describe(ctx, addr)
 			if v := d.GetSurvivor(); v.GetEnded() && v.Store == store {
 				v.Outdated, v.Heard = v.Outdated || s.Survivors[i].Outdated, append(v.Heard, s.Survivors[i].Heard...)
-				s.Survivors[i] = v
+				s.Survivors[i], s.answers[store].Boot = v, d.Boot
 				return nil
 			} else if err == nil {
 				_, err = ask(ctx, s, addr, salvage.SalvageClient.End, &salvage.EndRequest{Store: store})

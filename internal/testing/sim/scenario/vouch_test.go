@@ -61,6 +61,20 @@ func TestWrongLeaderIsFoundOutBeforeItsRangeGrowsToFive(t *testing.T) {
 	expectRightEverywhere(t, s)
 }
 
+// The right follower vouches for the leader well before the wrong one answers.
+func TestWrongFollowerIsOutvotedBeforeItsRangeGrowsToFive(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Policies, config.Settings.RangeCheckEvery = true, 1000*time.Hour
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "join", "join", "run 10s", "corrupt C a", "hold late ^C>A r1 control.*digest_answer", "replicas 5")
+	do(t, s, "until-held late", "run 1s", "release late", "run 1m")
+	if voters := s.Nodes[0].Replica(1).Route.Range.Voters(); len(voters) != 5 {
+		t.Errorf("the range has %d voters", len(voters))
+	}
+	expectRightEverywhere(t, s)
+}
+
 // Only the first leader saw the snapshot go, and its checks came to nothing.
 func TestNewLeaderComparesACopyThatTheLastDidNot(t *testing.T) {
 	t.Parallel()
