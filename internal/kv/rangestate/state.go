@@ -42,10 +42,10 @@ func Founded(desc *seampb.Descriptor, incarnation uint64) State {
 }
 
 // First returns the state with which a store founds a cluster.
-func First(cluster string, store uint64) State {
+func First(cluster string, store, incarnation uint64) State {
 	s := Founded(&seampb.Descriptor{
 		Cluster: cluster, Id: FirstRange, Generation: 1, NextReplica: 2, Members: []*seampb.Member{{Store: store, Replica: 1}},
-	}, store)
+	}, incarnation)
 	s.NextRangeId = FirstRange + 1
 	return s
 }

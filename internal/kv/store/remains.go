@@ -74,7 +74,7 @@ func (r *Remains) refound() (err error) {
 	if r.engine, err = mvcc.EmptyRemains(); err != nil {
 		return err
 	}
-	state, m := rangestate.First(r.Cluster, id), apply.New(rangestate.FirstRange)
+	state, m := rangestate.First(r.Cluster, id, id), apply.New(rangestate.FirstRange)
 	m.Install(state, eval.State{})
 	described := &salvage.Replica{Id: state.Range.Members[0].Replica, Last: origin.Wire()}
 	described.Follow(state, origin, nil)
