@@ -28,3 +28,10 @@ func (f *Feed) Slower(other *Feed) *Feed {
 	}
 	return f
 }
+
+// JoinPlaces returns the place of a put whose key an earlier step of its ordered Txn has deleted.
+// It is stored, so it must never change.
+func JoinPlaces(own, wipe uint32) uint32 { return wipe<<16 | own }
+
+// SplitPlace reverses JoinPlaces. For any other place, wipe is 0.
+func SplitPlace(place uint32) (own, wipe uint32) { return place & 0xffff, place >> 16 }

@@ -231,6 +231,7 @@ type Txn struct {
 	// Nothing may be omitted from the result, as if it had a request ID. If it reads too much, it is declined.
 	Whole bool `protobuf:"varint,150,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Its changes keep the order of its steps: see Changes.places. It counts from cluster version 3 on.
+	// With no request ID, it may then put a key that an earlier step deletes by a span with no end. The key's versions begin anew.
 	Ordered       bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

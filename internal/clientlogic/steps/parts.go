@@ -92,7 +92,8 @@ type Change struct {
 	// Date is that of a record's request ID, or 0.
 	Date int64
 	// Place is that of its step in an ordered transaction, or 0. It needs version.Strict.
-	Place uint16
+	// A Put whose place is of seampb.JoinPlaces begins its key's versions anew.
+	Place uint32
 }
 
 // AppendChange adds one to a list.
@@ -111,7 +112,7 @@ func AppendChange(list []byte, c Change) []byte {
 
 func (r *reader) change(c *Change, of *Extent) {
 	if c.Kind, c.Place = Kind(r.number()), 0; c.Kind&placed != 0 {
-		c.Kind, c.Place = c.Kind&^placed, uint16(r.number())
+		c.Kind, c.Place = c.Kind&^placed, uint32(r.number())
 	}
 	c.Timestamp, c.Writes, c.Date = r.time(), 0, 0
 	if r.extent(&c.Extent); !of.IsSpan() {

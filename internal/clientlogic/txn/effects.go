@@ -1,9 +1,12 @@
 package txn
 
 import (
+	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
@@ -24,14 +27,35 @@ func (p *Plan) Effects(outcome *seampb.Outcome) iter.Seq[steps.Effect] {
 		for i := range p.Legs {
 			l := &p.Legs[i]
 			named := l.IsSpan() || l.Writes || l.report != reportNothing || len(l.checks) > 0
-			if named && !yield(steps.Effect{Extent: steps.Extent{Key: l.Key, End: l.End}, Did: did[i]}) {
+			if !named {
+				continue
+			}
+			e := steps.Effect{Extent: steps.Extent{Key: l.Key, End: l.End}, Did: did[i]}
+			for _, key := range p.putAnewIn(e, did[:]) {
+				before := steps.Effect{Extent: steps.Extent{Key: e.Key, End: key}, Did: e.Did}
+				if e.Key = keys.Next(key); before.Valid() && !yield(before) {
+					return
+				}
+			}
+			if !yield(e) {
 				return
 			}
 		}
 	}
 }
 
-// EffectBytes bounds what a list of its effects takes.
+// putAnewIn returns, in order, the keys of a deleted span that the transaction went on to put.
+func (p *Plan) putAnewIn(e steps.Effect, did []steps.Action) (put [][]byte) {
+	for i := 0; e.IsSpan() && e.Did == steps.Deleted && i < len(p.Legs); i++ {
+		if key := p.Legs[i].Key; did[i] == steps.Wrote && e.Meets(steps.Extent{Key: key}) {
+			put = append(put, key)
+		}
+	}
+	slices.SortFunc(put, bytes.Compare)
+	return put
+}
+
+// EffectBytes bounds what its effects take in a record.
 func (p *Plan) EffectBytes() (size int) {
 	const each = 5 // two lengths, and the action
 	for i := range p.Legs {

@@ -333,12 +333,18 @@ func (p *Plan) checkWrittenOnce() error {
 				key, other = b, a
 			}
 			meet := a.leg == b.leg || other.End != nil && p.Legs[other.leg].Covers(key.Key)
-			if meet && !exclusive(a.guard, b.guard) {
+			if meet && !exclusive(a.guard, b.guard) && !p.putsAnew(b, a) {
 				return invalid("the key %q is written twice", key.Key)
 			}
 		}
 	}
 	return nil
+}
+
+// putsAnew reports whether a put may follow a delete of its key, as etcd allows. The two make one version.
+func (p *Plan) putsAnew(earlier, later step) bool {
+	return p.Txn.Ordered && (p.Txn.Generated || len(p.Txn.RequestId) == 0) &&
+		earlier.End != nil && len(earlier.End) == 0 && later.Kind == seampb.Step_PUT
 }
 
 // exclusive reports whether two guards part at the two branches of one block.

@@ -257,12 +257,19 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 }
 
 // Place counts from 1 to the first step that changes a key, or a piece of a span that begins there. It is 0 unless the transaction is ordered.
-func (r *Run) Place(key []byte, piece bool) uint16 {
+// If a put follows that step, it has both their places.
+func (r *Run) Place(key []byte, piece bool) (place uint32) {
 	p := r.plan
-	if !p.Txn.Ordered {
-		return 0
+	for i := 0; p.Txn.Ordered && i < len(p.steps); i++ {
+		switch s := p.steps[i]; {
+		case !p.changes(s, &r.Outcome, key) || piece && s.End == nil:
+		case place == 0:
+			place = uint32(i + 1)
+		case s.Kind == seampb.Step_PUT:
+			return seampb.JoinPlaces(uint32(i+1), place)
+		}
 	}
-	return uint16(1 + slices.IndexFunc(p.steps, func(s step) bool { return p.changes(s, &r.Outcome, key) && (!piece || s.End != nil) }))
+	return place
 }
 
 func (r *Run) fill(h *seampb.Placeholder) int64 {

@@ -295,10 +295,15 @@ func (t *Transaction) write(b *batch) {
 }
 
 // write changes the slot at its last timestamp.
-func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint16) {
-	switch {
-	case kind == seampb.Step_READ:
+func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint32) {
+	switch own, wipe := seampb.SplitPlace(place); {
+	case kind == seampb.Step_READ, kind == seampb.Step_DELETE && wipe != 0: // the put stands for both
 	case kind != seampb.Step_DELETE:
+		if !l.cell.Live() {
+			place = own
+		} else if wipe != 0 {
+			l.cell = txn.Cell{}
+		}
 		l.cell.Write(kind, value, l.last)
 		l.unwritten++
 		l.place = place

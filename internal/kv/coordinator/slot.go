@@ -64,7 +64,7 @@ type lock struct {
 	// unwritten counts the writes at last that are in the cell, and not yet in changes.
 	unwritten int64
 	// place is that of the last of those writes.
-	place   uint16
+	place   uint32
 	changes []byte
 	// recorded is set if changes has a record.
 	recorded bool

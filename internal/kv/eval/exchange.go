@@ -76,13 +76,17 @@ func (a *attempt) applyChange(c *steps.Change) error {
 		a.s.putRecord(a.b, mvcc.Record{Key: c.Key, ID: recordIDOf(c.Kind), Timestamp: max(a.stamp(c.Date), c.Timestamp), Data: c.Value})
 		return nil
 	case c.IsSpan():
-		return a.deleteKeys(c.Span(), c.Timestamp, c.Place)
+		return a.deleteKeys(c.Span(), c.Timestamp, uint16(c.Place))
 	}
 	a.nonce = mvcc.NonceOfPlace(c.Place)
 	switch present, err := a.b.Present(c.Key, a.s.Tombstones); {
 	case err != nil:
 		return err
 	case c.Kind == steps.Put:
+		if _, wipe := seampb.SplitPlace(c.Place); wipe != 0 && present.Live() {
+			a.s.retire(mvcc.LiveSize(c.Key, present.Value), c.Timestamp)
+			present = mvcc.Version{}
+		}
 		return a.put(c.Key, present, c.Value, c.Writes, c.Timestamp)
 	case present.Live():
 		return a.delete(c.Key, mvcc.LiveSize(c.Key, present.Value), a.nonce, c.Timestamp)

@@ -167,7 +167,7 @@ func (a *attempt) deleteKeys(span keys.Span, ts int64, place uint16) error {
 	}
 	if few {
 		for _, k := range live {
-			if err := a.delete(k.Key, k.Size, mvcc.NonceOfPlace(place), ts); err != nil {
+			if err := a.delete(k.Key, k.Size, mvcc.NonceOfPlace(uint32(place)), ts); err != nil {
 				return err
 			}
 		}

@@ -179,7 +179,7 @@ func (s *step) op(op *pb.RequestOp) (*pb.ResponseOp, error) {
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: resp}}, nil
 	}
 	for _, key := range s.m.keys {
-		if _, _, clash := writes([]*pb.RequestOp{op}, key); clash {
+		if writes([]*pb.RequestOp{op}, key).clash {
 			return nil, rpctypes.ErrGRPCDuplicateKey
 		}
 	}
@@ -187,21 +187,28 @@ func (s *step) op(op *pb.RequestOp) (*pb.ResponseOp, error) {
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: resp}}, err
 }
 
-// writes says whether operations may put a key, may delete it, and may do anything
-// else to it besides a put.
-func writes(ops []*pb.RequestOp, key string) (puts, deletes, clash bool) {
+// uses is what operations may do to a key. A wipe is a delete with no end, and a put that keeps something needs the key to exist.
+type uses struct{ puts, keeps, deletes, wipes, clash bool }
+
+func (u uses) or(o uses) uses {
+	return uses{u.puts || o.puts, u.keeps || o.keeps, u.deletes || o.deletes, u.wipes || o.wipes, u.clash || o.clash}
+}
+
+// writes finds a clash if anything is done to a key besides a put, but for a wipe before it.
+func writes(ops []*pb.RequestOp, key string) (all uses) {
 	for _, op := range ops {
-		p, d := string(op.GetRequestPut().GetKey()) == key, false
-		if r := op.GetRequestDeleteRange(); r != nil {
-			d = len(state{key: {}}.in(r.Key, r.RangeEnd)) > 0
+		var u uses
+		if r := op.GetRequestPut(); string(r.GetKey()) == key {
+			u.puts, u.keeps = true, r.IgnoreValue || r.IgnoreLease
+		} else if r := op.GetRequestDeleteRange(); r != nil && len(state{key: {}}.in(r.Key, r.RangeEnd)) > 0 {
+			u.wipes = string(r.RangeEnd) == "\x00"
+			u.deletes = !u.wipes
 		}
-		for _, branch := range [][]*pb.RequestOp{op.GetRequestTxn().GetSuccess(), op.GetRequestTxn().GetFailure()} {
-			bp, bd, bc := writes(branch, key)
-			p, d, clash = p || bp, d || bd, clash || bc
-		}
-		puts, deletes, clash = puts || p, deletes || d, clash || p && (puts || deletes) || d && puts
+		u = u.or(writes(op.GetRequestTxn().GetSuccess(), key)).or(writes(op.GetRequestTxn().GetFailure(), key))
+		u.clash = u.clash || u.puts && (all.puts || all.deletes) || u.keeps && all.wipes || (u.deletes || u.wipes) && all.puts
+		all = all.or(u)
 	}
-	return puts, deletes, clash
+	return all
 }
 
 // A generator makes requests that are likely to matter in the model's state.

@@ -74,3 +74,27 @@ func TestDeleteOfSeveralRangesIsOneRevision(t *testing.T) {
 		}
 	}
 }
+
+// The answers are those of etcd 3.7.5.
+func TestTxnPutsAKeyAfterDeletingToTheEnd(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), t.Context()
+	split(t, cluster, "m")
+	c := dial(t, cluster.Endpoints()...)
+	_, err := c.Txn(ctx).Then(clientv3.OpPut("k", "old"), clientv3.OpPut("z", "old")).Commit()
+	check(t, err)
+	txn, err := c.Txn(ctx).If(clientv3.Compare(clientv3.Version("k"), "=", 1)).Then(
+		clientv3.OpDelete("b", clientv3.WithFromKey()), clientv3.OpPut("n", ""), clientv3.OpPut("k", "new", clientv3.WithPrevKV()),
+	).Commit()
+	if check(t, err); txn.Responses[0].GetResponseDeleteRange().Deleted != 2 || txn.Responses[2].GetResponsePut().PrevKv != nil {
+		t.Errorf("got %v", txn)
+	}
+	resp := <-c.Watch(ctx, "a", clientv3.WithFromKey(), clientv3.WithRev(txn.Header.Revision), clientv3.WithPrevKV())
+	var got []string
+	for _, e := range resp.Events {
+		got = append(got, fmt.Sprintf("%v %s %d %v %q", e.Type, e.Kv.Key, e.Kv.Version, e.IsCreate(), e.PrevKv.GetValue()))
+	}
+	if want := []string{`DELETE k 0 false "old"`, `DELETE z 0 false "old"`, `PUT n 1 true ""`, `PUT k 1 true ""`}; !slices.Equal(got, want) {
+		t.Errorf("the events are %q (%v)", got, resp.Err())
+	}
+}

@@ -24,7 +24,7 @@ type playback struct {
 	s      *kvServer
 	past   map[*pb.RangeRequest]pastRange
 	header *pb.ResponseHeader
-	// What has been written so far. No key is in both.
+	// What has been written so far. A key that is in both was put last.
 	puts    []client.Item // by key
 	deletes []client.Span
 
@@ -104,6 +104,9 @@ func (p *playback) before(ctx context.Context, key []byte, result *seampb.StepRe
 func (p *playback) put(ctx context.Context, r *pb.PutRequest, result *seampb.StepResult) (*pb.PutResponse, error) {
 	if !isPlain(r) {
 		result = result.Nested.Steps[0]
+	}
+	if p.wasDeleted(spanOf(r.Key, nil)) {
+		result = new(seampb.StepResult)
 	}
 	old, err := p.before(ctx, r.Key, result)
 	if err != nil {

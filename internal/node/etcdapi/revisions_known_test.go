@@ -22,10 +22,10 @@ func TestOneCanBeAddedToARevisionInADouble(t *testing.T) {
 }
 
 // etcd allows this, although it refuses the same for a span that has an end.
-func TestTxnPutsAKeyAfterDeletingToTheEnd(t *testing.T) {
-	if knownbug.Shows(t, "etcd-wipe-and-put") {
+func TestTxnDeletesToTheEndAfterPuttingAKey(t *testing.T) {
+	if knownbug.Shows(t, "etcd-put-and-wipe") {
 		return
 	}
-	_, err := dial(t, startCluster(t).Endpoints()[0]).Txn(t.Context()).Then(clientv3.OpDelete("a", clientv3.WithFromKey()), clientv3.OpPut("k", "")).Commit()
+	_, err := dial(t, startCluster(t).Endpoints()[0]).Txn(t.Context()).Then(clientv3.OpPut("k", ""), clientv3.OpDelete("a", clientv3.WithFromKey())).Commit()
 	check(t, err)
 }

@@ -94,7 +94,7 @@ func TestTxnThatCannotBeDoneChangesNothing(t *testing.T) {
 		want error
 	}{
 		"a key put twice":         {[]clientv3.Op{put, clientv3.OpPut("b", "1"), put}, rpctypes.ErrDuplicateKey},
-		"a put in a deleted span": {[]clientv3.Op{clientv3.OpDelete("a", clientv3.WithFromKey()), clientv3.OpPut("z", "1")}, rpctypes.ErrDuplicateKey},
+		"a put in a deleted span": {[]clientv3.Op{clientv3.OpDelete("a", clientv3.WithRange("zz")), clientv3.OpPut("z", "1")}, rpctypes.ErrDuplicateKey},
 		"a lease":                 {[]clientv3.Op{put, clientv3.OpPut("b", "1", clientv3.WithLease(1))}, rpctypes.ErrLeaseNotFound},
 		"no value to keep":        {[]clientv3.Op{put, clientv3.OpPut("b", "", clientv3.WithIgnoreValue())}, rpctypes.ErrKeyNotFound},
 		"a compacted revision":    {[]clientv3.Op{put, clientv3.OpGet("b", clientv3.WithRev(1))}, rpctypes.ErrCompacted},

@@ -195,9 +195,12 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch, turn *tim
 			return err
 		}
 		var size int64
+		from := len(events)
 		for _, change := range batch.Changes {
-			events = append(events, eventOf(change))
-			size += footprintOf(events[len(events)-1].Event)
+			events = appendEvents(events, change)
+		}
+		for _, e := range events[from:] {
+			size += footprintOf(e.Event)
 		}
 		if held += size; turn != nil {
 			turn.Reset(turnLasts)
@@ -276,13 +279,23 @@ func compareEvents(a, b event) int {
 	return cmp.Or(cmp.Compare(a.Kv.ModRevision, b.Kv.ModRevision), cmp.Compare(a.place, b.place), bytes.Compare(a.Kv.Key, b.Kv.Key))
 }
 
+// appendEvents gives two for a key that one Txn has deleted and put.
+func appendEvents(events []event, change client.Change) []event {
+	own, wipe := seampb.SplitPlace(client.PlaceOf(change))
+	if wipe != 0 {
+		deletion := client.Change{Item: client.Item{Key: change.Key, Modified: change.Modified}, Deleted: true, Previous: change.Previous}
+		events, change.Previous = append(events, eventOf(deletion, wipe)), nil
+	}
+	return append(events, eventOf(change, own))
+}
+
 // eventOf copies the keys and values, or an event in an outbox would keep a whole page of the feed alive.
-func eventOf(change client.Change) event {
+func eventOf(change client.Change, place uint32) event {
 	copied := func(item client.Item) *mvccpb.KeyValue {
 		item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 		return keyValueOf(item)
 	}
-	event := event{&mvccpb.Event{Kv: copied(change.Item)}, client.PlaceOf(change)}
+	event := event{&mvccpb.Event{Kv: copied(change.Item)}, place}
 	if change.Deleted {
 		event.Type = mvccpb.DELETE
 	}

@@ -157,6 +157,14 @@ func namesAKey(t *seampb.Txn) bool {
 type write struct {
 	client.Span
 	put bool
+	// keeps is set for a put that needs its key to exist.
+	keeps bool
+}
+
+// clashes reports whether a write must not follow another. etcd lets a put follow a delete that has no end.
+func (w write) clashes(earlier write) bool {
+	anew := w.put && !w.keeps && len(earlier.End) == 0
+	return (w.put || earlier.put) && !anew && overlap(earlier.Span, w.Span)
 }
 
 func overlap(a, b client.Span) bool {
@@ -168,7 +176,7 @@ func overlap(a, b client.Span) bool {
 const maxTxnWrites = 8 * maxTxnOps
 
 // writesOf lists what either branch may write. As in etcd, a key may be deleted again and
-// again, but a put must be its only write on any path.
+// again, but a put must be its only write on any path, but for a delete with no end before it.
 func writesOf(r *pb.TxnRequest) (all []write, _ error) {
 	for _, branch := range [...][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
 		first := len(all)
@@ -178,7 +186,7 @@ func writesOf(r *pb.TxnRequest) (all []write, _ error) {
 				return nil, err
 			}
 			for _, w := range writes {
-				if slices.ContainsFunc(all[first:], func(v write) bool { return (v.put || w.put) && overlap(v.Span, w.Span) }) {
+				if slices.ContainsFunc(all[first:], w.clashes) {
 					return nil, rpctypes.ErrGRPCDuplicateKey
 				}
 			}
@@ -193,7 +201,7 @@ func writesOf(r *pb.TxnRequest) (all []write, _ error) {
 func writesOfOp(op *pb.RequestOp) ([]write, error) {
 	switch op := op.Request.(type) {
 	case *pb.RequestOp_RequestPut:
-		return []write{{spanOf(op.RequestPut.Key, nil), true}}, nil
+		return []write{{spanOf(op.RequestPut.Key, nil), true, op.RequestPut.IgnoreValue || op.RequestPut.IgnoreLease}}, nil
 	case *pb.RequestOp_RequestDeleteRange:
 		return []write{{Span: spanOf(op.RequestDeleteRange.Key, op.RequestDeleteRange.RangeEnd)}}, nil
 	}

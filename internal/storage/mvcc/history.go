@@ -177,7 +177,7 @@ func (w *historyWalk) take(v Version) {
 	deleted := w.tombstones.firstAfter(w.key, v.Timestamp)
 	ended := v.Live() && deleted < w.before
 	if ended && w.Since != 0 && deleted > w.Since {
-		w.to.Version(w.key, Version{Timestamp: deleted, Nonce: NonceOfPlace(w.tombstones.latestOver(w.key, deleted).place)})
+		w.to.Version(w.key, Version{Timestamp: deleted, Nonce: NonceOfPlace(uint32(w.tombstones.latestOver(w.key, deleted).place))})
 	}
 	if w.Since == 0 && v.Live() && !ended || w.Since != 0 && v.Timestamp > w.Since {
 		w.to.Version(w.key, v)

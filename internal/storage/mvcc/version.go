@@ -25,16 +25,18 @@ type Version struct {
 const placeMark = 0x9e3779b97f4a << 16
 
 // NonceOfPlace is the nonce of what a step of an ordered transaction writes. A transaction has no other use for one.
-func NonceOfPlace(place uint16) uint64 {
+func NonceOfPlace(place uint32) uint64 {
 	if place == 0 {
 		return 0
 	}
-	return placeMark | uint64(place)
+	return placeMark ^ uint64(place)
 }
 
 // Place reverses NonceOfPlace, and is 0 for any other nonce.
-func (v Version) Place() uint16 {
-	if place := uint16(v.Nonce); v.Nonce == NonceOfPlace(place) {
+func (v Version) Place() uint32 {
+	const mostSteps = 1 << 10 // so that few random nonces pass for a pair
+	place := uint32(v.Nonce ^ placeMark)
+	if own, wipe := seampb.SplitPlace(place); v.Nonce == NonceOfPlace(place) && (wipe == 0 || v.Count == 1 && wipe < own && own <= mostSteps) {
 		return place
 	}
 	return 0
