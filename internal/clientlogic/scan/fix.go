@@ -28,6 +28,8 @@ const (
 	// A scan takes turns on crowded ranges, unless it has more than narrowRanges or has needed more than longestTurn. It would seldom fit in one.
 	narrowRanges = 12
 	longestTurn  = 300 * time.Millisecond
+	// A turn cuts its fences short, so one rest counts for all its turns, and after mostTurns it asks for whole fences.
+	mostTurns = 6
 	// Seals beyond the first few are spread out, as each costs an entry on three nodes.
 	promptSeals = 16
 	sealGap     = 100 * time.Microsecond
@@ -79,6 +81,8 @@ type attempts struct {
 	// lasted is how long the last two took from their fences to their seals. One alone may have been stalled by a fault.
 	lasted     [2]time.Duration
 	takesTurns bool
+	// rested is how long it has left the writers alone.
+	rested time.Duration
 }
 
 func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
@@ -138,7 +142,7 @@ func relay(c Cluster, span keys.Span, fresh bool) (timestamp int64, ok bool, err
 
 func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {
 	began, needed := c.Now(), min(sofar.lasted[0], sofar.lasted[1])
-	sofar.takesTurns = needed <= longestTurn && isNarrow(c, spans)
+	sofar.takesTurns = sofar.failed < mostTurns && needed <= longestTurn && isNarrow(c, spans)
 	pieces, rest, err := look(c, spans, want.fresh, *sofar, needed)
 	round := time.Duration(max(c.Now()-began, 0))
 	if err != nil {
@@ -149,7 +153,11 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
 	busy, quiet := divide(pieces, sofar.failed > 0)
+	if sofar.takesTurns {
+		rest -= sofar.rested
+	}
 	if len(busy) > 0 && rest > 0 {
+		sofar.rested += rest
 		if err := c.Pause(rest); err != nil {
 			return 0, false, err
 		}

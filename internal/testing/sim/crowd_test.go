@@ -28,6 +28,56 @@ func TestLimitedScanGetsThroughThoughItsSealsTakeOverASecond(t *testing.T) {
 	}
 }
 
+// shortTurns is a cluster whose ranges always ask for a second's rest, and where no attempt fits in a turn.
+type shortTurns struct {
+	scan.Cluster
+	inTurn        bool
+	restedInTurns time.Duration
+}
+
+func (s *shortTurns) Walk(w scan.Walk) error {
+	read, take := w.Read, w.Take
+	w.Take = func(span keys.Span, resp *seampb.Response) bool {
+		s.inTurn, resp.Rest = read(span).Fix.TakesTurns, int64(time.Second)
+		return take(span, resp)
+	}
+	return s.Cluster.Walk(w)
+}
+
+func (s *shortTurns) Pause(d time.Duration) error {
+	if s.inTurn {
+		s.restedInTurns += d
+	}
+	return s.Cluster.Pause(d)
+}
+
+func (s *shortTurns) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
+	responses, err := s.Cluster.Ask(reads...)
+	for _, resp := range responses {
+		resp.Changed = resp.Changed || s.inTurn
+	}
+	return responses, err
+}
+
+func TestScanThatFitsInNoTurnRestsOnceAndGetsThrough(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	keepWriting(c, "a", "m")
+	c.RunFor(time.Second)
+	done := false
+	c.runScanner(time.Minute, func(via scan.Cluster) {
+		crowded := &shortTurns{Cluster: via}
+		if _, err := scan.Fix(crowded, false, keys.Span{Start: []byte("a")}); err != nil || crowded.restedInTurns != time.Second {
+			t.Errorf("it rested for %v between its turns, and got %v", crowded.restedInTurns, err)
+		}
+		done = true
+	})
+	if !c.RunUntil(2*time.Minute, func() bool { return done }) {
+		t.Fatal("the scan did not end: ", c.Err())
+	}
+}
+
 func TestCrowdedScansAndTransactionsAllGetThrough(t *testing.T) {
 	t.Parallel()
 	expectCrowdServed(t, adding)
