@@ -158,7 +158,7 @@ func (s scrape) server(srv *server.Server) {
 	s.gauge("client_held_bytes", "What clients' connections hold: messages that are arriving, gRPC calls, and unsent responses.", float64(srv.Pool().Used()))
 	s.counter("client_connections_refused_total", "Connections closed at once, because node.memory has room for no more.", m.TurnedAway.Load())
 	s.gauge("client_streams", "Open streams from Go clients.", float64(m.Streams.Load()))
-	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load())
+	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load()+srv.Pool().Shed())
 	for kind, latencies := range map[string]*server.Latencies{"read": &m.Reads, "write": &m.Writes} {
 		h, buckets, total := latencies.Histogram(), map[float64]uint64{}, uint64(0)
 		for i, count := range h.Counts {

@@ -34,6 +34,7 @@ type Pool struct {
 	used        atomic.Int64
 	reserved    atomic.Int64
 	dropped     atomic.Uint64
+	turnedAway  atomic.Uint64
 	refused     atomic.Bool
 	// short is set if someone has been refused, or has waited, since the last Review.
 	short atomic.Bool
@@ -56,6 +57,9 @@ func (p *Pool) Used() int64 { return p.used.Load() }
 
 // Dropped counts the connections that were closed to make room.
 func (p *Pool) Dropped() uint64 { return p.dropped.Load() }
+
+// Shed counts the calls of NoteShed.
+func (p *Pool) Shed() uint64 { return p.turnedAway.Load() }
 
 // Refused reports whether an account has been refused bytes since the last call.
 func (p *Pool) Refused() bool { return p.refused.Swap(false) }
@@ -306,6 +310,14 @@ func (a *Account) TakeBeside(held, bytes int64) bool {
 func (a *Account) NoteRefusal() {
 	a.pool.refused.Store(true)
 	a.pool.short.Store(true)
+}
+
+// NoteShed counts a call whose caller is told that the node is overloaded. a may be nil.
+func (a *Account) NoteShed() {
+	if a != nil {
+		a.pool.turnedAway.Add(1)
+		a.pool.refused.Store(true)
+	}
 }
 
 // TakeSpare is Take for work that can be done without. It never makes the pool tight,

@@ -149,6 +149,7 @@ func (r *reader) overloaded(timeout time.Duration) bool {
 
 // refuse ends a stream for overload, at its headers. It never becomes a Call. It runs under mu.
 func (r *reader) refuse(id uint32) {
+	r.ledger.account.NoteShed()
 	if !r.refusing {
 		// Calls that wait in the client for a stream get one oldest first, just as they run
 		// out of time, and such a queue never clears. Here they can be refused at once.

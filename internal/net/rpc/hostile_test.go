@@ -100,3 +100,14 @@ func TestLargeMessagesWaitForTheirCallersDecoders(t *testing.T) {
 		t.Errorf("a large message got no turn: %v", err)
 	}
 }
+
+func TestCallsThatAreRefusedForOverloadAreCounted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	if _, err := invoke(t.Context(), f.client(), "Echo", make([]byte, MaxMessage+1)); err == nil || f.pool.Shed() != 0 {
+		t.Errorf("a message that is too large got %v, and counted as %d shed", err, f.pool.Shed())
+	}
+	for h, i := f.hostile(), 0; i < 100 && h.call("Echo", MaxMessage, 2*smallMessage) == nil; i++ {
+	}
+	f.eventually("a refusal to be counted", func() bool { return f.pool.Shed() > 0 })
+}

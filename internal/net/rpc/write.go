@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"runtime"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -144,6 +145,9 @@ func (c *conn) pump() {
 func (call *Call) finish(st *status.Status) {
 	if call.closed.Load() || call.status != nil {
 		return
+	}
+	if st.Code() == codes.ResourceExhausted && !strings.Contains(st.Message(), "larger than") { // gRPC has that code for a fixed limit too
+		call.c.ledger.account.NoteShed()
 	}
 	call.status = st
 	call.setInput(nil)

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 )
@@ -46,11 +47,11 @@ func Handler(c *client.Client, seat func(*http.Request) (context.Context, error)
 			return nil
 		}),
 		runtime.WithForwardResponseRewriter(func(context.Context, proto.Message) (any, error) { return nil, nil }), // the answer encodes it
-		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+		runtime.WithErrorHandler(func(ctx context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
 			if _, ours := errors.AsType[failure](err); !ours && status.Code(err) == codes.InvalidArgument {
 				err = invalid("%s", strings.TrimSpace(strings.TrimPrefix(status.Convert(err).Message(), "proto:")))
 			}
-			refuse(w, err)
+			refuse(w, countShed(ctx, err))
 		}),
 		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, code int) {
 			writeFailure(w, code, fail(apipb.Error_INVALID, "there is no %s %s; /v1/openapi.json lists the calls", r.Method, r.URL.Path))
@@ -98,7 +99,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	r = r.WithContext(context.WithValue(ctx, bodyKey{}, held))
 	if err := loadBody(r, held); err != nil {
-		return err
+		return countShed(ctx, err)
 	}
 	out := newAnswer(w, held.account)
 	h.gateway.ServeHTTP(out, r)
@@ -129,6 +130,14 @@ func checkQuery(u *url.URL) error {
 		given[field] = true
 	}
 	return nil
+}
+
+// countShed returns its error.
+func countShed(ctx context.Context, err error) error {
+	if failureOf(err).detail.Reason == apipb.Error_OVERLOADED {
+		memory.AccountOf(ctx).NoteShed()
+	}
+	return err
 }
 
 func refuse(w http.ResponseWriter, err error) {

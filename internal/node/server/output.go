@@ -147,7 +147,7 @@ func (o *outlet) put(resp *seampb.Response, size int) (owed int64) {
 		st.encode(responsesField, resp, size, cost)
 	default:
 		shed := &seampb.Response{Tag: resp.Tag, Error: &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the client is not reading its responses"}}
-		if o.writes {
+		if st.account.NoteShed(); o.writes {
 			shed.Error.Code = seampb.Error_UNKNOWN_OUTCOME
 		}
 		st.encode(responsesField, shed, shed.SizeVT(), responseOverhead)
