@@ -25,7 +25,7 @@ Most etcd transfers there fail their compares, since the 24 balances change betw
 **The test** is `TestCrowdedScansAndTransactionsAllGetThrough`, in which 312 of 500 transactions got through and now 499.
 
 The independent test of this fix found a probable cost, with 100 scanners that had prefix certificates beside 40 callers of transfers, on crowded cores. The slowest scan took 4.2 and 5.4 s, where it had taken 2.1 and 2.4 s.
-Under kills and pauses it took 9.7 to 19.6 s, against 5.6 to 8.5, and in one run of five some were refused.
+Under kills and pauses it took 9.7 to 19.6 s, against 5.6 to 8.5, and in one run of five some were refused. [That was mended](bug-scans-rested-before-every-turn.md).
 
 ## Transactions whose spans meet
 
