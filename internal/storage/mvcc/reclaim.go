@@ -88,12 +88,10 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := e.shedPacks(ctx, written); err != nil {
 		return err
 	}
-	m := e.db.Metrics()
-	if m.Table.InitialStatsCollectionComplete && m.Table.PendingStatsCollectionCount == 0 && m.MemTable.Count <= 1 && !e.recalled.Swap(true) {
-		if err := e.recallRemovals(); err != nil {
-			return err
-		}
+	if err := e.recallRemovals(); err != nil {
+		return err
 	}
+	m := e.db.Metrics()
 	pressed := e.lacks(pressedBelow)
 	compact := func(rs *removals, share int64, waits int) error {
 		enough := max(m.Total().TablesSize/share, memTable/256)
@@ -105,17 +103,32 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	return errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
 }
 
-// recallRemovals finds what earlier runs deleted and did not compact. The deletions are
-// still in the tables, and Pebble estimates how much each table's would free.
+// recallRemovals finds what earlier runs deleted and did not compact. The deletions are still in the
+// tables, and Pebble estimates how much each table's would free. It acts once, when Pebble has measured them all.
 func (e *Engine) recallRemovals() error {
+	if e.recalled.Load() {
+		return nil
+	}
 	levels, err := e.db.SSTables()
+	if err != nil {
+		return err
+	}
+	var found []removal
 	for _, t := range slices.Concat(levels...) {
-		freed := t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate
-		if freed > 0 && uint64(t.SmallestSeqNum) < e.openedAt {
-			e.deleted.add(removal{bytes.Clone(t.Smallest.UserKey), append(bytes.Clone(t.Largest.UserKey), 0), int64(freed)})
+		switch freed := t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate; {
+		case uint64(t.SmallestSeqNum) >= e.openedAt:
+		case t.TableStats.NumEntries == 0: // not measured yet
+			return nil
+		case freed > 0:
+			found = append(found, removal{bytes.Clone(t.Smallest.UserKey), append(bytes.Clone(t.Largest.UserKey), 0), int64(freed)})
 		}
 	}
-	return err
+	if !e.recalled.Swap(true) {
+		for _, r := range found {
+			e.deleted.add(r)
+		}
+	}
+	return nil
 }
 
 // compact puts back the removals that are less than one part in share of their spans, and

@@ -1,15 +1,18 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -250,7 +253,17 @@ func TestSpaceReturnsAfterARestart(t *testing.T) {
 		remove(e)
 		check(t, errors.Join(e.Sync(), e.Close()))
 
-		e = must(Open(disk, "db", options))
+		// Pebble measures the old tables before the removal reaches one, and is slow to measure that one.
+		var linked atomic.Bool
+		e = must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpLink {
+				time.Sleep(200 * time.Millisecond)
+				linked.Store(true)
+			} else if linked.Load() && bytes.Contains(debug.Stack(), []byte("loadNewFileStats")) {
+				time.Sleep(30 * time.Millisecond)
+			}
+			return nil
+		})), "db", options))
 		reclaimUntil(t, e, "what was "+name, func() bool { return e.Metrics().TableBytes < before/4 })
 		check(t, e.Close())
 	}
