@@ -63,17 +63,26 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 		begun = codes.Aborted
 	}
 	action := audit.Begin(ActorIn(ctx), strings.ToLower(name), detail)
-	if err := cmp.Or(audit.Secure(), ctx.Err()); err != nil {
-		action.End()
-		return nil, status.Error(codes.Unavailable, err.Error())
+	if !carriedByCommand(req) {
+		if err := cmp.Or(audit.Secure(), ctx.Err()); err != nil {
+			action.End()
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
 	}
 	resp, err := handler(ctx, req)
 	if err == nil || status.Code(err) == begun {
 		action.Done(audit.Occasion(subject, cancel))
 	}
 	action.End()
-	_ = audit.Secure() // or the outcome may stay unknown
+	_ = audit.Share() // or the outcome may stay unknown
 	return resp, err
+}
+
+// carriedByCommand reports whether "seam node remove" takes a step to several nodes itself, each of which makes an entry.
+// One that is cut off from the others must record it too.
+func carriedByCommand(req proto.Message) bool {
+	step, _ := req.(*seampb.RemoveRequest)
+	return step.GetWriteOff() || len(step.GetKnown()) > 0
 }
 
 func describeRangeOp(op *seampb.RangeOp) (_ systemapi.Trail, action, detail string) {

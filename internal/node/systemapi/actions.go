@@ -80,7 +80,7 @@ func (a *Action) End() {
 // Secure returns once the entries of actions can outlast this node's disk. If it fails, an action that has yet to begin must be refused.
 // A first range that serves without the others can take their place, so that a cluster can be rid of nodes that were lost before they voted.
 func (s *Service) Secure() error {
-	err := s.saveAndShare()
+	err := s.Share()
 	if err != nil && s.WriteActions(context.Background()) == nil {
 		return nil
 	}

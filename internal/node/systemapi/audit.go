@@ -111,7 +111,7 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 	u.underWay[&list] = true
 	u.version.Add(1)
 	u.mu.Unlock()
-	err := s.saveAndShare()
+	err := s.Share()
 	return func(done Deletes) {
 		found := s.deletionsOf(by, done)
 		u.mu.Lock()
@@ -127,12 +127,13 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 	}, err
 }
 
-func (s *Service) saveAndShare() error {
+// Share returns once the node and enough others have saved all that it holds now.
+func (s *Service) Share() error {
 	u := &s.unwritten
 	u.mu.Lock()
 	saved, late := u.saveSoon(), time.After(spoolWithin)
 	u.mu.Unlock()
-	err := s.share()
+	err := s.copyToKeepers()
 	select {
 	case <-saved:
 	case <-late:

@@ -90,8 +90,8 @@ type keeper struct {
 	holds atomic.Bool
 }
 
-// share returns once enough other nodes have saved all that this one holds now.
-func (s *Service) share() error {
+// copyToKeepers returns once enough other nodes have saved all that this one holds now.
+func (s *Service) copyToKeepers() error {
 	addrs, needed := s.chooseKeepers()
 	ctx, cancel := context.WithTimeout(context.Background(), shareWithin)
 	defer cancel()
