@@ -183,10 +183,16 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	}
 	answer := c.inspectNode(ctx, node, brief)
 	if answer.GetStore() == node.Store && !answer.Leaving {
+		if slices.ContainsFunc(status.Nodes, func(n *seampb.NodeStatus) bool { return n.Store == node.Store && n.Leaving }) {
+			return false, errors.New("the node does not say that it is leaving") // one that is just back has yet to hear
+		}
 		return true, errCalledOff
 	}
 	for _, n := range status.Nodes {
 		if n.Store == node.Store && n.Replicas > 0 {
+			if err := inquiry.MayEverLeave(node, status.Nodes); err != nil && answer.GetStore() == node.Store {
+				return true, err
+			}
 			progress(n.Replicas)
 			return false, fmt.Errorf("the node still has replicas of %d ranges", n.Replicas)
 		}

@@ -108,6 +108,20 @@ func MayLeave(store uint64, t *Tiling, c *Canvass) error {
 	return nil
 }
 
+// MayEverLeave returns nil unless a running node would leave too few others, even counting those that are silent.
+func MayEverLeave(node *seampb.NodeStatus, all []*seampb.NodeStatus) error {
+	staying := 0
+	for _, n := range all {
+		if n.Store != node.Store && !n.Leaving && n.State != seampb.NodeStatus_GONE {
+			staying++
+		}
+	}
+	if staying >= placement.Replication {
+		return nil
+	}
+	return fmt.Errorf("%s is running, and only %d other nodes could hold its replicas: add a node and repeat the command, or call the removal off with --cancel", node.Name(), staying)
+}
+
 // AllKnowLeaving returns nil if no store that is known to run would give a vote to one that is
 // leaving. It stands in for that store's own word, when it does not answer.
 func AllKnowLeaving(store uint64, c *Canvass) error {

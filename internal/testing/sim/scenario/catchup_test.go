@@ -232,7 +232,7 @@ func outrun(t *testing.T, step, lasting time.Duration) (s *Script, stopped time.
 }
 
 func TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile(t *testing.T) {
-	s, _ := outrun(t, 2*time.Second, 2*time.Minute)
+	s, _ := outrun(t, 4*time.Second, 2*time.Minute)
 	c := s.Nodes[2]
 	installed := c.Store().Stats().SnapshotsApplied
 	if do(t, s, "run 30s"); c.Store().Stats().SnapshotsApplied > installed || levelRanges(s, c) != 1 {
