@@ -26,6 +26,8 @@ Other ranges go on. A follower with entries left to apply drops appends once hal
 One slow follower must not stop a range for minutes. So writes wait 4 s for its first snapshot, and the hold is then given up. They wait twice as long for each further one, up to five minutes.
 A hold also used to end once the follower lacked few entries, however large they were. While room is short it now lasts until the follower has all that could be truncated.
 
+With a slower snapshot, the files still reached 636 KiB of a setting of 512. The writes that had waited went into entries of 256 KiB. After a wait, an entry now ends at a 16th of the setting.
+
 **The cost.** A range that writes about half of the setting during one snapshot stops for 4 s, and for longer if the follower needs another. At the default that takes 1 GiB. Writes that wait longer than their deadline fail.
 A snapshot that would need writes to wait over five minutes is of use only once they slow down.
 

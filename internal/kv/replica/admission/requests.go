@@ -48,6 +48,8 @@ type Queue struct {
 	retries []Call
 	// parked calls wait for something to change, or for their timeout.
 	parked []Call
+	// lackedRoom is set if the last round left writes waiting for room in the log.
+	lackedRoom bool
 
 	// At advanceAskedAt, a follower asked its leader to raise the closed timestamp to advanceAsked.
 	advanceAsked   int64

@@ -103,13 +103,17 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	calls, costly := q.withoutCostly(q.shedLocks(calls))
 	defer q.endRound(len(q.proposed), costly)
 	var against *refusals
+	fullAt := entryBytes
+	if q.lackedRoom { // what has gathered meanwhile must not take a small log past its limit in one entry
+		fullAt = int(min(entryBytes, q.env.Settings().LogMaxBytes/16))
+	}
 	for len(calls) > 0 && !q.raft.MustWaitForRoom() {
 		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
 		writes.Strict = q.env.Versions.MayWrite(version.Strict)
 		for i := range calls {
 			w := calls[i].Request.Write
-			if p.bytes >= entryBytes && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders
+			if p.bytes >= fullAt && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders
 				break
 			}
 			if len(w.Step.GetLocks()) > 0 {
@@ -137,6 +141,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 		}
 		q.await(index, p, batch...)
 	}
+	q.lackedRoom = len(calls) > 0
 	for _, c := range calls {
 		q.parkBlameless(c, "the node's logs have reached log.max-bytes")
 	}
