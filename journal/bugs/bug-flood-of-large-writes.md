@@ -123,3 +123,8 @@ The pace goes by the node's pressure, whoever causes that. The next thing to try
 
 A caller's rests end as soon as they have lowered the pressure, so its flood comes back at once. In this attempt each caller kept the highest price that it had lately paid for a MiB, which fell to nothing over 10 s.
 The expected failure passed 0 of 3 runs, each with one range unavailable within 8 s. It was not kept.
+
+## A price that follows the caller's own rate
+
+In this attempt a caller's price for a MiB doubled in each tenth of a second in which it sent over 1 MiB a second while the node's work waited for 10 ms, up to a second. Otherwise it fell by 3%. Each scan counted as 32 KiB.
+The expected failure passed 0 of 3 runs, each with one range unavailable. Compilers and other tests shared those cores, so the runs say little. It was not kept.

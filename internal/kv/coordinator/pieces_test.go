@@ -46,6 +46,11 @@ func (c *splitUnseen) exchange(step *seampb.SessionStep, reply *seampb.StepReply
 
 // R26: the third overtakes the second, and gets a piece from the split just as the second's turn comes.
 func TestNoTwoTransactionsHaveOneSpan(t *testing.T) {
+	t.Run("in parties", func(t *testing.T) { expectOneOwner(t, false) })
+	t.Run("each alone", func(t *testing.T) { expectOneOwner(t, true) })
+}
+
+func expectOneOwner(t *testing.T, alone bool) {
 	cluster := &splitUnseen{granting: newGranting(), t: t}
 	c := New(cluster)
 	span := func(kind seampb.Step_Kind, start, end string) *seampb.Step {
@@ -54,6 +59,10 @@ func TestNoTwoTransactionsHaveOneSpan(t *testing.T) {
 	cluster.submit(t, c, &seampb.Txn{Then: []*seampb.Step{span(seampb.Step_READ, "a", "c")}})
 	cluster.submit(t, c, &seampb.Txn{Then: []*seampb.Step{span(seampb.Step_DELETE, "m", "z"), {Kind: seampb.Step_PUT, Key: []byte("b")}}, Whole: true})
 	cluster.submit(t, c, &seampb.Txn{Then: []*seampb.Step{span(seampb.Step_READ, "d", "z")}, Whole: true})
+	c.queue.drop(func(own *Transaction) bool {
+		own.alone = alone
+		return false
+	})
 	for until := cluster.now + time.Second; cluster.now < until; cluster.now += time.Millisecond {
 		c.Advance()
 		answers := cluster.answers
@@ -64,5 +73,28 @@ func TestNoTwoTransactionsHaveOneSpan(t *testing.T) {
 	}
 	if s := c.session; cluster.done != 3 || !s.idle() || len(s.pieces)+len(cluster.held) > 0 {
 		t.Errorf("%d were answered, and %d pieces and %d locks are left", cluster.done, len(s.pieces), len(cluster.held))
+	}
+}
+
+// R26: the second has the first's request ID, and so misses their party's batch.
+func TestPieceThatABatchHasUsedIsNobodys(t *testing.T) {
+	cluster, sealed := newGranting(), 0
+	c := New(cluster)
+	for range 2 {
+		cluster.submit(t, c, &seampb.Txn{RequestId: []byte("a"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte("m"), End: []byte{}}}})
+	}
+	for range 10 {
+		c.Advance()
+		for _, l := range c.session.pieces {
+			if l.batch == nil {
+				continue
+			} else if sealed++; l.owner != nil {
+				t.Fatal("a party has kept a piece whose lock is now a part")
+			}
+		}
+		cluster.answers()()
+	}
+	if sealed == 0 {
+		t.Error("no batch has used a piece")
 	}
 }
