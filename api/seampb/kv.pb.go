@@ -1222,12 +1222,10 @@ type Subject struct {
 	// Asks only whether the transaction names this key. One that does not is treated as absent.
 	// The caller's certificate must cover this key, and need not cover the request ID.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Asks whether the write's key has what a transaction did to it at this timestamp. Only nodes may ask.
-	// The answer is APPLIED or UNKNOWN, or PARTIAL for a span that goes on past the range.
-	Timestamp int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The transaction deleted the key, or with end a span. An empty end is that of the keyspace.
-	Deleted       bool   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	End           []byte `protobuf:"bytes,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	// Asks whether the range has these effects, of a transaction at this timestamp. They are packed as in an Outcome.
+	// Only nodes may ask. The answer is APPLIED or UNKNOWN, and lists those that lie beyond the range.
+	Timestamp     int64  `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Effects       []byte `protobuf:"bytes,3,opt,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,16 +1274,9 @@ func (x *Subject) GetTimestamp() int64 {
 	return 0
 }
 
-func (x *Subject) GetDeleted() bool {
+func (x *Subject) GetEffects() []byte {
 	if x != nil {
-		return x.Deleted
-	}
-	return false
-}
-
-func (x *Subject) GetEnd() []byte {
-	if x != nil {
-		return x.End
+		return x.Effects
 	}
 	return nil
 }
@@ -2111,7 +2102,7 @@ type RequestStatus struct {
 	Resume []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	// To a question with a Subject's key: the transaction names it. The state is then UNKNOWN.
 	NamesKey bool `protobuf:"varint,5,opt,name=names_key,json=namesKey,proto3" json:"names_key,omitempty"`
-	// Those of a transaction's Outcome. The node checks them, and tells no caller.
+	// Those of a transaction that have yet to be borne out. The node checks them, and tells no caller.
 	Effects       []byte `protobuf:"bytes,6,opt,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3492,13 +3483,11 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04step\x18\xc0\x02 \x01(\v2\x14.seam.v1.SessionStepR\x04step\x12\x12\n" +
 	"\x04date\x18d \x01(\x10R\x04date\x12\x12\n" +
 	"\x04asks\x18e \x01(\bR\x04asks\x12*\n" +
-	"\asubject\x18f \x01(\v2\x10.seam.v1.SubjectR\asubjectJ\x04\b2\x103J\x04\bF\x10GJ\x04\bG\x10H\"r\n" +
+	"\asubject\x18f \x01(\v2\x10.seam.v1.SubjectR\asubjectJ\x04\b2\x103J\x04\bF\x10GJ\x04\bG\x10H\"S\n" +
 	"\aSubject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x15\n" +
-	"\x03end\x18\x04 \x01(\fH\x00R\x03end\x88\x01\x01B\x06\n" +
-	"\x04_end\"\xca\x02\n" +
+	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xca\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3925,7 +3914,6 @@ func file_api_seampb_kv_proto_init() {
 	file_api_seampb_system_records_proto_init()
 	file_api_seampb_txn_proto_init()
 	file_api_seampb_kv_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_seampb_kv_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_seampb_kv_proto_msgTypes[22].OneofWrappers = []any{}

@@ -247,16 +247,15 @@ func (m *Subject) CloneVT() *Subject {
 	}
 	r := new(Subject)
 	r.Timestamp = m.Timestamp
-	r.Deleted = m.Deleted
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Key = tmpBytes
 	}
-	if rhs := m.End; rhs != nil {
+	if rhs := m.Effects; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.End = tmpBytes
+		r.Effects = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1221,10 +1220,7 @@ func (this *Subject) EqualVT(that *Subject) bool {
 	if this.Timestamp != that.Timestamp {
 		return false
 	}
-	if this.Deleted != that.Deleted {
-		return false
-	}
-	if p, q := this.End, that.End; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+	if string(this.Effects) != string(that.Effects) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2924,22 +2920,12 @@ func (m *Subject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.End != nil {
-		i -= len(m.End)
-		copy(dAtA[i:], m.End)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.End)))
+	if len(m.Effects) > 0 {
+		i -= len(m.Effects)
+		copy(dAtA[i:], m.Effects)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Effects)))
 		i--
-		dAtA[i] = 0x22
-	}
-	if m.Deleted {
-		i--
-		if m.Deleted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x1a
 	}
 	if m.Timestamp != 0 {
 		i -= 8
@@ -5312,11 +5298,8 @@ func (m *Subject) SizeVT() (n int) {
 	if m.Timestamp != 0 {
 		n += 9
 	}
-	if m.Deleted {
-		n += 2
-	}
-	if m.End != nil {
-		l = len(m.End)
+	l = len(m.Effects)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7854,28 +7837,8 @@ func (m *Subject) UnmarshalVT(dAtA []byte) error {
 			m.Timestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deleted = bool(v != 0)
-		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field End", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Effects", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7902,9 +7865,9 @@ func (m *Subject) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.End = append(m.End[:0], dAtA[iNdEx:postIndex]...)
-			if m.End == nil {
-				m.End = []byte{}
+			m.Effects = append(m.Effects[:0], dAtA[iNdEx:postIndex]...)
+			if m.Effects == nil {
+				m.Effects = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -14884,28 +14847,8 @@ func (m *Subject) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Timestamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deleted = bool(v != 0)
-		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field End", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Effects", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -14932,7 +14875,7 @@ func (m *Subject) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.End = dAtA[iNdEx:postIndex]
+			m.Effects = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

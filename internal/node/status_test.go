@@ -56,7 +56,7 @@ func TestStatusTellsACertificateWithAPrefixNothingOfOtherKeys(t *testing.T) {
 		{"acct/pay", "", &seampb.Subject{Key: []byte("bank")}, nil},
 		{"bank", "fee", &seampb.Subject{Key: []byte("acct/2")}, nil},
 		{"bank", "", &seampb.Subject{Key: []byte("acct/2"), Timestamp: paid.Timestamp}, nil},
-		{"acct/9", "", &seampb.Subject{Timestamp: paid.Timestamp, Deleted: true, End: []byte("z")}, nil},
+		{"acct/9", "", &seampb.Subject{Timestamp: paid.Timestamp, Effects: []byte("\x04bank\x00\x01")}, nil},
 	} {
 		answer := make(chan *seampb.Response, 1)
 		w := &seampb.Write{Key: []byte(c.key), RequestId: []byte(c.id), Mutation: new(seampb.Mutation), Asks: true, Subject: c.subject}

@@ -19,7 +19,7 @@ A repeat has locked its keys, so it asks only about those for which the grant do
 
 A loss that nothing finds within `history.keep` leaves no trace to go by. That is the case `unproven` of the earlier fix.
 
-**The cost.** The status of a transaction takes an entry in the log for each key that it changed, and for each range of a deleted span. It is unavailable while one of those ranges is, as a repeat always was.
-A node has at most 128 such questions under way to one range, and has further callers try again. Records are larger by their keys. All of it begins at cluster version 3.
+**The cost.** The status of a transaction takes a question, through the log, to each range that it changed. It is unavailable while one of those ranges is, as a repeat always was.
+A node has at most 128 such questions under way to one range, and [others wait in line](bug-status-crowd.md). Records are larger by their keys. All of it begins at cluster version 3.
 
 **The tests** are `TestRecordAnswersNobodyBeforeItsLostPartIsFound`, `TestStatusIsUnknownWhereARepeatIs`, `TestRecordAnswersThoughItsKeysHaveChangedSince` and `TestRangeBearsOutOnlyTheEffectsThatItHas`.

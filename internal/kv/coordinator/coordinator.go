@@ -86,9 +86,7 @@ type Stats struct {
 }
 
 // New returns a coordinator.
-func New(cluster Cluster) *Coordinator {
-	return &Coordinator{cluster: cluster, proofs: proofs{asked: map[uint64]int{}}}
-}
+func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
 
 // Submit takes a transaction, whose caller will be told once that it is done. Advance must follow.
 func (c *Coordinator) Submit(t *Transaction) {

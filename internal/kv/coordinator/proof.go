@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 // answered from a record until the range of each key that the transaction changed has borne it out (R32).
 
 const (
-	// So many questions may be under way for one proof, and to one range. One that is away thus ties up only a few callers.
+	// So many questions may be under way for one proof, and to one range. Others wait in line, unless
+	// the range has been silent for silentAfter. So one that is away ties up only a few callers.
 	questionsPerProof, questionsPerRange = 16, 128
 	// A question about a request ID is given up after statusTimeout with no answer from any range.
 	statusTimeout = 8 * time.Second
@@ -28,8 +30,23 @@ var (
 // proofs are a coordinator's.
 type proofs struct {
 	open []*proof
-	// asked counts the questions that are under way, by their ranges' IDs.
-	asked map[uint64]int
+	// lines are those of the ranges with questions under way, by their IDs.
+	lines map[uint64]*rangeLine
+}
+
+// A rangeLine has the questions for one range.
+type rangeLine struct {
+	id      uint64
+	asked   int
+	waiting []question
+	// heard is when the range last answered, or was first asked.
+	heard time.Duration
+}
+
+// A question is about all of a proof's effects in one range. The first of those is of key.
+type question struct {
+	*proof
+	key, effects []byte
 }
 
 // A proof asks the ranges about the effects of one transaction.
@@ -102,58 +119,90 @@ func (t *Transaction) grantSettles(e steps.Effect, ts int64) bool {
 func (m *memory) lacksHistory(ts int64) bool { return ts <= m.Generated }
 
 func (c *Coordinator) prove(p *proof, then func(*seampb.Error)) {
-	p.then = then
+	if p.then = then; c.proofs.lines == nil {
+		c.proofs.lines = map[uint64]*rangeLine{}
+	}
 	if c.askMore(p); p.then != nil {
 		c.proofs.open, c.expireAt = append(c.proofs.open, p), min(c.expireAt, p.deadline)
 	}
 }
 
-// askMore sends as many questions as it may, and ends a proof that has none under way.
+// askMore puts as many questions as it may, and ends a proof that has none left.
 func (c *Coordinator) askMore(p *proof) {
 	for len(p.left) > 0 && p.asking < questionsPerProof {
-		e := p.left[0]
-		of := c.cluster.Range(e.Key)
-		if c.proofs.asked[of.GetId()] >= questionsPerRange {
-			break
-		} else if e.IsSpan() && keys.CompareEnds(of.GetEnd(), e.End) < 0 {
-			p.left[0].Key, e.End = of.End, of.End
-		} else {
-			p.left = p.left[1:]
+		of := c.cluster.Range(p.left[0].Key)
+		l := c.proofs.lines[of.GetId()]
+		if l == nil {
+			l = &rangeLine{id: of.GetId(), heard: c.cluster.Mono()}
+			c.proofs.lines[l.id] = l
 		}
-		c.ask(p, e, of.GetId())
+		l.waiting, p.asking = append(l.waiting, p.take(keys.Span{Start: of.GetStart(), End: of.GetEnd()})), p.asking+1
+		c.moveUp(l)
 	}
-	if p.asking == 0 && len(p.left) > 0 {
-		p.end(errUnproved)
-	} else if p.asking == 0 {
+	if p.asking == 0 {
 		p.end(nil)
 	}
 }
 
-func (c *Coordinator) ask(p *proof, e steps.Effect, rangeID uint64) {
-	p.asking++
-	c.proofs.asked[rangeID]++
-	subject := &seampb.Subject{Timestamp: p.timestamp, Deleted: e.Did == steps.Deleted, End: e.End}
-	question := &seampb.Write{Key: e.Key, Mutation: new(seampb.Mutation), Asks: true, Subject: subject}
-	c.cluster.Send(&seampb.Request{Write: question, Admin: p.admin}, nil, func(resp *seampb.Response) {
-		if c.proofs.asked[rangeID]--; c.proofs.asked[rangeID] == 0 {
-			delete(c.proofs.asked, rangeID)
+// take makes a question of the effects that begin in a range, as far as its end.
+func (p *proof) take(bounds keys.Span) question {
+	q, rest := question{proof: p, key: p.left[0].Key}, p.left[:0]
+	for _, e := range p.left {
+		if !bounds.Contains(e.Key) {
+			rest = append(rest, e)
+			continue
+		} else if e.IsSpan() && keys.CompareEnds(bounds.End, e.End) < 0 {
+			rest = append(rest, steps.Effect{Extent: steps.Extent{Key: bounds.End, End: e.End}, Did: e.Did})
+			e.End = bounds.End
 		}
-		p.asking, p.deadline = p.asking-1, max(p.deadline, c.cluster.Mono()+p.allowance)
-		switch state := resp.Request.GetState(); {
-		case p.then == nil:
+		q.effects = steps.AppendEffect(q.effects, e)
+	}
+	p.left = rest
+	return q
+}
+
+// moveUp sends the questions that a line has room for, and fails the rest if its range is silent.
+func (c *Coordinator) moveUp(l *rangeLine) {
+	silent := c.cluster.Mono()-l.heard > c.stretch(silentAfter)
+	for len(l.waiting) > 0 && (l.asked < questionsPerRange || silent) {
+		q := l.waiting[0]
+		if l.waiting = l.waiting[1:]; l.asked == questionsPerRange {
+			q.end(errUnproved)
+		} else if q.then != nil {
+			c.ask(l, q)
+		}
+	}
+	if l.asked == 0 {
+		delete(c.proofs.lines, l.id)
+	}
+}
+
+func (c *Coordinator) ask(l *rangeLine, q question) {
+	l.asked++
+	w := &seampb.Write{Key: q.key, Mutation: new(seampb.Mutation), Asks: true, Subject: &seampb.Subject{Timestamp: q.timestamp, Effects: q.effects}}
+	c.cluster.Send(&seampb.Request{Write: w, Admin: q.admin}, nil, func(resp *seampb.Response) {
+		if l.asked--; resp.Error == nil {
+			l.heard = c.cluster.Mono()
+		}
+		q.asking, q.deadline = q.asking-1, max(q.deadline, l.heard+q.allowance)
+		switch {
+		case q.then == nil:
 		case resp.Error != nil:
-			p.end(errUnproved)
-		case state == seampb.RequestStatus_PARTIAL:
-			e.Key = resp.Request.Resume
-			p.left = append(p.left, e)
-		case state != seampb.RequestStatus_APPLIED:
-			p.end(errNotBorneOut)
+			q.end(errUnproved)
+		case resp.Request.GetState() != seampb.RequestStatus_APPLIED:
+			q.end(errNotBorneOut)
+		default:
+			q.left = slices.AppendSeq(q.left, steps.Effects(resp.Request.Effects))
 		}
-		c.askMore(p)
+		c.moveUp(l)
+		c.askMore(q.proof)
 	})
 }
 
 func (c *Coordinator) expireProofs() {
+	for _, id := range slices.Sorted(maps.Keys(c.proofs.lines)) {
+		c.moveUp(c.proofs.lines[id])
+	}
 	c.proofs.open = slices.DeleteFunc(c.proofs.open, func(p *proof) bool {
 		if c.now >= p.deadline {
 			p.end(errUnproved)

@@ -1,14 +1,12 @@
 package eval
 
 import (
-	"bytes"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
-// A question with a subject is about what a transaction did to one key or span. Only the leader answers it, and that changes nothing (R32).
+// A question with a subject is about what a transaction did to some keys. Only the leader answers it, and that changes nothing (R32).
 
 // leavesOut reports whether a record is that of a transaction which is known not to name a key.
 func leavesOut(record, key []byte) bool {
@@ -24,31 +22,32 @@ func leavesOut(record, key []byte) bool {
 	return true
 }
 
-// tellOfEffect says whether the range has its share of an effect.
+// tellOfEffect says whether the range has its share of some effects, and gives back the rest.
 func (a *attempt) tellOfEffect(out *seampb.Response) error {
-	e := ExtentOf(a.w)
-	switch has, err := a.hasEffect(e, a.w.Subject); {
-	case err != nil:
-		return err
-	case !has:
-		out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN}
-	case e.IsSpan() && keys.CompareEnds(a.bounds.End, e.End) < 0:
-		out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_PARTIAL, Resume: bytes.Clone(a.bounds.End)}
-	default:
-		out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_APPLIED}
+	var rest []byte
+	for e := range steps.Effects(a.w.Subject.Effects) {
+		if !a.bounds.Contains(e.Key) {
+			rest = steps.AppendEffect(rest, e)
+		} else if has, err := a.hasEffect(e, a.w.Subject.Timestamp); !has || err != nil {
+			out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN}
+			return err
+		} else if e.IsSpan() && keys.CompareEnds(a.bounds.End, e.End) < 0 {
+			e.Key = a.bounds.End
+			rest = steps.AppendEffect(rest, e)
+		}
 	}
+	out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_APPLIED, Effects: rest}
 	return nil
 }
 
 // hasEffect goes by the losses that the range knows of, as a repeat does, and then by the history for as long as that lasts.
-func (a *attempt) hasEffect(e steps.Extent, of *seampb.Subject) (bool, error) {
+func (a *attempt) hasEffect(e steps.Effect, ts int64) (bool, error) {
 	var g steps.Grant
 	if !e.IsSpan() {
-		if err := a.readFor(steps.Lock{Extent: e, Flags: steps.WantsItem}, &g); err != nil {
+		if err := a.readFor(steps.Lock{Extent: e.Extent, Flags: steps.WantsItem}, &g); err != nil {
 			return false, err
 		}
 	}
-	ts := of.Timestamp
 	switch {
 	case g.MayHaveLost(ts, a.memory(new(seampb.RequestMemory))):
 		return false, nil
@@ -56,8 +55,8 @@ func (a *attempt) hasEffect(e steps.Extent, of *seampb.Subject) (bool, error) {
 		return true, nil
 	case ts > a.s.Closed: // its part would have raised that
 		return false, nil
-	case of.Deleted:
-		return a.shows(steps.Change{Kind: steps.Delete, Extent: e, Timestamp: ts})
+	case e.Did == steps.Deleted:
+		return a.shows(steps.Change{Kind: steps.Delete, Extent: e.Extent, Timestamp: ts})
 	}
 	v, err := a.b.Get(e.Key, ts, a.s.Tombstones)
 	return v.Live() && v.Timestamp == ts, err
@@ -68,8 +67,13 @@ func validateQuestion(w *seampb.Write) *seampb.Error {
 	case s == nil:
 	case len(w.RequestId) > 0, (len(s.Key) > 0) == (s.Timestamp != 0), len(s.Key) > maxBound:
 		return invalid("a question's subject is either a key or a timestamp, of a transaction")
-	case s.Deleted && s.Timestamp == 0, s.End != nil && !s.Deleted:
-		return invalid("only a timestamp can be that of a delete, and only a delete can be of a span")
+	case len(s.Effects) > 0 && s.Timestamp == 0:
+		return invalid("effects need a timestamp")
 	}
-	return validateSpan(w.Key, w.Subject.GetEnd())
+	for e := range steps.Effects(w.Subject.GetEffects()) {
+		if !e.Valid() || e.IsSpan() && e.Did != steps.Deleted {
+			return invalid("no transaction has such an effect")
+		}
+	}
+	return validateSpan(w.Key, nil)
 }

@@ -43,12 +43,14 @@ func TestRangeBearsOutOnlyTheEffectsThatItHas(t *testing.T) {
 	wrote, deleted := r.do("k", put("1")).Timestamp, r.do("a", deleteUpTo("z")).Timestamp
 	latest := r.do("k", put("2")).Timestamp
 	r.split("m")
+	first := steps.AppendEffect(nil, steps.Effect{Extent: Extent("absent"), Did: steps.Deleted})
 	ask := func(at int64, deleted bool, end []byte) *seampb.Response {
-		return r.apply(about("k", &seampb.Subject{Timestamp: at, Deleted: deleted, End: end}))
+		e := steps.Effect{Extent: steps.Extent{Key: []byte("k"), End: end}, Did: map[bool]steps.Action{false: steps.Wrote, true: steps.Deleted}[deleted]}
+		return r.apply(about("absent", &seampb.Subject{Timestamp: at, Effects: steps.AppendEffect(first, e)}))
 	}
 	expect(t, ask(wrote, false, nil), applied)
 	expect(t, ask(deleted, true, nil), applied)
-	expect(t, ask(deleted, true, []byte{}), `request {state: PARTIAL resume: "m"}`)
+	expect(t, ask(deleted, true, []byte{}), `request {state: APPLIED effects: "\x01m\x01\x02"}`) // from m on, deleted
 	expect(t, ask(latest+1, false, nil), unknown)
 	expect(t, ask(wrote, true, nil), unknown)
 	expect(t, ask(wrote, true, []byte("l")), unknown)
@@ -64,6 +66,7 @@ func TestRangeBearsOutOnlyTheEffectsThatItHas(t *testing.T) {
 	expect(t, ask(wrote, false, nil), unknown)
 	expect(t, ask(deleted, true, nil), applied)
 	r.RaiseDoubt(r.Closed, wrote)
+	first = nil // which is in doubt too
 	expect(t, ask(deleted, true, nil), unknown)
 	expect(t, ask(latest, false, nil), applied)
 }

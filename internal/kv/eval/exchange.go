@@ -246,11 +246,21 @@ func ExtentOf(w *seampb.Write) steps.Extent {
 	if w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN {
 		return steps.Over(keys.Span{Start: w.Key, End: w.Mutation.End})
 	}
-	return steps.Extent{Key: w.Key, End: w.Subject.GetEnd()}
+	return steps.Extent{Key: w.Key}
 }
 
 // Blocked reports whether such a write must wait for a lock (R27). One that was granted since a timestamp changes nothing at it.
 func Blocked(held *locks.Table, w *seampb.Write) bool {
-	lock := held.Earliest(ExtentOf(w))
-	return lock != nil && (!w.AsksAboutEffect() || lock.Number < w.Subject.Timestamp)
+	if !w.AsksAboutEffect() {
+		return held.Earliest(ExtentOf(w)) != nil
+	}
+	if held.Resolved(w.Subject.Timestamp) == w.Subject.Timestamp { // as is usual, and much quicker to find
+		return false
+	}
+	for e := range steps.Effects(w.Subject.Effects) {
+		if lock := held.Earliest(e.Extent); lock != nil && lock.Number < w.Subject.Timestamp {
+			return true
+		}
+	}
+	return false
 }

@@ -18,6 +18,13 @@ func Preread(b *mvcc.Batch, tombstones mvcc.Tombstones, bounds keys.Span, w *sea
 		return nil
 	case kind == seampb.StepWrite:
 		return prereadLocks(b, tombstones, bounds, w.Step.Locks)
+	case w.AsksAboutEffect():
+		for e := range steps.Effects(w.Subject.Effects) {
+			if err == nil && !e.IsSpan() && bounds.Contains(e.Key) {
+				_, err = b.Present(e.Key, tombstones)
+			}
+		}
+		return err
 	case len(w.RequestId) > 0, kind == seampb.QuestionWrite:
 		_, _, err = b.Record(w.Key, requestRecordID(w.RequestId), 0)
 	case w.Replay || a.deletesSpan():

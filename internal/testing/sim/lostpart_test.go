@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -45,5 +46,34 @@ func TestRecordAnswersThoughItsKeysHaveChangedSince(t *testing.T) {
 	}
 	if state := co.status(archive.RequestId); state != seampb.RequestStatus_APPLIED || c.Err() != nil {
 		t.Errorf("its status is %v (%v)", state, c.Err())
+	}
+}
+
+func TestCrowdOfRepeatsAsksEachRangeOnceAndNoneIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	defer c.Close()
+	c.LearnRoutes()
+	co, payment := c.NewCoordinator("X"), &seampb.Txn{RequestId: []byte("b")}
+	for _, key := range []string{"c", "n", "d", "o", "e", "p"} {
+		payment.Then = append(payment.Then, adding(key).Then...)
+	}
+	co.TransactUnjudged(payment, time.Minute, nil).Wait()
+	co.TransactUnjudged(&seampb.Txn{Then: payment.Then}, time.Minute, nil).Wait()
+	questions, repeats := 0, make([]*Call, 500)
+	c.HoldSteps(KeepStep, func(text string) bool {
+		questions += strings.Count(text, " ask ")
+		return false
+	})
+	for i := range repeats {
+		repeats[i] = co.TransactUnjudged(payment, time.Minute, nil)
+	}
+	for _, repeat := range repeats {
+		if r := repeat.Wait(); r.Error != nil {
+			t.Fatal(r)
+		}
+	}
+	if questions != 2*len(repeats) || c.Err() != nil {
+		t.Errorf("they asked %d questions (%v)", questions, c.Err())
 	}
 }
