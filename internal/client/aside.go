@@ -20,7 +20,8 @@ type Room interface {
 	Entered() bool
 	// Enter may wait. Its error ends the call.
 	Enter() error
-	Leave()
+	// Leave is told whether the write may have applied.
+	Leave(inDoubt bool)
 }
 
 type roomKey struct{}
@@ -59,7 +60,10 @@ func (k *call) mustStandAside() bool {
 
 // standAside owns the call.
 func (k *call) standAside() {
-	k.room.Leave()
+	k.mu.Lock()
+	inDoubt := k.retry.InDoubt()
+	k.mu.Unlock()
+	k.room.Leave(inDoubt)
 	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()+pastDeadline))
 	defer cancel()
 	k.c.reachAll(ctx, k.spans(), asideAfter-(k.c.mono()-k.began))

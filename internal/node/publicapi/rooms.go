@@ -21,7 +21,9 @@ type rooms struct {
 
 	mu sync.Mutex
 	// read is the part of the claim which answers take, and is not only kept for them.
-	read   int64
+	read int64
+	// owed is the part of maxAnswer that is kept for writes which may have applied, and have left their rooms.
+	owed   int64
 	closed bool
 }
 
@@ -46,6 +48,8 @@ type room struct {
 	*rooms
 	bytes   int64
 	entered bool
+	// share is its part of owed.
+	share int64
 }
 
 // prepare returns the context of the room's write. While others wait for their keys, the client enters the room once it has reached this one's.
@@ -66,6 +70,9 @@ func (r *room) Entered() bool {
 
 // Enter refuses a call that is past maxAnswer. Most need far less than their room, so it waits for memory that is spare, and pushes nobody out.
 func (r *room) Enter() error {
+	if r.isOwed() { // so the others' refusal, which says that it was not run, is not for it
+		return await(r.ctx, r.tryToReturn)
+	}
 	r.entering.Lock()
 	defer r.entering.Unlock()
 	if r.refusal != nil {
@@ -82,14 +89,38 @@ func (r *room) tryToEnter() (over bool) {
 	if r.closed || r.read > maxAnswer {
 		return true
 	}
-	if r.entered = r.held.bytes.Load() <= maxAnswer && r.held.account.TakeSpareBeside(requestBytes(r.ctx), r.bytes); r.entered {
+	return r.held.bytes.Load()+r.owed <= maxAnswer && r.take()
+}
+
+func (r *room) isOwed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.share > 0
+}
+
+func (r *room) tryToReturn() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.closed && r.take()
+}
+
+// take runs under mu.
+func (r *room) take() bool {
+	if r.entered = r.held.account.TakeSpareBeside(requestBytes(r.ctx), r.bytes); r.entered {
+		r.owed, r.share = r.owed-r.share, 0
 		r.held.bytes.Add(r.bytes)
 		r.promise()
 	}
 	return r.entered
 }
 
-func (r *room) Leave() { r.settle(0) }
+func (r *room) Leave(inDoubt bool) {
+	if r.mu.Lock(); inDoubt && r.entered {
+		r.owed, r.share = r.owed+r.bytes, r.bytes
+	}
+	r.mu.Unlock()
+	r.settle(0)
+}
 
 // settle keeps of the room what its answer takes.
 func (r *room) settle(answer int64) {
