@@ -20,6 +20,10 @@ Plain repeats found few. These made the rare orders common, each in a patched co
 | `TestLocalCleansUp` | 1 in 20 | A folder named for a port was there. Another test's cluster can take a port as soon as it is free. | It looks whether the port is reserved. |
 | `TestRangesOnACluster` | once with slow syncs | A follower waits 30 ms for a timestamp, and a write does not wait for every follower. | The test waits for it. |
 | `TestChangeThatFindsNoRoomIsRefused` | once in CI, and not in 120 more | It measures the room, and then fills it. The audit entry of `seam init` is written some 150 ms after the start, and a filler that it overtakes is not stored. | The test waits until its filler is stored. |
+| `TestLimitsAreCheckedBeforeTheChange` | once with stops | **A bug.** A batch [gave up on a transaction that had applied](bugs/bug-batch-gave-away-a-doubtful-share.md). | It keeps its share of the batch. |
+| `TestTransactionMayBeAtAllItsLimitsAtOnce`, `TestLargestCommitReachesAHomeThatAnotherNodeLeads` | in 3 and 2 starved runs with the race detector | There they take 5 s and 2 s at best, and a call had 15 s. | It has two minutes. |
+| The two `TestLogsStayWithinTheirSetting…` | in one such run | There 64 writers take up to 27 s at best. One write may wait for all the others, and had 30 s. | They have five minutes together. |
+| `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs` | never: found by reading | It copies the folders of running nodes, which replace their files of parity every 5 s. | It copies until nothing has changed meanwhile. |
 
 The client's tests were not seen to fail. But they counted attempts against timers of 25 to 500 ms, and listened again on ports that they had given up. They now run under `synctest`, in 7 s instead of 26.
 

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -24,11 +26,13 @@ func checkLogsUnderFastWrites(t *testing.T, nodes int) {
 			cluster := testcluster.Start(t, testcluster.Config{Nodes: c.nodes, Settings: func(s *settings.Settings) { s.LogMaxBytes = limit }})
 			kv, value := connect(t, cluster.Endpoints(), nil), make([]byte, 64<<10)
 			_, _ = rand.Read(value)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // one write may wait for all the others
+			defer cancel()
 			var writers sync.WaitGroup
 			for writer := range c.writers {
 				writers.Go(func() {
 					for i := 0; i < writes/c.writers && !t.Failed(); i++ {
-						if _, err := kv.Put(t.Context(), fmt.Append(nil, "k", writer), value); err != nil {
+						if _, err := kv.Put(ctx, fmt.Append(nil, "k", writer), value); err != nil {
 							t.Error(err)
 						}
 						for node := range c.nodes {

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 	"testing"
@@ -9,6 +11,25 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/transport"
 )
+
+// copyIdle copies a running machine's folder at a moment when nothing changes there. Even an idle node replaces some files.
+func (m *machine) copyIdle() string {
+	copied, folder := m.site.t.TempDir(), os.DirFS(m.dir)
+	list := func() (files string) {
+		_ = fs.WalkDir(folder, ".", func(path string, _ fs.DirEntry, _ error) error {
+			if info, err := fs.Stat(folder, path); err == nil {
+				files += fmt.Sprintln(path, info.Size(), info.ModTime())
+			}
+			return nil
+		})
+		return files
+	}
+	eventually(m.site.t, "a copy of the running folder", func() bool {
+		before := list()
+		return os.RemoveAll(copied) == nil && os.CopyFS(copied, folder) == nil && list() == before
+	})
+	return copied
+}
 
 // The copies lack one write. While they wait they log more that cannot commit, on machines that never reboot.
 func TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs(t *testing.T) {
@@ -19,10 +40,7 @@ func TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs(t *testing.T) {
 	two, third := all[:2], all[2]
 	third.lead()
 	s.awaitWhole(all...)
-	other := []string{t.TempDir(), t.TempDir()}
-	for i, m := range two {
-		must(t, os.CopyFS(other[i], os.DirFS(m.dir))) // they are idle
-	}
+	other := []string{two[0].copyIdle(), two[1].copyIdle()}
 	swap := func() {
 		s.kill(two...)
 		s.isolate()

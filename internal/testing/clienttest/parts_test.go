@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	impl "github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 // sendStep sends one over a connection, as a coordinator does to a range that another node leads.
@@ -41,9 +43,16 @@ func TestStatusIsUnknownWhereARepeatIs(t *testing.T) {
 	}
 }
 
+// patientBooks is for calls of many megabytes, which take seconds under the race detector.
+func patientBooks(t *testing.T) *client.Client {
+	c := must(client.New(client.Config{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints(), Timeout: 2 * time.Minute}))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
 func TestTransactionMayBeAtAllItsLimitsAtOnce(t *testing.T) {
 	t.Parallel()
-	c, _ := books(t)
+	c := patientBooks(t)
 	ctx, request := t.Context(), &seampb.Txn{RequestId: []byte("largest")}
 	for i := range client.MaxLegs {
 		step := &seampb.Step{Kind: seampb.Step_PUT, Key: fmt.Appendf(nil, "%0*d", client.MaxKeySize, i)}
@@ -68,7 +77,7 @@ func TestTransactionMayBeAtAllItsLimitsAtOnce(t *testing.T) {
 
 func TestLargestCommitReachesAHomeThatAnotherNodeLeads(t *testing.T) {
 	t.Parallel()
-	c, _ := books(t)
+	c := patientBooks(t)
 	at := must(c.Put(t.Context(), []byte("home"), nil)).Timestamp
 	var parts []steps.Part
 	for i := range 8 {
