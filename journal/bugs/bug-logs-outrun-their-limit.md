@@ -23,13 +23,12 @@ The fear was that a full log would keep out the entries that free it. No entry i
 **The fix** is in `raftgroup/hold.go`. While over nine sixteenths of the setting are live, a range takes no writes if it holds its log, or if it has unapplied entries and the store's come to a quarter of the setting.
 Other ranges go on. A follower with entries left to apply drops appends once half of the setting is unapplied.
 
-One slow follower must not stop a range for minutes. So writes wait 4 s for its first snapshot, and the hold is then given up. They wait twice as long for each further one, up to five minutes.
+One slow follower must not stop a range for minutes. So writes wait 4 s for a snapshot, and the hold is then given up, unless the range can commit nothing without that follower.
 A hold also used to end once the follower lacked few entries, however large they were. While room is short it now lasts until the follower has all that could be truncated.
 
 With a slower snapshot, the files still reached 636 KiB of a setting of 512. The writes that had waited went into entries of 256 KiB. After a wait, an entry now ends at a 16th of the setting.
 
-**The cost.** A range that writes about half of the setting during one snapshot stops for 4 s, and for longer if the follower needs another. At the default that takes 1 GiB. Writes that wait longer than their deadline fail.
-A snapshot that would need writes to wait over five minutes is of use only once they slow down.
+**The cost** is [`writes-outrun-a-snapshot`](bug-writes-outrun-a-snapshot.md).
 
 **What can still pass the limit** is the last entry of each range that cannot commit, and the last append, of up to 512 KiB or one large write.
 

@@ -4,15 +4,14 @@ import "time"
 
 // A leader holds its log for a snapshot in flight, and until the follower has replayed what was written
 // meanwhile (R17). The logs must stay within log.max-bytes, so when room runs out the range's writes wait.
-// One slow follower must not stop them for long, so the hold is soon given up. But they then wait twice as long for the
-// next snapshot, so one finishes in the end.
+// One slow follower must not stop them for long, so the hold is soon given up.
 
 const (
 	// Beyond holdInFlight, or holdAfter without progress, the log is held only while there is plenty of room.
 	holdInFlight = 5 * time.Minute
 	holdAfter    = 2 * time.Second
-	// firstWait is how long writes wait for a follower's first snapshot.
-	firstWait = 4 * time.Second
+	// writesWait is how long writes wait for a snapshot that the range can do without.
+	writesWait = 4 * time.Second
 )
 
 // logHold is a follower's claim on the log.
@@ -21,13 +20,12 @@ type logHold struct {
 	// until that time even if room is short. Progress renews that as far as holdLimit.
 	hold                 uint64
 	holdUntil, holdLimit time.Duration
-	// waited is set once writes have waited for this snapshot. wait is how long they were last to, since it was caught up.
+	// waited is set once writes have waited for this snapshot.
 	waited bool
-	wait   time.Duration
 }
 
 func (h *logHold) beginHold(index uint64, now time.Duration) {
-	*h = logHold{hold: index, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight, wait: h.wait}
+	*h = logHold{hold: index, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight}
 }
 
 // heldAfter returns the index after which the log is held for a follower, if it is.
@@ -71,8 +69,8 @@ func (g *Group) waitForHolds() (wait bool) {
 			continue
 		}
 		if wait = true; !f.waited && !g.Needs(f.store) {
-			f.waited, f.wait = true, min(max(2*f.wait, firstWait), holdInFlight)
-			f.holdLimit = min(f.holdLimit, g.clock.Now()+f.wait)
+			f.waited = true
+			f.holdLimit = min(f.holdLimit, g.clock.Now()+writesWait)
 			f.holdUntil = min(f.holdUntil, f.holdLimit)
 		}
 	}

@@ -232,11 +232,21 @@ func outrun(t *testing.T, step, lasting time.Duration) (s *Script, stopped time.
 }
 
 func TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile(t *testing.T) {
-	s, _ := outrun(t, 4*time.Second, 2*time.Minute)
+	expectToCatchUp(t, 2*time.Second)
+}
+
+func expectToCatchUp(t *testing.T, step time.Duration) {
+	s, _ := outrun(t, step, 2*time.Minute)
 	c := s.Nodes[2]
 	installed := c.Store().Stats().SnapshotsApplied
 	if do(t, s, "run 30s"); c.Store().Stats().SnapshotsApplied > installed || levelRanges(s, c) != 1 {
 		t.Errorf("C is still behind after %d snapshots:\n%s", installed, s.Status())
+	}
+}
+
+func TestSnapshotsThatKeepComingTooLateStopWritesOnlyBriefly(t *testing.T) {
+	if _, stopped := outrun(t, 8*time.Second, 2*time.Minute); stopped > 6*time.Second {
+		t.Errorf("writes stopped for %v", stopped)
 	}
 }
 

@@ -5,10 +5,18 @@ package scenario
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
+
+func TestSlowSnapshotIsOfUseThoughWritesWouldFillTheLogsMeanwhile(t *testing.T) {
+	if knownbug.Shows(t, "writes-outrun-a-snapshot") {
+		return
+	}
+	expectToCatchUp(t, 4*time.Second)
+}
 
 // C has room for the range once, but not beside its old copy.
 func TestVoterWithNoRoomForASnapshotCatchesUpWithNowhereToGo(t *testing.T) {
