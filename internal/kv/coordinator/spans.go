@@ -82,11 +82,19 @@ func (s *session) alternate() {
 		last--
 	}
 	var later []*Transaction
+	var theirs cover
 	first := slices.DeleteFunc(s.active[:last], func(t *Transaction) bool {
-		if t.hasSpans && t.behind {
+		// A younger claim that could hold one of them back stays behind it, or a stream of those would starve it.
+		yields := t.hasSpans && (t.behind || slices.ContainsFunc(t.spans, theirs.meets))
+		if yields {
 			later = append(later, t)
+			for i := range t.plan.Legs {
+				if e := extentOf(&t.plan.Legs[i]); e.IsSpan() || len(later) <= mostClaims { // only the oldest ones' keys, which keeps it short
+					theirs = theirs.union(cover{steps.Over(e.Span())})
+				}
+			}
 		}
-		return t.hasSpans && t.behind
+		return yields
 	})
 	copy(s.active[len(first):], later)
 }

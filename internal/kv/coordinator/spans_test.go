@@ -1,0 +1,25 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+func TestClaimThatGivesWayToKeysIsNotOvertakenByAnother(t *testing.T) {
+	waiting := func(key string, end []byte, behind bool) *Transaction {
+		own := new(Transaction)
+		if err := own.Plan(&seampb.Txn{Then: []*seampb.Step{{Key: []byte(key), End: end}}}); err != nil {
+			t.Fatal(err)
+		}
+		own.behind = behind
+		return own
+	}
+	first, wide := waiting("a", []byte("c"), false), waiting("a", []byte("m"), true)
+	younger, apart, key := waiting("d", []byte("f"), false), waiting("x", []byte("z"), false), waiting("b", nil, true)
+	s := &session{active: []*Transaction{first, wide, younger, apart, key}}
+	if s.alternate(); !slices.Equal(s.active, []*Transaction{first, apart, key, wide, younger}) {
+		t.Errorf("the wide one is in place %d, and the younger in %d", slices.Index(s.active, wide), slices.Index(s.active, younger))
+	}
+}
