@@ -124,7 +124,7 @@ func TestLogsDiskIsWatchedWithoutTheFlag(t *testing.T) {
 
 func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 	t.Parallel()
-	for name, source := range map[string]int{"stale": 2, "swapped": 1} {
+	for name, source := range map[string]int{"stale": 2, "swapped": 1, "stale without parity": 2, "swapped without parity": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, configs := startWithLogDirs(t, 3)
@@ -139,12 +139,18 @@ func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 			must(t, err)
 			cluster.Restart(0)
 			cluster.WaitHealthy()
+			old := cluster.Node(2).StoreID()
 			cluster.Stop(2)
 			log := logOf(t, configs[2])
 			must(t, os.RemoveAll(log))
 			must(t, os.Rename(wrong, log))
-			must(t, os.RemoveAll(filepath.Join(configs[2].Dir, "store", "parity"))) // or it could bring a log that lacks only a page up to date
+			if strings.HasSuffix(name, "without parity") {
+				must(t, os.RemoveAll(filepath.Join(configs[2].Dir, "store", "parity")))
+			}
 			cluster.Restart(2)
+			if name == "stale" { // parity may rebuild the one page that it lacks, and the store then drains first
+				eventually(t, "a new store to run", func() bool { id := cluster.Node(2).StoreID(); return id != 0 && id != old })
+			}
 			eventually(t, "a store to run", func() bool { return cluster.Node(2).StoreID() != 0 })
 			if _, err := os.Stat(filepath.Join(configs[2].Dir, "store.aside")); err != nil || logOf(t, configs[2]) == log {
 				t.Fatalf("the store was not replaced: %v", err)

@@ -28,6 +28,9 @@ func checkLogsUnderFastWrites(t *testing.T, nodes int) {
 			_, _ = rand.Read(value)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // one write may wait for all the others
 			defer cancel()
+			if !testing.Short() { // the race detector runs only the short form
+				ctx = t.Context() // so each write has only the client's timeout
+			}
 			var writers sync.WaitGroup
 			for writer := range c.writers {
 				writers.Go(func() {

@@ -61,11 +61,16 @@ func TestNamedTransactionThatOnlyDeletesNeedsNoRoom(t *testing.T) {
 }
 
 func TestQueueForASpanLeavesItsKeysATurn(t *testing.T) {
+	t.Run("in parties", func(t *testing.T) { expectKeysToGetATurn(t, 0) })
+	t.Run("too large to share", func(t *testing.T) { expectKeysToGetATurn(t, txn.MaxLegs/2) })
+}
+
+func expectKeysToGetATurn(t *testing.T, ownKeys int) {
 	c := newAnswering()
 	const queued = 200
 	for i := range queued {
 		claim := surveying("transfers", 1, 1)
-		for j := range txn.MaxLegs / 2 { // too many for two to make a party
+		for j := range ownKeys {
 			claim.Then = append(claim.Then, &seampb.Step{Key: fmt.Append(nil, "own/", i, j)})
 		}
 		c.submitAs(t, 0, claim)
@@ -76,8 +81,8 @@ func TestQueueForASpanLeavesItsKeysATurn(t *testing.T) {
 			c.runFor(time.Millisecond)
 		}
 	}
-	if own.outcome == nil || c.done > 5 {
-		t.Errorf("a transfer waited for %d that claimed its keys (%v)", c.done-1, own.err)
+	if steps := (c.now - own.Arrived).Milliseconds(); own.outcome == nil || steps > 12 || ownKeys > 0 && c.done > 5 {
+		t.Errorf("a transfer waited for %d steps, and for %d that claimed its keys (%v)", steps, c.done-1, own.err)
 	}
 	// Nor do transfers keep the span from them.
 	last := c.submitAs(t, 0, surveying("transfers", 1, 1))

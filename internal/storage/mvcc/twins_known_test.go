@@ -13,5 +13,5 @@ func TestTableThatWasSwappedBeforeTheUpgradeIsFound(t *testing.T) {
 		return
 	}
 	own, other := copiesThatBeginAlike(t, Options{earlierNames: true})
-	swapLargestTable(t, own, other)
+	swapLargestTable(t, own, other, Options{Vouched: 1})
 }

@@ -62,17 +62,17 @@ func TestUnreadableTableIsDamagedWhoeverFindsIt(t *testing.T) {
 }
 
 func TestTableOfAnotherStoreIsFound(t *testing.T) {
-	swapLargestTable(t, largeValues(t, "a", false), largeValues(t, "b", false))
+	swapLargestTable(t, largeValues(t, "a", false), largeValues(t, "b", false), Options{})
 }
 
 func TestTableOfACopyOfTheStoreIsFound(t *testing.T) {
 	own := vfs.NewCrashableMem()
 	check(t, must(Open(own, "db", Options{})).Close())
 	other := own.CrashClone(vfs.CrashCloneCfg{})
-	swapLargestTable(t, addLargeValues(t, own, "a", false), addLargeValues(t, other, "b", false))
+	swapLargestTable(t, addLargeValues(t, own, "a", false), addLargeValues(t, other, "b", false), Options{})
 }
 
-func swapLargestTable(t *testing.T, own, other *vfs.MemFS) {
+func swapLargestTable(t *testing.T, own, other *vfs.MemFS, opts Options) {
 	largest := func(disk *vfs.MemFS) (name string, data []byte) {
 		for _, table := range tables(disk) {
 			if all := must(io.ReadAll(must(disk.Open("db/" + table)))); len(all) > len(data) {
@@ -87,7 +87,7 @@ func swapLargestTable(t *testing.T, own, other *vfs.MemFS) {
 		t.Fatalf("the tables have %d and %d bytes", len(was), len(data))
 	}
 	rewrite(t, own, "db/"+name, func([]byte) []byte { return data })
-	if e, err := Open(own, "db", Options{Vouched: 1}); err == nil {
+	if e, err := Open(own, "db", opts); err == nil {
 		t.Errorf("it opened, and has %.40v", fmt.Sprint(scan(t, must(e.Pin(everything, Tombstones{})), never)))
 	} else if !errors.Is(err, ErrDamaged) {
 		t.Error(err)
@@ -180,7 +180,7 @@ func TestTableOfACopyIsFoundThoughItsFirstBlockIsBad(t *testing.T) {
 
 func TestTableOfACopyIsFoundThoughItBeginsAlike(t *testing.T) {
 	own, other := copiesThatBeginAlike(t, Options{})
-	swapLargestTable(t, own, other)
+	swapLargestTable(t, own, other, Options{})
 }
 
 func TestTableThatAnEarlierReleaseWroteInACopyIsFound(t *testing.T) {
@@ -189,7 +189,7 @@ func TestTableThatAnEarlierReleaseWroteInACopyIsFound(t *testing.T) {
 		e := must(Open(own, "db", Options{Vouched: 1}))
 		check(t, errors.Join(e.Sync(), e.Close()))
 	}
-	swapLargestTable(t, own, other)
+	swapLargestTable(t, own, other, Options{Vouched: 1})
 	if e, err := OpenRemains(own, "db", Options{}); err == nil {
 		if v, err := e.Get([]byte("b"), never, Tombstones{}); err == nil {
 			t.Errorf("its remains have %v", v)

@@ -23,16 +23,25 @@ func expectAllServed(t *testing.T, c *Cluster, calls []*Call) {
 	}
 }
 
-func TestDeletesWhoseSpansOverlapShareBatches(t *testing.T) {
+func TestDeletesWhoseSpansOverlapShareBatches(t *testing.T) { expectDeletesToShare(t, 500) }
+
+func TestThousandsOfDeletesWhoseSpansOverlapTakeSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute under the race detector")
+	}
+	expectDeletesToShare(t, 2000)
+}
+
+func expectDeletesToShare(t *testing.T, deletes uint64) {
 	t.Parallel()
 	c := startStill("a", "o/5")
 	defer c.Close()
-	co, calls := c.NewCoordinator("X"), make([]*Call, 500)
+	co, calls := c.NewCoordinator("X"), make([]*Call, deletes)
 	for i := range calls {
 		del := &seampb.Step{Kind: seampb.Step_DELETE, Key: []byte("o/"), End: fmt.Append(nil, "o/", i)}
-		calls[i] = co.Transact(&seampb.Txn{Then: []*seampb.Step{del}, RequestId: fmt.Append(nil, "id", i)}, time.Minute, nil)
+		calls[i] = co.Transact(&seampb.Txn{Then: []*seampb.Step{del}, RequestId: fmt.Append(nil, "id", i)}, 5*time.Second, nil)
 	}
-	if expectAllServed(t, c, calls); co.Stats().Batches > 25 {
+	if expectAllServed(t, c, calls); co.Stats().Batches > deletes/20 {
 		t.Errorf("%d deletes took %d batches", len(calls), co.Stats().Batches)
 	}
 }

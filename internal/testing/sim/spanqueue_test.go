@@ -9,15 +9,25 @@ import (
 	"github.com/seamkv/seam/internal/testing/bystep"
 )
 
-// A span is had by one transaction at a time, so a queue for it can last for seconds.
+// A span is had by one party at a time, so a queue for it can last for seconds.
 func TestQueueForOneSpanHoldsUpNoOtherSpan(t *testing.T) {
+	t.Parallel()
+	t.Run("in parties", func(t *testing.T) { expectOtherSpanServed(t, true) })
+	t.Run("too large to share", func(t *testing.T) { expectOtherSpanServed(t, false) })
+}
+
+func expectOtherSpanServed(t *testing.T, shared bool) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
 	co := c.NewCoordinator("X")
 	co.Home = []byte("a")
 	read := func(start, end string) *Call {
-		return co.TransactUnjudged(c.tooLargeToShare(&seampb.Step{Key: []byte(start), End: []byte(end)}), time.Minute, nil)
+		span := &seampb.Step{Key: []byte(start), End: []byte(end)}
+		if shared {
+			return co.Transact(&seampb.Txn{Then: []*seampb.Step{span}}, time.Minute, nil)
+		}
+		return co.TransactUnjudged(c.tooLargeToShare(span), time.Minute, nil)
 	}
 	queue := make([]*Call, 200)
 	for i := range queue {
@@ -26,7 +36,10 @@ func TestQueueForOneSpanHoldsUpNoOtherSpan(t *testing.T) {
 	if other := read("m", "n").Wait(); other.Error != nil {
 		t.Fatal(other, c.Err())
 	}
-	if ahead := slices.IndexFunc(queue, func(q *Call) bool { return q.Response == nil }); ahead < 0 || ahead > 5 {
+	if ahead := co.Stats().Batches - 1; ahead > 5 {
+		t.Errorf("it waited for %d batches", ahead)
+	}
+	if ahead := slices.IndexFunc(queue, func(q *Call) bool { return q.Response == nil }); !shared && (ahead < 0 || ahead > 5) {
 		t.Errorf("it waited for %d of those that want another span", ahead)
 	}
 	if last := queue[len(queue)-1].Wait(); last.Error != nil || c.Err() != nil {
