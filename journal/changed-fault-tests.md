@@ -1619,3 +1619,48 @@ The reader's own changes only add cases and demands, except for the two copies a
 A second reader found it as strict: the puts must still succeed during the fault, and their limit now includes the node's start.
 
 `TestFirstBackupGivesWayToALaterOne` demands a fork, where it had demanded none. That reader found it as strict too.
+
+## From 02a9213d to 3ba8a299
+
+A second reader went through every test, checker and mutant that was changed or deleted.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile` | A step of its snapshot takes 2 s, where it took 4. The slower case is an expected failure. | **Weaker**, and the system is too. A log used to be held for five minutes, and a slow follower can now stay behind for as long as the writes last, against B10. That is `writes-outrun-a-snapshot`. |
+| The two `TestLogsStayWithinTheirSetting…` | A put had 30 s, and now all had five minutes. | **Weaker**, just as writes began to wait for room. Each has 30 s again, except in the short form, which the race detector runs. The slowest case with 64 writers took 13 s in all. |
+| `TestCrowdOfDeletesWhoseSpansOverlapIsServed` | It has 500 deletes and no time limit, where it had 2,000 in 5 s. It now checks their counts. | **Weaker** on time. The old form passed when run once. `TestThousandsOfDeletesWhoseSpansOverlapTakeSeconds` now has its load and limit in simulated time, but not through the etcd API, nor in the short form. |
+| `TestQueueForASpanLeavesItsKeysATurn`, `TestQueueForOneSpanHoldsUpNoOtherSpan` | Their transactions became too large to share a batch, and the second lost its oracle. | **Weaker**: neither had an ordinary queue. Both play it again. A count of transactions is wrong for parties, so the limits there are 12 steps and 5 batches. |
+| `TestStaleOrSwappedLogIsNeverServedFrom` | The parity is deleted too. | **Weaker**: a wrong log disk leaves the parity in place. It is now played both ways, and the store must be replaced in each. |
+| Three tests of twin tables | They opened as a store that has been vouched for. | **Weaker**, and needlessly. They open as they did. |
+| The script `snapshot_that_is_out_of_date` | It writes less during the snapshot, and the next write must wait. | **As strict** on the hold, whose two mutants it still catches. |
+| The mutant `slow-fences-owed` | A unit test is named for it, and not the scenario. | It is caught. The scenario is unchanged. |
+| Ten other mutants | They follow their code. | **As strict.** All were run, and caught. |
+| The four tests of a lone node's damaged store | It must hold the store, where it had to exit. | **As strict**: it is not ready, runs no store and sets none aside. |
+| Three tests of damaged copies | They set the store aside themselves. | **As strict** on what follows, and two also demand the refusal. |
+| `markGone` | It enters the call after the audit. | **As strict**: it reaches the same state by the same handler. |
+| `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole` | Three cases do more harm. | **As strict.** With the old flipped bits, or the lost key and marker, other tests now demand that the ranges serve. |
+| `TestRepeatIsNotAnsweredBeforeItsLostPartIsFound` | Its successor runs at version 3. | **Stricter** there. The earlier version has no such proof, and now no test. |
+| The other expected failures that were fixed | They lost their marks. | **As strict** or **stricter.** |
+| The simulator's client | Questions are not given to the oracle of writes. | **As strict**, as it asked none before. A false "unknown" fails the seed. |
+| The etcd model, and `TestTxnThatCannotBeDoneChangesNothing` | A put may follow a delete with no end. | Right. The model still expects the refusal that is `etcd-put-and-wipe`. |
+| `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs`, the tests of sync counters, forks and rounds, `TestSpaceReturnsAfterARestart`, `TestNoTwoTransactionsHaveOneSpan` | Their set-up changed, or they gained a case. | **As strict** or **stricter.** |
+| `TestBadInput`, two tests of the bound of 3.6 MiB, `TestIDIsNotAbsentAtAKeyWhileATransactionMayHaveIt` | They expect the new limits, and "unknown" for "absent". | Right. An operand of 5 MiB is still invalid on a real node, though the client now sends it. |
+
+The reader's changes passed 20 runs. All but the 2,000 deletes and the puts' limit, which the race detector's runs leave out, passed 20 with it too. Nobody else has read them.
+
+### The showings that no fix is possible
+
+These were judged by reading. The following **do not hold**, or not as widely as they are stated.
+
+| showing | what it misses |
+| --- | --- |
+| [A survivor must refuse recent reads after a second](bugs/bug-survivor-behind.md) | A recent read may be a minute old (R4), and is exact whether or not a majority goes on writing. The second is a choice, `recentAge`. |
+| [No byte is free](bugs/bug-no-room-to-compact.md#spent-ballast-comes-back-first) | It considers only tables. A store also has logs that may be spent, and one whose ranges have other replicas could give up its data and refill. |
+| [A slow voter falls behind](outages.md#no-fix-is-possible) | It names a fix, which is to slow the majority. That is a cost. |
+| [A clock is past the certificates' expiry](outages.md#no-fix-is-possible) | It holds for a node that starts so. One whose clock jumps as it runs has its monotonic clock, and the time that its peers had given it. |
+| [Two stores have lost part of their logs, or the third is behind them](bugs/bug-two-stores-cannot-open.md#open-bytes-that-are-gone) | It holds if both may have lost the same thing. Two stores that each lose a table of different keys still have every value between them. |
+| [A lost range stops backups and feeds](outages.md#no-fix-is-possible) | It holds for a whole backup, and for a feed's promise up to a time. It does not show that the other ranges' writes cannot be saved meanwhile. |
+| [A watch through the larger side of a partition](bugs/bug-watch-stays-on-a-cut-off-node.md) | It gives a cost of ending such streams. The known issues rightly have it as open. |
+
+These hold: a prune beside a restore that can write nothing, the four cases of `salvage-of-damaged-stores`, a survivor's last writes, disputes, a batch's locks, lost records of requests, X12 and X13.
+So does that of a table swapped before the upgrade, but only for the store alone. A comparison with the other replicas before it serves would find it.
