@@ -33,6 +33,20 @@ The same was run again after the later fixes:
 
 Again no request failed, and no answer was wrong. The 4% did not recur. The disk takes a quarter more, which is probably [the ballast](bugs/bug-no-room-to-compact.md) that small stores now keep too.
 
+And after the fixes to hangs and outages, which add [parity to the logs](bugs/bug-two-stores-cannot-open.md):
+
+| | ef3e152a | 93de7243 |
+| --- | --- | --- |
+| CPU for each operation, µs | 30.3, 32.1, 34.2 | 33.3, 36.1, 31.3 |
+| write p50, ms | 3.25, 3.35, 3.72 | 3.33, 4.05, 3.15 |
+| write p99, ms | 13.9, 12.0, 33.1 | 10.9, 31.8, 16.8 |
+| write p99.9, ms | 69, 25, 176 | 81, 91, 71 |
+| read p99, ms | 6.2, 6.5, 15.1 | 5.1, 11.8, 7.7 |
+| disk, MiB | 2,583, 2,411, 2,580 | 3,059, 3,279, 3,365 |
+| the machine's wait for its host, s | 2.4, 5.4, 3.0 | 3.0, 7.1, 0.4 |
+
+No request failed, and no answer was wrong. The median CPU is 4% higher, which is within the runs' spread.
+
 ## Transfers
 
     bench/transfers.sh seam 0
@@ -43,4 +57,14 @@ Again no request failed, and no answer was wrong. The 4% did not recur. The disk
 | p99, ms | 55.5, 35.1, 36.4 | 39.4, 36.0, 36.1 |
 | CPU for each, µs | 239, 184, 190 | 200, 182, 191 |
 
-They show no cost. This is the driver's usual number of callers, which is far from the peak. The fixes after 7a50d192 were not measured on transfers.
+They show no cost. This is the driver's usual number of callers, which is far from the peak.
+
+Later a transaction's record came to list its keys:
+
+| | ef3e152a | 93de7243 |
+| --- | --- | --- |
+| paid each second | 24,695, 27,598, 22,374 | 25,546, 22,055, 22,357 |
+| p99, ms | 51.5, 29.1, 37.8 | 31.4, 37.6, 37.0 |
+| CPU for each, µs | 200, 163, 198 | 181, 207, 206 |
+
+The median rate is 9% lower, and the median CPU 4% higher. The runs overlap, so three cannot show whether that is a cost.
