@@ -12,6 +12,8 @@ The manual and this journal admitted outages that were neither in [the index of 
 
 ## No fix is possible
 
+[A second reader](changed-fault-tests.md#the-showings-that-no-fix-is-possible) found the last two of these too wide, and that of backups. So the known issues list those outages as open.
+
 | outage | why |
 | --- | --- |
 | A range stops if one machine reboots while another is down. After a forced removal it waits for every other store. | [X13](undecidable-disks.md#x13-a-reboot-while-another-voter-is-away) |

@@ -28,3 +28,5 @@ Logging the commit index before each such read was not built. It would make read
 It must also refuse recent reads after a second. It cannot tell a dead majority from one that it is cut off from, and which goes on writing.
 
 **The tests** are `TestLoneSurvivorReadsUpToTheLastWriteAfterARestart`, on real processes, and `TestRestartCommitsJustWhatThisIncarnationHadApplied`.
+
+[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.

@@ -33,3 +33,5 @@ An earlier release kept only a table's name, size, bounds and sequence numbers o
 Only the other replicas can tell, as a consistency check does. `TestTableThatWasSwappedBeforeTheUpgradeIsFound` is expected to fail.
 
 The notes are compared only at a start, so they do not cover a swap under a running node. Nor do they cover what ef3e152a writes after a node is taken back to it, since those tables have long names.
+
+[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.

@@ -134,3 +134,5 @@ which `TestAnySyncOfTheFolderOrAManifestMayFail` now demands.
 - `TestDamageNeverLeavesAHole` and `TestDamageNeverPassesForATornTail` no longer tested the receipts against a bad manifest, since the copy made up for it. They now lose the copy too.
 - `TestAnySyncOfTheFolderOrAManifestMayFail` counted copies as manifests, so it no longer showed that one was replaced.
 - Random harm to a table, in the simulator and in the fault `damage`, fell on the parity whenever it aimed at the end, where the index had been. It is now moved to the bytes before the parity. With that, 200 seeds with a bad disk passed.
+
+[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.
