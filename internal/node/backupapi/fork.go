@@ -49,15 +49,15 @@ func (r *round) requireAlone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stranger := -1
+	stranger, verdict := -1, ""
 	for i, n := range slices.Backward(later) {
 		by, err := q.originOf(ctx, n)
 		if r.moved(); err != nil {
 			return err
 		} else if by == aCopy {
-			stranger = i
-		} else if by == forgotten && stranger < 0 {
-			return status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File())
+			stranger, verdict = i, "a copy of this cluster has written "+n.File()+" there, or this is the copy; back the real one up to a new place"
+		} else if by == forgotten { // it may be a copy's, so a restore must ask too
+			stranger, verdict = i, cmp.Or(verdict, "the cluster no longer knows whether it wrote "+n.File()+" there, or a copy of it did; back it up to a new place")
 		} else if by != nobody && r.latest == 0 {
 			break
 		}
@@ -69,7 +69,7 @@ func (r *round) requireAlone(ctx context.Context) error {
 	if err := min(fork, backup.Fork(cmp.Or(r.latest, r.after, r.name.Timestamp))).Record(ctx, r.bucket); err != nil {
 		return err
 	}
-	return status.Errorf(codes.AlreadyExists, "a copy of this cluster has written %s there, or this is the copy; back the real one up to a new place", later[stranger].File())
+	return status.Error(codes.AlreadyExists, verdict)
 }
 
 // An inquiry has what the cluster knew after a round had listed its place.
@@ -80,10 +80,14 @@ type inquiry struct {
 	reach int64
 	// aliasReach returns the same for the cluster's other jobs in the place, which a command has yet to join.
 	aliasReach func() (int64, error)
+	// stopped is when a job of this name was last stopped. An older job may have taken the name since.
+	stopped int64
+	// earlier is the stopped job of this name, if an earlier release ran it.
+	earlier *seampb.BackupJob
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
-	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, string(systemapi.Admin))
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.StoppedKey, string(systemapi.Admin))
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +98,19 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 	for _, own := range j.Rounds() {
 		q.reach = max(q.reach, own.After) // it may just have been joined with another
 	}
+	for _, j := range stoppedJobs(c) {
+		if j.To == r.to {
+			q.stopped = max(q.stopped, j.Latest)
+		}
+	}
+	earlier, err := earlierJobs(c)
+	if err != nil {
+		return nil, err
+	}
+	q.earlier = earlier.To(r.to)
+	vouched := min(q.reach, cmp.Or(q.earlier.GetLatest(), q.reach))
 	q.aliasReach = sync.OnceValues(func() (reach int64, _ error) {
-		ahead := slices.DeleteFunc(append(stoppedJobs(c), c.Backups...), func(j *seampb.BackupJob) bool { return system.BackupReach(j) <= q.reach })
+		ahead := slices.DeleteFunc(append(stoppedJobs(c), c.Backups...), func(j *seampb.BackupJob) bool { return system.BackupReach(j) <= vouched })
 		names, err := r.aliases(ctx, r.bucket, r.to, &seampb.BackupJobs{Jobs: ahead})
 		for _, j := range ahead {
 			if slices.Contains(names, j.To) {
@@ -141,12 +156,13 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 	} else if err != nil {
 		return nobody, err
 	}
+	whileIdle := q.earlier.GetLatest() < n.Timestamp && n.Timestamp <= q.earlier.GetProgressed()
 	switch w := q.authors.Of(m); {
-	case q.authors.Disown(m), w != nil && w.WritesTo(q.to) && n.Timestamp > q.reach: // a copy of a running machine has the same author
+	case q.authors.Disown(m), w != nil && w.WritesTo(q.to) && n.Timestamp > max(q.reach, q.stopped): // a copy of a running machine has the same author
 		return aCopy, nil
 	case w == nil && m.Author != 0:
 		return forgotten, nil
-	case w != nil, n.Timestamp <= q.reach:
+	case w != nil, n.Timestamp <= q.reach && !whileIdle:
 		return thisCluster, nil
 	}
 	// An earlier release names no author, so only the times can tell.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -57,10 +58,35 @@ func TestCopyThatWritesBetweenTheLookAndTheManifestIsSeen(t *testing.T) {
 	}
 }
 
-func TestPlaceOfAForgottenAuthorIsRefusedAndNotForked(t *testing.T) {
-	r := firstRound(&backup.Authors{Forgotten: 10})
-	writeFull(t, r.bucket, 10, 3)
-	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 0)
+func TestPlaceOfAForgottenAuthorIsForked(t *testing.T) {
+	for _, forgotten := range []int64{10, 15} {
+		authors := &backup.Authors{Forgotten: forgotten}
+		authors.Note(5, "/p", 5)
+		r := firstRound(authors)
+		writeFull(t, r.bucket, 5, 5)
+		writeFull(t, r.bucket, 10, 3)
+		writeFull(t, r.bucket, 15, 3)
+		r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 5)
+	}
+}
+
+func TestJobThatTakesAStoppedJobsNameAcceptsItsManifests(t *testing.T) {
+	for _, c := range []struct {
+		stopped string
+		at      int64
+		code    codes.Code
+		fork    backup.Fork
+	}{{"/p", 16, codes.OK, 0}, {"/p", 14, codes.AlreadyExists, 10}, {"/q", 16, codes.AlreadyExists, 10}} {
+		authors := new(backup.Authors)
+		authors.Note(3, "/p", 15)
+		r := roundIn(clusterWith{
+			jobs:    []*seampb.BackupJob{{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20, After: 10}}},
+			authors: authors,
+			entry:   &seampb.AuditEntry{Time: c.at, Action: stopAction, Detail: c.stopped},
+		}, backup.Name{Since: 10, Timestamp: 20})
+		writeFull(t, r.bucket, 15, 3)
+		r.requireEnd(t, r.requireAlone(t.Context()), c.code, c.fork)
+	}
 }
 
 func TestCopyOfARunningOwnerIsSeen(t *testing.T) {
@@ -105,4 +131,21 @@ func TestCopyWhoseParentsWerePrunedRecordsAFork(t *testing.T) {
 	r := roundBesideALaterBackup(t, job, backup.Name{Since: 10, Timestamp: 40})
 	r.restsOn = []string{backup.Name{Timestamp: 10}.File()}
 	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 10)
+}
+
+func TestStopDoesNotHideACopyOfAnEarlierRelease(t *testing.T) {
+	puts, err := dropJob(&system.Copy{Backups: []*seampb.BackupJob{{To: "/p", Latest: 10}}}, "/p", 16)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for at, fork := range map[int64]backup.Fork{5: 0, 15: 10, 17: 0} {
+		job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
+		r, code := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, stopped: puts[len(puts)-1].Value}, backup.Name{Timestamp: 20}), codes.OK
+		if fork != 0 {
+			code = codes.AlreadyExists
+		}
+		writeFull(t, r.bucket, 10, 0)
+		writeFull(t, r.bucket, at, 0)
+		r.requireEnd(t, r.requireAlone(t.Context()), code, fork)
+	}
 }

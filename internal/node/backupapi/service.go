@@ -127,6 +127,10 @@ func (s *Service) ListBackups(ctx context.Context, _ *seampb.ListBackupsRequest)
 
 // StopBackup forgets a job. Its owner finds that out within a beat.
 func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest) (*seampb.BackupJobs, error) {
+	st, err := s.cfg.Store()
+	if err != nil {
+		return nil, err
+	}
 	before, err := s.ListBackups(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -139,7 +143,8 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 		if c.Backup(to) == nil {
 			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
 		}
-		return c.DropBackup(to), nil
+		now, _ := st.Time()
+		return dropJob(c, to, now)
 	}))
 }
 

@@ -21,6 +21,7 @@ type clusterWith struct {
 	jobs    []*seampb.BackupJob
 	authors *backup.Authors
 	entry   *seampb.AuditEntry
+	stopped []byte
 }
 
 func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
@@ -28,6 +29,7 @@ func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.System
 		{Key: string(systemapi.Admin), Value: wire.Encode(c.entry)},
 		{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})},
 		{Key: system.AuthorsKey, Value: wire.Encode(c.authors)},
+		{Key: system.StoppedKey, Value: c.stopped},
 	}, nil
 }
 

@@ -84,18 +84,28 @@ func rivals(a, b *Manifest) bool {
 	return a.Authors.Disown(b) && b.Authors.Disown(a) && a.Cluster == b.Cluster
 }
 
-// requireNoRival compares one of a place's manifests with those on either side.
+// requireNoRival compares one of a place's manifests with those on either side, and with both ends of each run of
+// manifests that continue one another. A copy continues only its own, so the rest need not be read.
 func requireNoRival(ctx context.Context, b Bucket, names []Name, n Name) error {
+	own, err := ReadNamed(ctx, b, n)
+	if Lost(err) {
+		return nil
+	} else if err != nil || own.Authors == nil {
+		return err
+	}
+	continues := func(j int) bool { return 0 < j && j < len(names) && names[j].Since == names[j-1].Timestamp }
 	i := slices.Index(names, n)
-	var earlier *Manifest
-	for j := max(i-1, 0); j < min(i+2, len(names)); j++ {
-		m, err := ReadNamed(ctx, b, names[j])
+	for j, other := range names {
+		first, last := min(i, j), max(i, j)
+		if j == i || other.Timestamp <= own.Authors.Forgotten || last-first > 1 && continues(j) && continues(j+1) {
+			continue
+		}
+		m, err := ReadNamed(ctx, b, other)
 		if err != nil && !Lost(err) {
 			return err
-		} else if err == nil && earlier != nil && rivals(earlier, m) {
-			return &Rivals{earlier.Name(), m.Name(), ForkBefore(names[:j-1], names[j-1:j+1])}
+		} else if err == nil && rivals(own, m) {
+			return &Rivals{names[first], names[last], ForkBefore(names[:first], names[first:last+1])}
 		}
-		earlier = m
 	}
 	return nil
 }

@@ -50,3 +50,22 @@ func TestRaceThatNoCopyRecordedIsFoundByReaders(t *testing.T) {
 	_, err := Prune(ctx, b, 40)
 	must(t, errors.Join(err, errVerify))
 }
+
+func TestRivalIsFoundBeyondTheNextManifest(t *testing.T) {
+	ctx, b, real := t.Context(), InMemory(), new(Authors)
+	write := func(all *Authors, since int64, times ...int64) {
+		for _, at := range times {
+			all.Note(uint32(at), "place", at)
+			must(t, WriteManifest(ctx, b, &Manifest{Cluster: "c", Since: since, Timestamp: at, Spans: []*Span{{Since: since, Timestamp: at}}, Author: uint32(at), Authors: all.Latest()}))
+			since = at
+		}
+	}
+	write(real, 0, 10, 20)
+	write(real.CloneVT(), 20, 30, 40, 50)
+	write(real, 20, 60, 70, 80)
+	for at := int64(10); at <= 80; at += 5 {
+		if reach, err := ReadReach(ctx, b, at); err != nil || (reach.Fork.Before(at) != 0) != (at > 20) {
+			t.Errorf("at %d: %v, %v", at, reach, err)
+		}
+	}
+}
