@@ -55,11 +55,18 @@ func (r *round) requireAlone(ctx context.Context) error {
 		if r.moved(); err != nil {
 			return err
 		} else if by == aCopy {
-			stranger, verdict = i, "a copy of this cluster has written "+n.File()+" there, or this is the copy; back the real one up to a new place"
+			stranger, verdict = i, writtenByACopy(n)
 		} else if by == forgotten { // it may be a copy's, so a restore must ask too
 			stranger, verdict = i, cmp.Or(verdict, "the cluster no longer knows whether it wrote "+n.File()+" there, or a copy of it did; back it up to a new place")
 		} else if by != nobody && r.latest == 0 {
 			break
+		}
+	}
+	if stranger < 0 && r.latest == 0 {
+		if stranger, err = q.strangeBase(ctx, later); err != nil {
+			return err
+		} else if stranger >= 0 {
+			verdict = writtenByACopy(later[stranger])
 		}
 	}
 	if stranger < 0 {
@@ -72,10 +79,15 @@ func (r *round) requireAlone(ctx context.Context) error {
 	return status.Error(codes.AlreadyExists, verdict)
 }
 
+func writtenByACopy(n backup.Name) string {
+	return "a copy of this cluster has written " + n.File() + " there, or this is the copy; back the real one up to a new place"
+}
+
 // An inquiry has what the cluster knew after a round had listed its place.
 type inquiry struct {
 	*round
 	authors *backup.Authors
+	trail   system.Records
 	// reach is a time after which none of the job's other manifests ends.
 	reach int64
 	// aliasReach returns the same for the cluster's other jobs in the place, which a command has yet to join.
@@ -91,7 +103,7 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 	if err != nil {
 		return nil, err
 	}
-	j, q := c.Backup(r.to), &inquiry{round: r, reach: cmp.Or(r.after, r.name.Timestamp)}
+	j, q := c.Backup(r.to), &inquiry{round: r, trail: c.Records.Under(string(systemapi.Admin)), reach: cmp.Or(r.after, r.name.Timestamp)}
 	if j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }) {
 		return nil, status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
 	}
@@ -123,7 +135,7 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 	return q, err
 }
 
-const stopAction = "backup stop"
+const startAction, stopAction = "backup", "backup stop"
 
 // stoppedJobs goes by the audit trail, which is all that a job of an earlier release leaves behind.
 func stoppedJobs(c *system.Copy) (jobs []*seampb.BackupJob) {
@@ -158,7 +170,7 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 	}
 	whileIdle := q.earlier.GetLatest() < n.Timestamp && n.Timestamp <= q.earlier.GetProgressed()
 	switch w := q.authors.Of(m); {
-	case q.authors.Disown(m), w != nil && w.WritesTo(q.to) && n.Timestamp > max(q.reach, q.stopped): // a copy of a running machine has the same author
+	case q.authors.Disown(m), q.neverAskedFor(m), w != nil && w.WritesTo(q.to) && n.Timestamp > max(q.reach, q.stopped): // a copy of a running machine has the same author
 		return aCopy, nil
 	case w == nil && m.Author != 0:
 		return forgotten, nil

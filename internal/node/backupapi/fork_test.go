@@ -3,6 +3,7 @@ package backupapi
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -147,5 +150,28 @@ func TestStopDoesNotHideACopyOfAnEarlierRelease(t *testing.T) {
 		writeFull(t, r.bucket, 10, 0)
 		writeFull(t, r.bucket, at, 0)
 		r.requireEnd(t, r.requireAlone(t.Context()), code, fork)
+	}
+}
+
+func TestImagesOlderThanTheJobLeaveAnEarlierReleasesBackups(t *testing.T) {
+	const known, unknown = string(systemapi.Admin), string(systemapi.Admin) + "1"
+	for _, c := range []struct {
+		key   string
+		trail int
+		code  codes.Code
+		fork  backup.Fork
+	}{{known, 0, codes.OK, 0}, {unknown, 0, codes.AlreadyExists, 9}, {unknown, 47 << 10, codes.OK, 0}} {
+		job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
+		r := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, entry: &seampb.AuditEntry{Time: 1, Detail: strings.Repeat("x", c.trail)}}, backup.Name{Timestamp: 20})
+		for _, m := range []*backup.Manifest{
+			{Timestamp: 10, System: system.Records{{Key: c.key, Value: wire.Encode(&seampb.AuditEntry{Action: "backup"})}}},
+			{Since: 10, Timestamp: 15},
+		} {
+			m.Cluster, m.Spans = "c", []*backup.Span{{Since: m.Since, Timestamp: m.Timestamp}}
+			if err := backup.WriteManifest(t.Context(), r.bucket, m); err != nil {
+				t.Fatal(err)
+			}
+			r.requireEnd(t, r.requireAlone(t.Context()), c.code, c.fork)
+		}
 	}
 }
