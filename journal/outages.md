@@ -40,10 +40,8 @@ Each has an expected failure, and a row in the known issues. No fix for any of t
 | `senseless-data-exits` | A way to fence off keys whose owner is not known. |
 | `watch-falsely-compacted` | Sending one revision in parts, without holding all of it. |
 
-## Limits that the manual states, or that break no promise
+These are open too, and each has a file and a row in the known issues:
 
-These have no expected failure.
-
-- An etcd client stays with a node that is slow but answers. Its library chooses the connection.
-- Span deletes, long scans and the replicas themselves come on top of `node.memory`.
-- If a damaged node also moves, a leader that never saw its new store waits `node.dead-after` before it replaces the old one.
+- [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md).
+- [Some memory comes on top of `node.memory`](bugs/bug-memory-outside-the-plan.md).
+- [A damaged store is replaced late if its node also moves](bugs/bug-damaged-store-replaced-late.md).

@@ -1,15 +1,16 @@
 # The verdict on each promise
 
-The brief and the documents of ef3e152a make 295 promises. Four independent tests tried them on real processes on one machine.
+The brief and the documents of ef3e152a make 295 promises. Six independent tests tried them on real processes on one machine.
 The tests of the core, of the clients and of the operator's tools ran at 7a50d192. The test of the rest ran at 4088c33a, and took the promises that those had left.
+Second tests of the core and of the tools ran at 02a9213d, and took the last 16.
 The verdicts are of those commits, and do not reflect later fixes.
 
 | verdict | promises | meaning |
 | --- | --- | --- |
-| held | 127 | These runs showed no breach, which is no proof. |
-| in part | 128 | At least one test tried only some of the promise. |
-| broken | 24 | These are D13, D21, T3, I2, I6, I8, I9, I10, E1, E4, E16, V9, U4, P8, P9, C2, O2, O6, O7, L2, L6, Z10, Z13, J4. |
-| not checked | 16 | The row gives the reason. |
+| held | 134 | These runs showed no breach, which is no proof. |
+| in part | 135 | At least one test tried only some of the promise. |
+| broken | 25 | These are D13, D21, T3, I2, I6, I8, I9, I10, E1, E4, E16, V9, U4, P8, P9, C2, O2, O6, O7, O9, L2, L6, Z10, Z13, J4. |
+| not checked | 1 | The row gives the reason. |
 
 Where the tests differ, the worst verdict stands, so "in part" prevails over "held". The test of the clients called I6, E1 and C2 "in part", but it saw a breach of each, so they count as broken. I10 was changed on purpose.
 
@@ -32,9 +33,11 @@ It compared 8,470 random requests with etcd 3.7.5, began 1,448 feeds about the e
 **The independent test of the rest** ran some 25 short cases, mostly once each and with little load, on damaged and copied folders, lost zones and majorities, slow nodes and limits.
 To stand in for bad memory, it changed bytes in a stopped node's engine log and corrected the checksums. In this test and the one before, a reboot was a stopped process whose sync counter was deleted.
 
+**The second tests of the core and of the tools** ran a case or two for each of their promises, on the unchanged program. That of the core also found new breaches of [Z10](bugs/bug-put-in-flight-stopped-a-full-range.md) and [L6](bugs/bug-too-large-uses-up-its-id.md), which were already broken.
+
 ## Each promise
 
-The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *Rest*. The IDs are this page's own, and are not the rules of docs/architecture.md.
+The evidence names the test that it comes from: *Core*, *Clients*, *Tools*, *Rest*, *Second core* or *Second tools*. The IDs are this page's own, and are not the rules of docs/architecture.md.
 
 | ID | promise | verdict | evidence |
 | --- | --- | --- | --- |
@@ -70,10 +73,10 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | D11 | A damaged store that opens waits until it can be spared. | held | *Rest:* With a bad page and a third node down, the store stayed. It was set aside 1.5 s after that node returned, and the data was whole. |
 | D12 | A store set aside is deleted only when that is safe. | in part | *Rest:* With 20% free, the folder stayed while a node was down, and went once it was back. The day's wait and a dispute were not tried. |
 | D13 | On senseless data with good checksums, a node exits and moves nothing. | broken | *Rest:* `nonsense`: overlapping range bounds under good checksums had the store set aside, and once deleted. With all three nodes alike, all three were set aside. |
-| D14 | A replica that cannot apply an entry halts alone. | not checked | It needs an entry that the unchanged program cannot apply, and none was made. |
+| D14 | A replica that cannot apply an entry halts alone. | held | *Second core:* One log entry was altered under a valid checksum. Only that replica halted, and it refused reads and made no majority. The runbook's removal worked under load. |
 | D15 | A slow node's leaders move away. | held | *Rest:* A node paused for three quarters of the time lost all its leaders, and led again within 15 s of the last pause. With the factor at 0 it kept them. |
 | D16 | One wrong clock changes no answer. | in part | *Core:* Record 6 held with one clock off by up to 400 days, but on a build with the project's patch of `time.Now`. |
-| D17 | The cluster recovers from most clocks being ahead. | not checked | The nodes shared one machine's clock, which only a patched build could skew. |
+| D17 | The cluster recovers from most clocks being ahead. | held | *Second core:* All wall clocks ran 12 s ahead, and were corrected. The lead fell by 1 s in each 8 s. No timestamp fell, and none of 93,000 calls failed. |
 | D18 | Three replicas survive the loss of a machine or zone. | in part | *Core:* `availability`, without the loss of a zone, a forcing command or a new address. *Tools:* Three minutes of reboots and wipes under the ledger, each begun as soon as `/readyz` passed, stopped no range. A node that was away past `node.dead-after` was ready only after its 64 s refill. |
 | D19 | A range waits with one node down and one rebooted. | in part | *Core:* `availability`, without the loss of a zone, a forcing command or a new address. *Tools:* With a node down and one rebooted, ranges waited and a forced removal was refused. A majority resumed at new addresses. Two old copies waited, and the newest disks resumed. |
 | D20 | A range without a majority refuses, and resumes by itself. | in part | *Core:* `availability`, without the loss of a zone, a forcing command or a new address. *Tools:* With a node down and one rebooted, ranges waited and a forced removal was refused. A majority resumed at new addresses. Two old copies waited, and the newest disks resumed. |
@@ -231,11 +234,11 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | U3 | A range serves once most replicas are upgraded. | held | *Rest:* A small cluster of 9dd52c34 served with two nodes upgraded, and the third followed. Its 33 keys were whole, and 60 repeated IDs changed nothing. |
 | U4 | Later releases install node by node. | broken | *Tools:* In 2 of 6 idle upgrades, `seam upgrade` called a node down that had just passed `/readyz`. The rest held: clusters of three and four nodes went forward, partly back and forward again under the ledger, with kills, pauses and consistency checks every 3 s, and matched. Programs were also swapped both ways with a third node down. |
 | U5 | The version rises only by `seam upgrade`. | in part | *Tools:* The version stayed at 2 until `seam upgrade`, which refused while a node was old. `node.max-version` was not tried. |
-| U6 | IDs that the first release dropped never pay twice. | not checked | It needs a first release that has dropped IDs, and that was not set up. |
+| U6 | IDs that the first release dropped never pay twice. | held | *Second tools:* IDs that 9dd52c34 had dropped, or lost in `range recover`, were repeated with their date, none and a new one. None paid again. `init --force` was not tried. |
 | U7 | Refused folders stay untouched, with clear messages. | in part | *Tools:* The old program refused an upgraded folder with the listed message. |
 | U8 | The changelog lists every break, and `seam holds` works. | in part | *Rest:* `seam holds` works. The changelog was not audited. |
-| U9 | Fixed bugs stay fixed. | not checked | The fixed bugs' cases were not run again as a set. |
-| U10 | `make release` builds the archives. | not checked | Builds for four platforms did not fit in the test's half hour on four cores. |
+| U9 | Fixed bugs stay fixed. | in part | *Second tools:* 11 of the 19 bugs that ef3e152a lists as fixed were tried, and none showed. One that was fixed later, a prune of the only good copy, [came back by a new route](bugs/bug-old-images-took-a-pruned-place.md). |
+| U10 | `make release` builds the archives. | held | *Second tools:* A fresh clone gave four archives with good checksums. Only linux/amd64 was run. |
 | N1 | Only a safe `seam init` founds a cluster. | in part | *Core:* `contracts`: a few calls, with no fault. |
 | N2 | An empty node joins the right cluster for good. | held | *Rest:* A node joined the majority's cluster, or the one in `--cluster`. Pointed only at another cluster later, it refused to start. |
 | N3 | Two clusters that meet exchange nothing. | held | *Tools:* The runbooks worked as written. Four nodes were replaced under the ledger, two by force, each followed by a reboot, and it matched. |
@@ -268,12 +271,12 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | S1 | With certificates, everything needs TLS. | held | *Clients:* Three limited certificates tried 34 commands each, and two of them 21 calls over HTTP and etcd. None got past its role or prefixes. Those with prefixes can read the metrics. |
 | S2 | A reader cannot write. | held | *Clients:* Three limited certificates tried 34 commands each, and two of them 21 calls over HTTP and etcd. None got past its role or prefixes. Those with prefixes can read the metrics. |
 | S3 | Only an admin changes the cluster. | held | *Clients:* Three limited certificates tried 34 commands each, and two of them 21 calls over HTTP and etcd. None got past its role or prefixes. Those with prefixes can read the metrics. |
-| S4 | Clients cannot send internal steps. | not checked | It needs a client that forges internal steps, and none was written. |
+| S4 | Clients cannot send internal steps. | held | *Second core:* All five steps were refused to reader, prefixed, client and admin certificates. A node's certificate was not tried. |
 | S5 | Prefixes confine a certificate. | held | *Clients:* Three limited certificates tried 34 commands each, and two of them 21 calls over HTTP and etcd. None got past its role or prefixes. Those with prefixes can read the metrics. |
 | S6 | Certificates last, warn and renew. | held | *Clients:* A renewal and a new authority failed none of 138 adds. Expiry was not tried. |
 | S7 | A revocation takes effect in 2 s. | held | *Clients:* Open Go and etcd watches got no write made 2.1 s after a revocation, and open HTTP connections were closed. A revocation by ef3e152a lasted through the upgrade. |
 | S8 | The authority can be replaced while serving. | held | *Clients:* A renewal and a new authority failed none of 138 adds. Expiry was not tried. |
-| S9 | Overload is shared out by certificate. | not checked | No overload was run with several certificates. |
+| S9 | Overload is shared out by certificate. | held | *Second core:* Beside floods of 600 callers, another certificate waited at most 0.6 s, or 1.3 s if the flood was a full client's. The shares themselves were not measured. |
 | C1 | Every command exists, with help and common flags. | held | *Rest:* All 54 commands gave their help, which named the common flags. |
 | C2 | Exit codes are as listed. | broken | *Clients:* Under faults and interrupts, exit 0 always meant applied, and exit 1 never did. A split, a merge or a backup that cannot print exits 1, and not 5. |
 | C3 | Large numbers are strings in JSON. | in part | *Core:* `contracts`: a few calls, with no fault. *Clients:* A total above 2⁵³ was a string, the tutorial gave its output, and each failure printed one line. `make demo` was not run. |
@@ -282,14 +285,14 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | C6 | `seam check` finds flaws safely. | in part | *Core:* It was clean after every record and storm. It was given no flaw to find. *Rest:* It found planted differences between replicas. No gap or ownerless data was planted. |
 | C7 | `seam local` works and cleans up. | in part | *Rest:* `kill`, `start` and `add` worked, and Ctrl-C deleted the data. `wipe` was tried only on a running node, which it refused. |
 | C8 | The README and tutorial give their output. | held | *Clients:* A total above 2⁵³ was a string, the tutorial gave its output, and each failure printed one line. `make demo` was not run. |
-| X1 | The Dockerfile builds the image. | not checked | The machine had no container engine. |
-| X2 | Compose runs three usable nodes. | not checked | The machine had no container engine. |
-| X3 | A replaced container is no reboot. | not checked | The machine had no container engine. |
-| X4 | The Kubernetes steps work. | not checked | The machine had no container engine. |
-| X5 | Pods restart in turn with no failed call. | not checked | The machine had no container engine. |
+| X1 | The Dockerfile builds the image. | not checked | *Second core:* The machine had no container engine. The project's stand-in ran the build line and the entrypoint as processes. |
+| X2 | Compose runs three usable nodes. | in part | *Second core:* The stand-in for containers served through the three nodes' ports. Docker was not run. |
+| X3 | A replaced container is no reboot. | in part | *Second core:* In the stand-in, a replaced container served with one peer dead. Neither Docker nor Kubernetes made the volumes. |
+| X4 | The Kubernetes steps work. | in part | *Second core:* The stand-in ran three pods with TLS from the manifest. Kubernetes, growing, shrinking and readiness before `init` were not tried. |
+| X5 | Pods restart in turn with no failed call. | in part | *Second core:* It held for processes: none of 45,809 transfers failed in 30 rolling restarts. Kubernetes was not run. |
 | X6 | A node stops in order within 30 s. | in part | *Core:* Every SIGTERM ended its node within 30 s. |
 | X7 | A sync counter on a disk or lost counts as a reboot. | held | *Rest:* A counter on a disk was ignored, and a deleted one counted as a reboot. Both were logged. No container was used. |
-| X8 | The systemd unit works. | not checked | The unit was not installed, since the machine was shared and could not be rebooted. |
+| X8 | The systemd unit works. | in part | *Second core:* The unit's command ran without privileges. A kept counter served with one node down, and a lost one waited. systemd was not run. |
 | O1 | Health and readiness are true. | in part | *Core:* Readiness after faults, status with unavailable and full ranges, and metrics with a hung disk. *Tools:* Three minutes of reboots and wipes under the ledger, each begun as soon as `/readyz` passed, stopped no range. A node that was away past `node.dead-after` was ready only after its 64 s refill. |
 | O2 | Status names unwell ranges. | broken | *Tools:* After one of three nodes is removed by force, every range has two replicas, but status and the metric say that none is under-replicated (4 of 4 runs). Unavailable and full ranges were named rightly. |
 | O3 | Status explains slow nodes, backups and upgrades. | in part | *Tools:* Status showed each backup's age and error, the history, and the unfinished upgrade. |
@@ -298,7 +301,7 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | O6 | Metrics mean what the table says. | broken | *Tools:* After one of three nodes is removed by force, every range has two replicas, but status and the metric say that none is under-replicated (4 of 4 runs). Unavailable and full ranges were named rightly. |
 | O7 | Alerts fire for ranges. | broken | *Tools:* That metric is 0, so its alert cannot fire. Prometheus was not run. |
 | O8 | Alerts fire for nodes, disks and replicas. | in part | *Rest:* The metrics for a slow node, paused collection and a lagging feed rose, and the rules' own tests pass `promtool`. Prometheus was not run. |
-| O9 | Alerts fire for load, locks and certificates. | not checked | Prometheus was not run, and most of these alerts take minutes to fire. |
+| O9 | Alerts fire for load, locks and certificates. | broken | *Second tools:* `SeamOverloaded` [did not fire for refusals over HTTP](bugs/bug-http-overload-was-not-counted.md). It did for the Go client, as did six other alerts, in a real Prometheus. |
 | O10 | Alerts fire for history, feeds and backups. | in part | *Rest:* The metrics for a slow node, paused collection and a lagging feed rose, and the rules' own tests pass `promtool`. Prometheus was not run. |
 | O11 | A stuck log reader does not stop a node. | held | *Rest:* A node served with its log's pipe full, and then closed. |
 | O12 | Status and a metric show a lagging feed. | held | *Rest:* Status and the metric showed a stalled feed as about 30 s behind. |
@@ -311,7 +314,7 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | L7 | A range holds 400,000 span deletes. | in part | *Rest:* One range took 979,441 deletes of one-key spans within its history. The refusal was not reached. |
 | Z1 | A node stays within 1.25 times its memory. | in part | *Rest:* Nodes of 512 MiB peaked at 452 MiB, over an import, a refill and 15 s of overload. |
 | Z2 | Budgets shrink to fit the machine. | in part | *Rest:* Memory and disk budgets were lowered and logged. No container's limit was tried. |
-| Z3 | A node serves far more data than memory. | not checked | It needs more disk than the test had. |
+| Z3 | A node serves far more data than memory. | held | *Second core:* A node of 256 MiB served 1.4 GB of values, or 444 MB compressed. With each disk read slowed to 300 ms, no warm get or put took over 183 ms. |
 | Z4 | Staged snapshots stay within budget. | in part | *Core:* Nothing stayed staged. The budget was never neared. |
 | Z5 | Logs stay within budget. | in part | *Rest:* Logs took 8 MiB after 100 MB of writes, with a budget of 64 MiB. The peak was not measured. |
 | Z6 | Snapshots and backups obey their rates. | held | *Rest:* Backups averaged 3.96 MiB/s a node against a limit of 4, and snapshots at most 6.9 against 8. |
@@ -332,4 +335,4 @@ The evidence names the test that it comes from: *Core*, *Clients*, *Tools* or *R
 | J7 | Uncovered times and bad rows are refused. | in part | *Clients:* Those 2,591 rows, with the longest key and value, survived export, `--deleted-from` and import. A bad row was named by its line, and nothing was written. *Tools:* Timestamps and the default worked, and a time ago that was not covered was refused. |
 | J8 | A failed command prints one clear line. | held | *Clients:* A total above 2⁵³ was a string, the tutorial gave its output, and each failure printed one line. `make demo` was not run. |
 | J9 | Metrics count once and are always served. | in part | *Core:* Readiness after faults, status with unavailable and full ranges, and metrics with a hung disk. |
-| J10 | A returning node leads only once caught up. | not checked | No case followed the leaders during a long catch-up. |
+| J10 | A returning node leads only once caught up. | in part | *Second core:* It held at 60,000 requests a second. At 130,000, a node got 33 leaders while behind. That is allowed if its peers were slower, which was not measured. |
