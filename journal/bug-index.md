@@ -146,7 +146,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A limited certificate's wide scans ran out of time under faults](bugs/bug-limited-wide-scans.md) | |
 | [A range that lost nothing committed on votes that a recovery had lost](bugs/bug-living-home-committed-lost-votes.md) | |
 | [A start that found the sync counter locked deleted it](bugs/bug-locked-counter-was-deleted.md) | |
-| [Fast writes take the Raft logs past their setting](bugs/bug-logs-outrun-their-limit.md) | `logs-outrun-their-limit` |
+| [Fast writes take the Raft logs past their setting](bugs/bug-logs-outrun-their-limit.md) | `writes-outrun-a-snapshot` |
 | [After a reboot, a lone node gave up the damaged end of its log](bugs/bug-lone-node-gave-up-its-tail.md) | |
 | [Three more ways for a lost range to shut a healthy one](bugs/bug-lost-range-still-shut-others.md) | |
 | [A store that has rebooted 30,000 times is shut out](bugs/bug-many-reboots.md) | |
@@ -230,7 +230,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A peer that was slow to answer was dialed twenty times over](bugs/bug-storm-of-hellos.md) | |
 | [A cut filled the proxies with hellos](bugs/n34-hellos-across-a-cut.md) | |
 | [A stranger spoke for a copy, and a client followed its recovery](bugs/bug-stranger-spoke-for-a-copy.md) | |
-| [A lone survivor that restarts refuses reads at the last write](bugs/bug-survivor-behind.md) | `survivor-behind` |
+| [A lone survivor that restarts refuses reads at the last write](bugs/bug-survivor-behind.md) | reads of the last moments |
 | [One forced removal missed another](bugs/bug-suspended-forced-removal.md) | |
 | [Tests that failed on a crowded machine](bugs/bug-tests-on-a-crowded-machine.md) | |
 | [A power cut and a restart could cost a sound store](bugs/bug-torn-log-was-needed-twice.md) | |
