@@ -323,7 +323,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A backup with `--pin 0` was not always full](bugs/bug-nightly-backup-not-full.md) | |
 | [One more backup shortened a following backup's pin](bugs/bug-one-backup-shortened-a-pin.md) | |
 | [A restore dropped all the backup's policies if the new cluster had one](bugs/bug-one-policy-dropped-the-others.md) | |
-| [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | `record-before-a-lost-part` |
+| [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | |
 | [The command dropped arguments in silence](bugs/bug-arguments-dropped-in-silence.md) | |
 | [The feed spelled text unlike an export](bugs/bug-feed-spelled-unlike-export.md) | |
 | [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | |
@@ -414,7 +414,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `wrong-replica-refills-others` |
 | [A span delete took the ID of a write that had spilled](bugs/bug-span-delete-took-a-spilled-id.md) | |
 | [A forced removal went by members that the log had changed](bugs/bug-forced-removal-on-stale-members.md) | |
-| [A table from a copy of the same store could pass for its own](bugs/bug-table-of-a-copy.md) | |
+| [A table from a copy of the same store could pass for its own](bugs/bug-table-of-a-copy.md) | `table-of-a-copy` |
 | [A range needs one zone while it changes between three and five replicas](bugs/bug-zone-lost-while-replicas-change.md) | |
 | [Commands failed through forwarded ports](bugs/bug-commands-fail-through-forwarded-ports.md) | |
 | [The backups of copies that wrote first were restored as the real ones](bugs/bug-copy-writes-first.md) | `copy-writes-first` |
@@ -425,31 +425,31 @@ Some of these were limits that the manual or the journal had admitted.
 | [A backup outwaited its five minutes when S3 refused only its data](bugs/bug-s3-busy-for-data.md) | |
 | [Readers that had stopped reading kept healthy ones from their feeds](bugs/bug-stalled-readers-starved-the-rest.md) | |
 | [Two jobs in one place took each other for copies of the cluster](bugs/bug-two-old-jobs-of-one-place.md) | |
-| [An audit entry was lost with its node's disk](bugs/bug-audit-entry-lost-with-a-disk.md) | `audit-entry-comes-late` |
+| [An audit entry was lost with its node's disk](bugs/bug-audit-entry-lost-with-a-disk.md) | |
 | [The audit trail merged actions, named a repeater, and lacked compactions](bugs/bug-audit-merged-actions.md) | |
 | [A following backup stood still while nodes restarted in turn](bugs/bug-backup-stood-still-through-restarts.md) | |
 | [One client's transactions stopped a range for good](bugs/bug-batch-outgrew-its-limit.md) | |
 | [A copy that only waited made the newest disk seem old](bugs/bug-copy-outran-the-newest-disk.md) | |
-| [Crowded scans and transactions starved each other](bugs/bug-crowded-scans-and-transactions.md) | `crowded-span-transactions` |
+| [Crowded scans and transactions starved each other](bugs/bug-crowded-scans-and-transactions.md) | |
 | [A crowd that deleted one prefix through etcd got `Unavailable`](bugs/bug-deletes-of-one-prefix.md) | |
 | [A read found half of what an etcd `DeleteRange` deleted](bugs/bug-etcd-delete-halves-a-txn.md) | |
-| [A `Txn` cannot put a key that it also deletes by an open span](bugs/bug-etcd-wipe-and-put.md) | `etcd-wipe-and-put` |
+| [A `Txn` cannot put a key that it also deletes by an open span](bugs/bug-etcd-wipe-and-put.md) | |
 | [A transaction on healthy keys waits for the range of its request ID](bugs/bug-id-in-a-lost-range.md) | |
-| [A transaction with no request ID is held to the bound for those that have one](bugs/bug-large-puts-beside-large-reads.md) | `large-puts-beside-large-reads` |
+| [A transaction with no request ID is held to the bound for those that have one](bugs/bug-large-puts-beside-large-reads.md) | |
 | [A limited certificate's slow scan never got through](bugs/bug-limited-scans-starved.md) | |
 | [A transaction that read a span for over three seconds was begun again](bugs/bug-long-survey-begun-again.md) | |
 | [A full range refused an archival that had a request ID](bugs/bug-named-archival-on-a-full-disk.md) | |
 | [Records that made no sense had a store set aside](bugs/bug-nonsense-condemned-a-store.md) | |
-| [etcd deletes of spans that overlap go one at a time](bugs/bug-overlapping-etcd-deletes.md) | `overlapping-etcd-deletes` |
+| [etcd deletes of spans that overlap went one at a time](bugs/bug-overlapping-etcd-deletes.md) | |
 | [A paused owner recorded a fork where there was no copy](bugs/bug-pause-forked-a-place.md) | |
-| [A certificate with a prefix is told that another's transfer is absent](bugs/bug-prefix-client-is-told-absent.md) | `prefix-client-is-told-absent` |
+| [A certificate with a prefix is told that another's transfer is absent](bugs/bug-prefix-client-is-told-absent.md) | |
 | [A prune deleted what a running restore needed](bugs/bug-prune-beside-a-restore.md) | |
 | [A queue of transactions with spans kept transfers out](bugs/bug-queue-for-a-span.md) | |
 | [At three times the peak, reads crowded out writes](bugs/bug-reads-crowded-out-writes.md) | |
 | [A refused start gave up an engine's log that was only mislaid](bugs/bug-refused-open-gave-up-a-mislaid-log.md) | |
 | [A test's remount brought back the failed file system](bugs/bug-remount-kept-the-failed-file-system.md) | |
 | [Near its peak, a restart overloads the ledger](bugs/bug-restart-near-the-peak.md) | `restart-near-the-peak` |
-| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | |
+| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | `revision-in-a-double` |
 | [After a salvage, a busy key's request IDs lost their answers](bugs/bug-salvage-hid-spilled-answers.md) | |
 | [A salvage replayed a long log for each of many splits](bugs/bug-salvage-of-many-splits.md) | |
 | [A lone survivor refuses etcd's serializable reads](bugs/bug-serializable-on-a-survivor.md) | |
@@ -461,3 +461,57 @@ Some of these were limits that the manual or the journal had admitted.
 | [A node of a used cluster missed a restore, and denied its keys](bugs/bug-used-node-missed-a-restore.md) | |
 | [A watch that started by the clock could miss a write](bugs/bug-watch-starts-by-the-clock.md) | |
 | [A payment with the header `X-Idempotency-Key` was made twice](bugs/bug-x-idempotency-key.md) | |
+| [An administrator's action went ahead though no other node had its entry](bugs/bug-action-without-its-entry.md) | |
+| [The audit trail was given without its latest entries](bugs/bug-audit-entry-comes-late.md) | |
+| [After a pause, a batch gave up on a transaction that had applied](bugs/bug-batch-gave-away-a-doubtful-share.md) | |
+| [A salvage vouched for old copies once their stores had broken](bugs/bug-broken-stores-gave-no-evidence.md) | |
+| [Transactions stayed with a coordinator that was cut off](bugs/bug-coordinator-on-the-small-side.md) | |
+| [A damaged store is replaced late if its node also moves](bugs/bug-damaged-store-replaced-late.md) | `damaged-store-replaced-late` |
+| [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md) | open |
+| [A `Txn` cannot delete by an open span a key that it has just put](bugs/bug-etcd-put-and-wipe.md) | `etcd-put-and-wipe` |
+| [The fourth node of five was never ready](bugs/bug-fourth-of-five-is-never-ready.md) | |
+| [A full range waits if its writes in flight pass the leeway](bugs/bug-full-range-waits-for-writes.md) | `full-range-waits-for-writes` |
+| [A coordinator chose a home whose followers could store nothing](bugs/bug-home-with-useless-followers.md) | |
+| [An answer over HTTP was dropped after a minute](bugs/bug-http-answer-lost-after-a-minute.md) | |
+| [Overload through HTTP and gRPC was not counted](bugs/bug-http-overload-was-not-counted.md) | |
+| [A flood of large puts or gets took a node past `node.memory`](bugs/bug-large-puts-outran-the-collector.md) | |
+| [A lock held up the watches of other keys](bugs/bug-lock-stalls-watches-of-other-keys.md) | |
+| [New watches of a lost range delayed all others](bugs/bug-lost-range-delays-new-watches.md) | |
+| [Calls that waited for a lost range kept an idle node shedding](bugs/bug-lost-range-sheds-healthy-calls.md) | |
+| [A few writes that waited took all the room for answers](bugs/bug-lost-range-takes-the-room.md) | |
+| [Some memory comes on top of `node.memory`](bugs/bug-memory-outside-the-plan.md) | open |
+| [A new backup job accepted what copies of the cluster had written](bugs/bug-new-job-accepted-a-copy.md) | |
+| [Old images took over a place that had been pruned](bugs/bug-old-images-took-a-pruned-place.md) | |
+| [A cluster's only node exited on damage, so it could not be salvaged](bugs/bug-only-node-could-not-be-salvaged.md) | |
+| [A page lost its timeout to the retries for another](bugs/bug-pages-shared-their-retries.md) | |
+| [A node that was paused while it wrote its files hung the salvage](bugs/bug-paused-node-hung-a-salvage.md) | |
+| [A prune makes a restore fail that cannot write to the place](bugs/bug-prune-beside-a-read-only-restore.md) | `prune-beside-a-read-only-restore` |
+| [A put that was in flight as the disks filled stopped its range](bugs/bug-put-in-flight-stopped-a-full-range.md) | |
+| [A record vouched for parts that were lost](bugs/bug-record-before-a-lost-part.md) | |
+| [Calls to healthy ranges are refused just after a range is lost](bugs/bug-refusals-after-a-lost-range.md) | `refusals-after-a-lost-range` |
+| [With five replicas, the removal of a node that came back waits for ever](bugs/bug-removal-of-one-of-five-waits.md) | `removal-of-one-of-five-waits` |
+| [The removal of a node that came back waited for ever, with no reason](bugs/bug-remove-of-a-node-that-was-paused.md) | |
+| [The salvage of a copy could end an original whose store was broken](bugs/bug-salvage-ended-a-broken-original.md) | |
+| [A salvage that was repeated after a store was mended gave the old result](bugs/bug-salvage-ignored-a-mended-store.md) | |
+| [A salvage loses the writes that no surviving store can read](bugs/bug-salvage-of-damaged-stores.md) | `salvage-of-damaged-stores` |
+| [A scan of crowded ranges rested before every turn](bugs/bug-scans-rested-before-every-turn.md) | |
+| [Two jobs of one slow place recorded a fork where there was no copy](bugs/bug-slow-alias-forked-a-place.md) | |
+| [A node that catches up on a busy machine takes itself for hung](bugs/bug-slow-node-took-itself-for-hung.md) | |
+| [In a crowd of span transactions, some waited for as long as it lasted](bugs/bug-span-deletes-starved.md) | |
+| [A crowd of repeats ran out of time](bugs/bug-status-crowd.md) | |
+| [The Go client took a slow frame for silence](bugs/bug-thin-link.md) | |
+| [A transaction that reads too much is called invalid, but uses up its ID](bugs/bug-too-large-uses-up-its-id.md) | `too-large-uses-up-its-id` |
+| [A copy of a folder that could not open joined the real cluster](bugs/bug-torn-copy-joined-its-original.md) | |
+| [An `init` that gets no answer might lose its audit entry](bugs/bug-unanswered-init-loses-its-entry.md) | open |
+| [Watches stayed silent on the small side of a partition](bugs/bug-watch-stays-on-a-cut-off-node.md) | |
+| [A watch through the larger side waits for a range on the smaller side](bugs/bug-watch-waits-on-the-larger-side.md) | `watch-waits-on-the-larger-side` |
+| [Fast writes make each snapshot come too late](bugs/bug-writes-outrun-a-snapshot.md) | `writes-outrun-a-snapshot` |
+| [One wrong follower had its range disputed as that grew to five](bugs/bug-wrong-follower-stopped-a-growing-range.md) | |
+| [A restore missed a rival that was not the next manifest](bugs/drill-place-synced-back.md) | |
+| [A drill's backup left no fork once the cluster had forgotten any author](bugs/fork-after-400-backups.md) | |
+| [A job that took a stopped job's name recorded a false fork](bugs/moved-place-with-a-link.md) | |
+| [A job that lost a race takes its own manifest for a copy's](bugs/own-manifest-after-a-race.md) | open |
+| [Deleted data could keep its space after a restart](bugs/space-stays-after-a-restart.md) | |
+| [A stop hid what a drill of ef3e152a had written](bugs/upgrade-drill-then-stop.md) | |
+| [Images from before the first backup took over ef3e152a's backups](bugs/upgrade-images-older-than-the-job.md) | open |
+| [A backup that ef3e152a wrote through a link can pass for a copy's](bugs/upgrade-link-moved-on.md) | open |
