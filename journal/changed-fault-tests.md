@@ -1664,3 +1664,9 @@ These were judged by reading. The following **do not hold**, or not as widely as
 
 These hold: a prune beside a restore that can write nothing, the four cases of `salvage-of-damaged-stores`, a survivor's last writes, disputes, a batch's locks, lost records of requests, X12 and X13.
 So does that of a table swapped before the upgrade, but only for the store alone. A comparison with the other replicas before it serves would find it.
+
+## A forgotten author now leaves a fork (6e1f302d)
+
+`TestPlaceOfAForgottenAuthorIsRefusedAndNotForked` became `TestPlaceOfAForgottenAuthorIsForked`. A second reader finds that **right, and stricter.**
+The old test demanded the bug: with no fork, a restore gave a drill's state. The new one keeps the refusal, and demands the fork's exact time in two cases.
+It gives up that an old place of the cluster's own still restores after a refused backup. That is [the fix's cost](bugs/fork-after-400-backups.md).

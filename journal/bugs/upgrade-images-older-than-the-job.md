@@ -16,4 +16,4 @@ It is fixed unless the images' audit trail of admin actions is over 32 KiB, whic
 
 **The cost.** A job's first round reads one more manifest each time it looks.
 
-**The test.** `TestImagesOlderThanTheJobLeaveAnEarlierReleasesBackups`. What remains has no expected failure.
+**The test.** `TestImagesOlderThanTheJobLeaveAnEarlierReleasesBackups`. `TestImagesWithALongTrailLeaveAnEarlierReleasesBackups` shows what remains.
