@@ -507,7 +507,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A watch through the larger side waits for a range on the smaller side](bugs/bug-watch-waits-on-the-larger-side.md) | `watch-waits-on-the-larger-side` |
 | [Fast writes make each snapshot come too late](bugs/bug-writes-outrun-a-snapshot.md) | `writes-outrun-a-snapshot` |
 | [One wrong follower had its range disputed as that grew to five](bugs/bug-wrong-follower-stopped-a-growing-range.md) | |
-| [A restore missed a rival that was not the next manifest](bugs/drill-place-synced-back.md) | |
+| [A restore missed a rival that was not the next manifest](bugs/drill-place-synced-back.md) | open |
 | [A drill's backup left no fork once the cluster had forgotten any author](bugs/fork-after-400-backups.md) | |
 | [A job that took a stopped job's name recorded a false fork](bugs/moved-place-with-a-link.md) | |
 | [A job that lost a race takes its own manifest for a copy's](bugs/own-manifest-after-a-race.md) | open |
@@ -515,3 +515,6 @@ Some of these were limits that the manual or the journal had admitted.
 | [A stop hid what a drill of ef3e152a had written](bugs/upgrade-drill-then-stop.md) | |
 | [Images from before the first backup took over ef3e152a's backups](bugs/upgrade-images-older-than-the-job.md) | open |
 | [A backup that ef3e152a wrote through a link can pass for a copy's](bugs/upgrade-link-moved-on.md) | open |
+| [A bad last page of every log passes for a torn write](bugs/bug-bad-last-page.md) | open |
+| [A lone node that has reopened once does not reopen for a mended page](bugs/bug-lone-reopens-once.md) | open |
+| [A salvage drops the keys behind a bad page that parity could rebuild](bugs/bug-salvage-ignores-parity.md) | `salvage-ignores-parity` |
