@@ -1334,3 +1334,83 @@ This follows the fixes since ef3e152a. All lanes ran once, from a fresh clone of
 
 The independent test of the last fixes also repeated four of [the records of clients' requests](promise-verdicts.md) on adc6c222, with 232,677 calls and 91 faults. Each kept every promise that it checks. A fifth was stopped before its check.
 1,914 new seeds of the simulator passed at the newest cluster version, on code from just before 999b29c3.
+
+## The nineteenth check
+
+`scripts/promises.sh` ran on 1a47e925, beside other tests, at a load of up to 160 on 32 cores. 60 of its 64 runs passed. Two fixes to backups came later, 6e1f302d and 11c5d9e4.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `alone` | 856470596 | 9,097 | passed |
+| `feed` | 92603721 | 37 | passed |
+| `overload` | 29242422 | 28 | **failed** |
+| `bank` | 272963103 | 17,948 | passed |
+| `five-mixed` | 851517546 | 22,230 + 15,704 | passed |
+| `restored` | 512629988 | 21,817 + 7,389 | passed |
+| `wide` | 280048635 | 103,595 | **failed** |
+| `feed-copy` | 429810939 | 79,012 | passed |
+| `salvage` | 406686355 | 25,615 + 8,510 | passed |
+| `dated-ids` | 204849891 | 6,708 | passed |
+| `five` | 575883920 | 56,276 | passed |
+| `every-fault` | 310937459 | 205,628 | passed |
+| `dead-coordinators` | 87827456 | 2,187 | passed |
+| `mixed` | 585421262 | 39,144 + 20,051 | passed |
+| `five-ledger` | 882382728 | 55 | passed |
+| `deposed` | 866218972 | 18,100 | passed |
+| `pins` | 273719461 | 36,947 + 22,758 | passed |
+| `stranded-1` | 154063905 | 22,872 + 5,886 | passed |
+| `etcd-watch` | 877521492 | 132,212 | passed |
+| `policies` | 699667445 | 58,295 | passed |
+| `access` | 507675144 | 35,485 | passed |
+| `backup` | 114793090 | 37 | passed |
+| `limited` | 262032633 | 32,685 + 14,863 | passed |
+| `power` | 432307656 | 2,918 + 11,931 + 4 | **failed** |
+| `stranded-2` | 363928780 | 21,691 + 5,575 | passed |
+| `five-power` | 634985242 | 14,201 + 9,304 | passed |
+| `salvage-reboot` | 716680696 | 28 | passed |
+| `elastic` | 191045071 | 279,420 | passed |
+| `every-fault-tls` | 757663662 | 327,555 | passed |
+| `salvage-two-of-five` | 67297910 | 28 | passed |
+| `salvage-two-of-three` | 944188244 | 28 | passed |
+| `fold-one-down` | 952577226 | 46,557 | passed |
+| `restored-odd` | 567522513 | 25,249 + 8,701 | passed |
+| `salvage-three-of-five` | 754527586 | 28 | passed |
+| `overload-etcd-crowd` | 481197554 | 28 | **failed** |
+| `clocks` | 53934976 | 27,957 + 12,865 | passed |
+| `forgetful-reboot` | 834442428 | 20,672 | passed |
+| `salvage-old-disk` | 635734165 | 28 | passed |
+| `overload-large` | 121637865 | 28 | passed |
+| `salvage-old-disks` | 211657672 | 28 | passed |
+| `intruder` | 495835132 | 229,991 | passed |
+| `reboot-in-turn` | 144786439 | 50,124 | passed |
+| `slow-syncs` | 452432853 | 12,659 + 11,899 | passed |
+| `swamped` | 6239479 | 228 | passed |
+| `salvage-clock` | 431790617 | 28 | passed |
+| `undecided` | 312588669 | 2,079 | passed |
+| `fsync` | 68304077 | 441 | passed |
+| `copies` | 325729858 | 198,077 | passed |
+| `restored-five` | 262713226 | 17,221 + 5,268 | passed |
+| `forger` | 345282790 | 81,942 | passed |
+| `salvage-twice` | 148918555 | 28 | passed |
+| `large-values` | 343798384 | 30,645 + 15,167 | passed |
+| `corrupt` | 64874137 | 4,038 | passed |
+| `upgrade` | 970418599 | 110,994 | passed |
+| `disk-needed` | 930037417 | 278 | passed |
+| `spilled-ids` | 910279365 | 48,983 | passed |
+| `held-scan` | 796122199 | 98 | passed |
+| `disk-all-full` | 352995978 | 780 | passed |
+| `tangle` | 937119451 | 58,938 | passed |
+| `space` | 681899937 | 82,733 | passed |
+| `bank-load` | 681482891 | 37 | passed |
+| `kept` | 939364332 | 18,127 | passed |
+| `unmended` | 357399934 | 147,198 | passed |
+| `disputed` | 485831168 | 128 | passed |
+
+| run | failure | the same seed, on a quieter machine |
+| --- | --- | --- |
+| `power` | The harness could not detach a disk after a power cut, as in the last check. Nodes could not start, so the checks that need a final reading failed too. | It passed. |
+| `overload` | The driver could not offer three times the peak, so it has no verdict again. The nodes served 96% of their peak. | Not run. |
+| `overload-etcd-crowd` | The first crowd got 65% of the peak before it, where 70% is required. That peak itself fell by half during the run. | It was stopped in the fourth round. The first crowd had got 154%. |
+| `wide` | Two kinds of counted scan succeeded 19 and 25 times, where 50 are required. No answer was wrong. | Not run. |
+
+69 of the 70 cases of the bugs known at ef3e152a passed on 93de7243. The other failed in its set-up, when SeaweedFS ended a read of the place's `cluster` file early and `seam backup` gave that error. It passed in a second run. The cause was not traced.

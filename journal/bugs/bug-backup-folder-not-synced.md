@@ -11,6 +11,3 @@
 **What it costs.** A few syncs of clean folders for each manifest.
 
 **The tests.** `TestAFileIsDurableEvenIfAnEarlierTryFailedToSync`.
-
-**Leads from a second reader,** none reproduced. Moving a folder of ef3e152a's later backups to the name of a stopped job may record a false fork. So may the loss of a backup's audit entry in a salvage of the first range.
-A restore or a prune now reads distant manifests, so one that cannot be read may fail it.

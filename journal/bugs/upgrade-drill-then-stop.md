@@ -13,3 +13,6 @@
 **What remains.** A stop that a node of ef3e152a handles records nothing, and the record goes by the place's name.
 
 **The test.** `TestStopDoesNotHideACopyOfAnEarlierRelease`.
+
+**Leads from a second reader,** none reproduced. Moving a folder of ef3e152a's later backups to the name of a stopped job may record a false fork. So may the loss of a backup's audit entry in a salvage of the first range.
+A restore or a prune now reads distant manifests, so one that cannot be read may fail it.
