@@ -1410,7 +1410,7 @@ The independent test of the last fixes also repeated four of [the records of cli
 | --- | --- | --- |
 | `power` | The harness could not detach a disk after a power cut, as in the last check. Nodes could not start, so the checks that need a final reading failed too. | It passed. |
 | `overload` | The driver could not offer three times the peak, so it has no verdict again. The nodes served 96% of their peak. | Not run. |
-| `overload-etcd-crowd` | The first crowd got 65% of the peak before it, where 70% is required. That peak itself fell by half during the run. | It was stopped in the fourth round. The first crowd had got 154%. |
-| `wide` | Two kinds of counted scan succeeded 19 and 25 times, where 50 are required. No answer was wrong. | Not run. |
+| `overload-etcd-crowd` | The first crowd got 65% of the peak before it, where 70% is required. That peak itself fell by half during the run. | It passed. |
+| `wide` | Two kinds of counted scan succeeded 19 and 25 times, where 50 are required. No answer was wrong. | Not run to its end. |
 
 69 of the 70 cases of the bugs known at ef3e152a passed on 93de7243. The other failed in its set-up, when SeaweedFS ended a read of the place's `cluster` file early and `seam backup` gave that error. It passed in a second run. The cause was not traced.
