@@ -10,12 +10,13 @@ import (
 
 // A range goes by the policy in its own descriptor, so a leader that cannot reach the first range, or has
 // not heard of a change, undoes nothing. Only one with a fresh copy of the policies changes it (R20).
+// The copy must also be from the leader's own term, so that it is no older than any that an earlier leader went by.
 
 // takePolicy reports whether it proposed to. A range that a policy cuts is split first.
 func (ctl *Controller) takePolicy() bool {
 	desc := ctl.desc()
-	policy := ctl.env.PolicyFor(desc.Span())
-	if policy.EqualVT(desc.Policy()) || ctl.env.SystemStale() || !ctl.state().MayTakePolicy() || len(ctl.cuts()) > 0 {
+	policy := ctl.env.PolicyFor(desc.Span(), ctl.since)
+	if policy == nil || policy.EqualVT(desc.Policy()) || !ctl.state().MayTakePolicy() || len(ctl.cuts()) > 0 {
 		return false
 	}
 	if ctl.propose(&wire.Change{Generation: desc.Generation, Policy: policy}) {

@@ -61,6 +61,7 @@ func (s *Store) loadSystem() error {
 // The horizon rises only when a leader needs that, so an idle cluster logs nothing.
 // Its update comes to nothing if the pins have changed since the last answer, and the next poll then has it again.
 func (s *Store) SystemPoll() *seampb.SystemOp {
+	s.env.System.PollBegan.Store(int64(s.runtime.Mono()))
 	c, keep := s.System(), controller.HistoryKept(s.Settings())
 	horizon := s.env.Peers.Expired(keep)
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
@@ -69,7 +70,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.CompactedKey, system.RestoredKey}}
 }
 
-// AdoptSystem takes the answer to a poll that began at a time of the cluster's clock.
+// AdoptSystem takes the answer to the last SystemPoll, which was sent at a time of the cluster's clock.
 // It may wait for the disk. Calls must not overlap.
 func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 	c, err := system.Decode(records)
@@ -77,7 +78,8 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 		return err
 	}
 	c.AskedAt, c.FreshUntil = askedAt, askedAt+int64(system.FreshFor(s.Nodes()))
-	old := s.System()
+	old, inForce := s.System(), s.ownSettings.Over(c.Settings)
+	c.AskedAfter, c.Replicas = time.Duration(s.env.System.PollBegan.Load()), int(inForce.Replicas)
 	if c.Horizon > old.Horizon {
 		s.env.System.HorizonWanted.Store(false)
 	}
@@ -89,7 +91,6 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 	if !changed {
 		return nil
 	}
-	inForce := s.ownSettings.Over(c.Settings)
 	s.env.SetSettings(&inForce)
 	s.env.Peers.AvoidWhenSlower(inForce.NodeSlowFactor)
 	s.env.Pacing.Adjust(&inForce, s.runtime.Mono())

@@ -3,6 +3,7 @@ package storeenv
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -15,6 +16,8 @@ type System struct {
 	Copy atomic.Pointer[system.Copy]
 	// HorizonWanted is set by a leader that would collect history, but for the horizon.
 	HorizonWanted atomic.Bool
+	// PollBegan is the next copy's AskedAfter.
+	PollBegan atomic.Int64
 }
 
 // GCLimit is the latest that a GC threshold may be (R38).
@@ -46,7 +49,14 @@ func (e *Env) Policies() system.Policies {
 	return nil
 }
 
-// PolicyFor returns what the descriptor of a range with that span should say, as far as the store has heard.
-func (e *Env) PolicyFor(span keys.Span) *seampb.Policy {
-	return e.Policies().For(span, int(e.Settings().Replicas))
+// PolicyFor returns what the descriptor of a range with that span should say. It returns nil unless the
+// store's copy is fresh, and has every change that was made before a time of the monotonic clock.
+func (e *Env) PolicyFor(span keys.Span, since time.Duration) *seampb.Policy {
+	switch c := e.System.Copy.Load(); {
+	case c == nil:
+		return system.Policies(nil).For(span, int(e.Settings().Replicas))
+	case c.Fresh(e.Peers.Time()) && c.AskedAfter >= since:
+		return c.Policies.For(span, c.Replicas)
+	}
+	return nil
 }

@@ -47,6 +47,10 @@ type Copy struct {
 	Restored bool
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
 	AskedAt, FreshUntil int64
+	// AskedAfter is a time of the store's monotonic clock. The copy has every change that was made before then.
+	AskedAfter time.Duration
+	// Replicas is the setting that goes with its policies.
+	Replicas int
 }
 
 // Decode returns a copy that is not fresh.
