@@ -181,7 +181,8 @@ func (g *Group) tickFollowers() {
 		// One that has restarted may have lost what it matched, and may not know of the range.
 		behind := f.match < last || !f.flowing
 		if behind && g.leavesBehind(f) {
-			continue // its return will unquiesce the range
+			f.checkedLast = last // or it would count as caught up on its return, with what the log held when it left
+			continue             // its return will unquiesce the range
 		}
 		if f.match == f.checkedMatch && (f.match < f.checkedLast || f.match == last && !f.flowing) {
 			if f.unanswered++; f.unanswered <= 3 || f.unanswered%maxBeatSkip == 0 {

@@ -173,3 +173,26 @@ func TestLeaderGivesWayAtAnOldEntryThatIsTooLargeToSend(t *testing.T) {
 		t.Error("it goes on leading, though it can commit nothing")
 	}
 }
+
+func TestFollowerThatWasLeftBehindIsNotCaughtUpByWhatItLackedThen(t *testing.T) {
+	g, host := leaderOf(t, 3, nil)
+	acknowledge := func(from, index uint64) {
+		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.meta.Term, Index: index})
+	}
+	lacked, _ := write(g, host)
+	g.leader.follower(3).checkedLast = lacked // at the last check before it fell silent
+	last := lacked
+	for range 2 * caughtUpWithin {
+		last, _ = write(g, host)
+	}
+	acknowledge(2, last)
+	g.watchFollowers()
+	host.leapt += followerCheck
+	g.tickFollowers()
+	if acknowledge(3, lacked); g.CaughtUp(3) {
+		t.Errorf("it counts as caught up, and lacks %d entries", last-lacked)
+	}
+	if acknowledge(3, last); !g.CaughtUp(3) {
+		t.Error("it has every entry, and does not count as caught up")
+	}
+}
