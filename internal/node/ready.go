@@ -26,6 +26,7 @@ const (
 
 var (
 	errUnconfirmed = errors.New("its ranges have yet to confirm that the node has caught up")
+	errOutnumbered = errors.New("the node has restarted, and reaches neither most nodes nor some of its ranges")
 	errDamaged     = errors.New("the node's store is damaged, and is about to be replaced")
 )
 
@@ -82,7 +83,8 @@ func (in *instance) reviewCatchUp(ranges *admin.Client, spans []keys.Span) (pend
 	if err != nil {
 		return spans, fmt.Errorf("%w: %v", errUnconfirmed, err)
 	}
-	stores, stopped := in.cluster().MostVoters(), in.stoppedRanges()
+	cluster := in.cluster()
+	stores, stopped, outnumbered := cluster.MostVoters(), in.stoppedRanges(cluster), in.missesMostVoters(cluster)
 	var voters []uint64
 	for _, part := range asked {
 		if err = inquiry.HasCaughtUp(in.id, part, tiling); err == nil && filling {
@@ -93,8 +95,10 @@ func (in *instance) reviewCatchUp(ranges *admin.Client, spans []keys.Span) (pend
 		} else if filling {
 			voters = append(voters, tiling.Voters(part)...)
 		}
-		if gaps := tiling.Gaps(part); err != nil && (filling || !stopped(part.Start, len(gaps) > 0)) {
+		if silent := len(tiling.Gaps(part)) > 0; err != nil && (filling || !stopped(part.Start, silent)) {
 			why = err
+		} else if silent && outnumbered { // the range may well be going on without it
+			why = errOutnumbered
 		}
 	}
 	if slices.Sort(voters); len(voters) > 0 { // a leader takes a moment to miss the store that this one replaces
@@ -107,19 +111,33 @@ func (in *instance) reviewCatchUp(ranges *admin.Client, spans []keys.Span) (pend
 
 // stoppedRanges returns a test for the ranges in which the store cannot catch up, since its replica has halted or
 // they are silent for want of other stores. They do not keep the node from the clients of its other ranges.
-func (in *instance) stoppedRanges() func(key []byte, silent bool) bool {
-	cluster, own := in.cluster(), keys.NewMap[*seampb.ReplicaInfo]()
+func (in *instance) stoppedRanges(cluster *placement.Cluster) func(key []byte, silent bool) bool {
+	own := keys.NewMap[*seampb.ReplicaInfo]()
 	for _, r := range in.store.Replicas() {
 		if len(r.Route.Range.Members) > 0 && (r.Halted != "" || len(r.WaitingFor) > 0) {
 			own = own.Assign(r.Route.Range.Span(), r)
 		}
 	}
-	live := func(m *seampb.Member) bool {
-		s, known := cluster.Store(m.Store)
-		return known && s.Status == placement.Live
-	}
+	live := func(m *seampb.Member) bool { return isLive(cluster, m.Store) }
 	return func(key []byte, silent bool) bool {
 		r, d := own.At(key), in.n.directory.Lookup(key).GetRange()
 		return r.GetHalted() != "" || silent && (r != nil || d != nil && !d.HasMajority(live))
 	}
+}
+
+// missesMostVoters reports whether over half of the stores that vote in any range are not live.
+func (in *instance) missesMostVoters(cluster *placement.Cluster) bool {
+	var voters []uint64
+	for _, route := range in.n.directory.Span(keys.Span{}, 0) {
+		voters = append(voters, route.Range.Voters()...)
+	}
+	slices.Sort(voters)
+	voters = slices.Compact(voters)
+	half := len(voters) / 2
+	return len(slices.DeleteFunc(voters, func(store uint64) bool { return isLive(cluster, store) })) > half
+}
+
+func isLive(cluster *placement.Cluster, store uint64) bool {
+	s, known := cluster.Store(store)
+	return known && s.Status == placement.Live
 }

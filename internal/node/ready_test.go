@@ -2,11 +2,16 @@ package node_test
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/cli"
 )
 
 // telltale is a value that does not compress.
@@ -106,5 +111,40 @@ func TestNodeThatCannotDialItsOwnAddressGetsReady(t *testing.T) {
 	m.kill()
 	m.addr, m.join = s.address(), nil
 	s.start(m)
+	m.awaitReady()
+}
+
+// The two on the small side are most of one range, so they are of some use. For all they know, the others go on in the range of five.
+// Those are stopped here, since a gate would let the node's questions through.
+func TestNodeThatRestartsOnTheSmallSideOfAPartitionIsNotReady(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(5)
+	if cli.Main([]string{"policy", "set", "", "k", "--replicas", "5", "--insecure", "--endpoints", all[0].addr}, io.Discard, t.Output()) != 0 {
+		t.Fatal("the policy was refused")
+	}
+	var side []*machine
+	eventually(t, "a range of five and one of three", func() bool {
+		tiling, err := s.operator(all...).Confirm(t.Context(), keys.Span{})
+		if err != nil {
+			return false
+		}
+		three := tiling.Voters(keys.Span{Start: []byte("k")})
+		side = slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return !slices.Contains(three, m.node.StoreID()) })
+		return len(side) == 3 && len(tiling.Voters(keys.Span{End: []byte("k")})) == 5 && s.ailment(all...) == ""
+	})
+	m, others := side[0], slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return slices.Contains(side[:2], m) })
+	m.awaitReady()
+	s.kill(others...)
+	m.kill()
+	s.start(m)
+	eventually(t, "the node to say that it is outnumbered", func() bool {
+		why := m.node.Ready()
+		if why == nil {
+			t.Fatal("the node is ready, though it has not caught up in a range that goes on without it")
+		}
+		return strings.Contains(why.Error(), "most nodes")
+	})
+	s.start(others...)
 	m.awaitReady()
 }
