@@ -1,13 +1,11 @@
-# With five replicas, the removal of a node that came back waits for ever
+# With five replicas, the removal of a node that came back waited for ever
 
-This bug is open.
+**Found by** the fixer of [the case of three](bug-remove-of-a-node-that-was-paused.md). Its name was `removal-of-one-of-five-waits`.
 
-**Found by** the fixer of [the case of three](bug-remove-of-a-node-that-was-paused.md), who left it.
+**How it showed.** `seam node remove` was accepted for a silent node, which then came back. If its ranges had five replicas and only three or four other nodes stayed, the command went on waiting, and gave no reason.
 
-**How it shows.** `seam node remove` is accepted for a silent node, which then comes back. If its ranges have five replicas and only three or four other nodes stay, the command goes on waiting, and gives no reason.
+**The cause.** `inquiry.MayEverLeave` compared the nodes that stay with three, whatever the setting and the policies said.
 
-**The cause.** `inquiry.MayEverLeave` compares the nodes that stay with three, whatever the setting and the policies say.
+**The fix.** It compares them with the most replicas that those ask for, as the check before a running node's removal does. The command ends, and says to add a node or to cancel. It costs nothing.
 
-**A fix.** It would need the number of replicas of each of that node's ranges. That was not built.
-
-**The test** is `TestRemovalOfOneOfFiveReplicasSaysThatTheyHaveNowhereToGo`, which is expected to fail.
+**The test** is `TestRemovalOfOneOfFiveReplicasSaysThatTheyHaveNowhereToGo`.

@@ -190,7 +190,7 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	}
 	for _, n := range status.Nodes {
 		if n.Store == node.Store && n.Replicas > 0 {
-			if err := inquiry.MayEverLeave(node, status.Nodes); err != nil && answer.GetStore() == node.Store {
+			if err := inquiry.MayEverLeave(node, status); err != nil && answer.GetStore() == node.Store {
 				return true, err
 			}
 			progress(n.Replicas)

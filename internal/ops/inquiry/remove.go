@@ -8,9 +8,11 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/directory"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/kv/system"
 )
 
 // Two operators may act at once. So each command first tells the stores what it means
@@ -109,14 +111,16 @@ func MayLeave(store uint64, t *Tiling, c *Canvass) error {
 }
 
 // MayEverLeave returns nil unless a running node would leave too few others, even counting those that are silent.
-func MayEverLeave(node *seampb.NodeStatus, all []*seampb.NodeStatus) error {
+func MayEverLeave(node *seampb.NodeStatus, status *seampb.StatusResponse) error {
 	staying := 0
-	for _, n := range all {
+	for _, n := range status.Nodes {
 		if n.Store != node.Store && !n.Leaving && n.State != seampb.NodeStatus_GONE {
 			staying++
 		}
 	}
-	if staying >= placement.Replication {
+	usual := int(settings.Default().Over(status.System.GetSettings()).Replicas)
+	most := system.Policies(status.System.GetPolicies()).For(keys.Span{}, usual) // no range wants more than the first
+	if staying >= max(placement.Replication, int(most.Replicas)) {
 		return nil
 	}
 	return fmt.Errorf("%s is running, and only %d other nodes could hold its replicas: add a node and repeat the command, or call the removal off with --cancel", node.Name(), staying)
