@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -22,10 +23,14 @@ type undeclared struct {
 	stores []*membership.Record
 	// unsaved is set while the disk refuses the list, which must not hold up a refill.
 	unsaved bool
+	// damaged is the IDs of those that have a tenure. Anyone may read it.
+	damaged atomic.Pointer[[]uint64]
 }
 
 func loadUndeclared(folder membership.Folder) *undeclared {
-	return &undeclared{folder: folder, stores: folder.Damaged()}
+	u := &undeclared{folder: folder, stores: folder.Damaged()}
+	u.publish()
+	return u
 }
 
 func (u *undeclared) add(old *membership.Record) {
@@ -42,7 +47,20 @@ func (u *undeclared) review(settle func(*membership.Record) bool) {
 	}
 }
 
-func (u *undeclared) save() { u.unsaved = u.folder.SaveDamaged(u.stores) != nil }
+func (u *undeclared) save() {
+	u.publish()
+	u.unsaved = u.folder.SaveDamaged(u.stores) != nil
+}
+
+func (u *undeclared) publish() {
+	var damaged []uint64
+	for _, r := range u.stores {
+		if r.Tenure != nil {
+			damaged = append(damaged, r.Store)
+		}
+	}
+	u.damaged.Store(&damaged)
+}
 
 // labelOf names a store in its last start. The proof is of that start alone: a folder of an
 // earlier one may have writes that were given up when a backup took its place.

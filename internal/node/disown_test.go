@@ -152,3 +152,16 @@ func TestCopyFromBeforeAStoreJoinedDoesNotHaveItDeclaredGone(t *testing.T) {
 	s.expectStranded(lost, all...)
 	s.expectSalvaged("new", all...)
 }
+
+// No peer ever sees the new store at the old one's address.
+func TestDamagedStoreIsReplacedAtOnceThoughItsNodeHasMoved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	damaged := all[0]
+	damaged.fs = halfEmptyDisk()
+	damaged.listen = s.address()
+	damaged.addr = damaged.listen
+	damaged.damageSpared()
+	s.awaitWhole(all...)
+}

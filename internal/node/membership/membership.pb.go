@@ -266,7 +266,9 @@ type Facts struct {
 	// Its node has no place for more clients, so it is treated as one that drains.
 	Shut bool `protobuf:"varint,440,opt,name=shut,proto3" json:"shut,omitempty"`
 	// A salvage has ended it.
-	Ended         bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The damaged stores that its node has set aside, and has yet to declare gone.
+	SetAside      []uint64 `protobuf:"varint,14,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *Facts) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Facts) GetSetAside() []uint64 {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
 }
 
 // Usage is the facts that change often, and so travel at leisure.
@@ -1935,7 +1944,7 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
 	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
 	"\alineage\x18\x06 \x03(\x06R\alineage\x12!\n" +
-	"\fnever_legacy\x18\b \x01(\bR\vneverLegacyJ\x04\b\a\x10\b\"\xc8\x03\n" +
+	"\fnever_legacy\x18\b \x01(\bR\vneverLegacyJ\x04\b\a\x10\b\"\xe5\x03\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1953,7 +1962,8 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x0efolder_version\x18n \x01(\rR\rfolderVersion\x12\x14\n" +
 	"\x05build\x18o \x01(\tR\x05build\x12\x13\n" +
 	"\x04shut\x18\xb8\x03 \x01(\bR\x04shut\x12\x14\n" +
-	"\x05ended\x18\r \x01(\bR\x05ended\"\xf4\x06\n" +
+	"\x05ended\x18\r \x01(\bR\x05ended\x12\x1b\n" +
+	"\tset_aside\x18\x0e \x03(\x04R\bsetAside\"\xf4\x06\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12)\n" +

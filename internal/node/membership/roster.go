@@ -138,7 +138,8 @@ func (r *roster) merge(heard *Record) urgency {
 func sameButForUsage(a, b *Facts) bool {
 	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
 		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full && a.Shut == b.Shut && a.Ended == b.Ended &&
-		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion && a.FolderVersion == b.FolderVersion && a.Build == b.Build
+		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion && a.FolderVersion == b.FolderVersion && a.Build == b.Build &&
+		slices.Equal(a.SetAside, b.SetAside)
 }
 
 func (m *Mark) overrides(old *Mark) bool {
@@ -290,12 +291,18 @@ func (v *View) expireBy(at time.Time) {
 // store raises its version, so it wins in the end, even when it is an old disk that
 // has come back. And only a store that this run has met displaces another: the saved
 // records may be from an old copy of the disk.
+//
+// A silent store is dead at once if a live one says that their node has set it aside. That only
+// hastens its replacement, so it needs no proof.
 func (r *roster) view(now time.Time) *View {
-	holders := make(map[string]int64, len(r.entries))
+	holders, setAside := make(map[string]int64, len(r.entries)), map[uint64]bool{}
 	for _, e := range r.entries {
 		e.met = e.met || r.live(e)
 		if f := e.Facts; f != nil && !f.Moved && e.met {
 			holders[f.Addr] = max(holders[f.Addr], f.Version)
+		}
+		for _, store := range e.Facts.GetSetAside() {
+			setAside[store] = setAside[store] || r.live(e)
 		}
 	}
 	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version, Outdated: r.outdated(), Ended: r.ended()}
@@ -322,7 +329,7 @@ func (r *roster) view(now time.Time) *View {
 		case e.rumored:
 			m.Status = placement.Live
 			v.expireBy(e.silentSince.Add(min(refutedWithin, r.deadAfter)))
-		case now.Before(death):
+		case now.Before(death) && !setAside[e.Store]:
 			m.Status = placement.Silent
 			v.expireBy(death)
 		default:
