@@ -18,6 +18,7 @@ The manual and this journal admitted outages that were neither in [the index of 
 | --- | --- |
 | A range stops if one machine reboots while another is down. After a forced removal it waits for every other store. | [X13](undecidable-disks.md#x13-a-reboot-while-another-voter-is-away) |
 | A node that was away during a restore and a power cut keeps out its peers. | [X12](undecidable-disks.md#x12-what-a-node-has-not-heard) |
+| A cluster's only node waits on a copy of its folder after a reboot (`lone-node-moved-waits`). | In one history the node stops, its folder is copied, and the machine reboots. In the other the original runs again after the copy is made, and acknowledges a write, before the same reboot. The copy then starts with the same files, memory and command line, and has no peer to ask. To serve in the first history is to lose that write unreported in the second. A mark made at the stop would be in both copies, and the original may be on another machine. Only the operator knows, and a salvage is that word. `TestLoneNodeServesAfterARebootAndWaitsAfterARestore` holds the refusal. |
 | A disputed range waits for an operator. | Two replicas differ, and no independent third agrees with either. The disks are the same whichever went wrong, so any choice gives wrong answers in one of the two histories. |
 | A batch's keys stay locked while its home has no majority. | The other ranges see the same whether or not the Commit was logged there. To apply or to drop their parts would halve a transaction in one of those cases. A decision that is kept in more places survives more faults, but blocks in the same way once those are lost. |
 | A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes. |
@@ -35,7 +36,6 @@ Each has an expected failure, and a row in the known issues. No fix for any of t
 | `two-restores-in-power-cuts` | A record that every range had taken in the first old disk before the second was trusted. The verdict now counts stores, whenever each was trusted. |
 | `neighbor-waits-for-lost-range` | A way to keep the right half's keys with no replica, which [was removed](no-remnants.md). |
 | `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
-| `lone-node-moved-waits` | An operator's word that the copy is the newest. [Nothing else shows it](undecidable-disks.md#x3-the-image-of-a-sole-voter). |
 | `halted-replica-stays` | A way to tell a damaged entry from one that [its replacement would not understand either](halting.md). |
 | `senseless-data-exits` | A way to fence off keys whose owner is not known. |
 | `watch-falsely-compacted` | Sending one revision in parts, without holding all of it. |
@@ -44,4 +44,3 @@ These are open too, and each has a file and a row in the known issues:
 
 - [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md).
 - [Some memory comes on top of `node.memory`](bugs/bug-memory-outside-the-plan.md).
-- [A damaged store is replaced late if its node also moves](bugs/bug-damaged-store-replaced-late.md).
