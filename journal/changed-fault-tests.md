@@ -1670,3 +1670,14 @@ So does that of a table swapped before the upgrade, but only for the store alone
 `TestPlaceOfAForgottenAuthorIsRefusedAndNotForked` became `TestPlaceOfAForgottenAuthorIsForked`. A second reader finds that **right, and stricter.**
 The old test demanded the bug: with no fork, a restore gave a drill's state. The new one keeps the refusal, and demands the fork's exact time in two cases.
 It gives up that an old place of the cluster's own still restores after a refused backup. That is [the fix's cost](bugs/fork-after-400-backups.md).
+
+## The tests of locks are strict again
+
+Four checks had been [weaker](#what-was-left-of-the-tests-of-locks) since holds gave way to locks (12ffdbc5).
+
+| test | now |
+| --- | --- |
+| `checkLegs` | A dropped leg may have no value that is later than its lock, and an applied one must. The old check excused any value whose record named another attempt. All eleven disasters pass, with 154 dropped legs. |
+| `txn_waiting` | It has its old times again: 60 ms for crossed transactions, 8 ms for waiting writes, and 5 ms for a claim. The last failed, and [the system was fixed](bugs/bug-waits-that-came-with-locks.md). |
+| `txn_reads` | The scan beside a slow coordinator is back, with its 60 ms. That needed [a fix](bugs/bug-waits-that-came-with-locks.md) too. Its transaction now has a request ID, as all of the Go client's do, since one without cannot run again. |
+| `costly` | One more burden lists a range that is kept nearly full of locks. In one run it mostly had 2 to 7 MiB of the 8 that it may, where the burden that was called weaker left under 3. |

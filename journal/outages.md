@@ -43,4 +43,3 @@ Each has an expected failure, and a row in the known issues. No fix for any of t
 These are open too, and each has a file and a row in the known issues:
 
 - [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md).
-- [Some memory comes on top of `node.memory`](bugs/bug-memory-outside-the-plan.md).

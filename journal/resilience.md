@@ -201,7 +201,7 @@ Fences are not counted by caller either. Together they take no more than half of
 - **Timestamps never fall.** If all the machines' clocks go an hour ahead and come back, the cluster's [stays ahead](../docs/runbooks.md#a-clock-is-wrong) for eight hours.
 - **The etcd API keeps less of its peak** under overload than the Go client does: as little as 75% of the writes. If the nodes pause for most of a second
   during such a flood, etcd's client takes some seconds to recover. Its callers should give deadlines and bound their calls in flight; the Go client does so by itself.
-- **Some memory is outside the plan:** up to 1,024 connections to each port that have shown no certificate, the write buffers that a long scan, a snapshot or [a wedged engine](../README.md#known-issues) keeps, span deletes,
+- **Some memory is outside the plan:** up to 1,024 connections to each port that have shown no certificate, the write buffers that [long scans](bugs/bug-memory-outside-the-plan.md), a snapshot or [a wedged engine](../README.md#known-issues) keep,
   the blocks that running scans hold, which are [bounded by number](scan-buffers.md), and the replicas themselves. Below 512 MiB the shares add up to more than `node.memory`.
 - **Some queues are not divided by certificate:** the calls that wait in one range, and the reads that wait for a majority.
   What a node's etcd API sends to another for an unlimited caller counts there as the node's. Each leader judges locks by its own node's total, so a node that follows many others can have more.

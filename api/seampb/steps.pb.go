@@ -558,7 +558,9 @@ type Reminder struct {
 	// A bare part for each lock. A late copy of a step may have taken one that the coordinator knows nothing of.
 	Parts []byte `protobuf:"bytes,2,opt,name=parts,proto3" json:"parts,omitempty"`
 	// The locks are so old that the answer is DONE only if a transaction that is still in time has had to read its spans under them.
-	Overdue       bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// A scan has waited for the locks in vain, though they may be young.
+	Awaited       bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *Reminder) GetParts() []byte {
 func (x *Reminder) GetOverdue() bool {
 	if x != nil {
 		return x.Overdue
+	}
+	return false
+}
+
+func (x *Reminder) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
 	}
 	return false
 }
@@ -747,11 +756,12 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06called\x18\x03 \x01(\x10R\x06called\x12\x14\n" +
 	"\x05doubt\x18\x04 \x01(\x10R\x05doubt\x12\x12\n" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12\x16\n" +
-	"\x06intact\x18\x06 \x01(\x10R\x06intact\"f\n" +
+	"\x06intact\x18\x06 \x01(\x10R\x06intact\"\x80\x01\n" +
 	"\bReminder\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.seam.v1.SessionR\asession\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\fR\x05parts\x12\x18\n" +
-	"\aoverdue\x18\x03 \x01(\bR\aoverdue\"\x8b\x01\n" +
+	"\aoverdue\x18\x03 \x01(\bR\aoverdue\x12\x18\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\"\x8b\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12*\n" +

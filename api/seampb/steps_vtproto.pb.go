@@ -173,6 +173,7 @@ func (m *Reminder) CloneVT() *Reminder {
 	r := new(Reminder)
 	r.Session = m.Session.CloneVT()
 	r.Overdue = m.Overdue
+	r.Awaited = m.Awaited
 	if rhs := m.Parts; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -391,6 +392,9 @@ func (this *Reminder) EqualVT(that *Reminder) bool {
 		return false
 	}
 	if this.Overdue != that.Overdue {
+		return false
+	}
+	if this.Awaited != that.Awaited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -812,6 +816,16 @@ func (m *Reminder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Overdue {
 		i--
 		if m.Overdue {
@@ -1073,6 +1087,9 @@ func (m *Reminder) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Overdue {
+		n += 2
+	}
+	if m.Awaited {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2210,6 +2227,26 @@ func (m *Reminder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overdue = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3480,6 +3517,26 @@ func (m *Reminder) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Overdue = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -150,17 +150,17 @@ func (r *payer) pay() (stop func() []*payment) {
 	return stop
 }
 
-// applied returns the keys that have a value, and requires that no leg was applied twice.
-func (r *payer) applied() map[string]bool {
-	has := map[string]bool{}
+// applied returns when each key got its value, and requires that no leg was applied twice.
+func (r *payer) applied() map[string]int64 {
+	written := map[string]int64{}
 	for item, err := range r.client.Iterate(r.Context(), nil, nil) {
 		must(r.T, err)
 		key := string(item.Key)
-		if has[key] = true; !strings.HasSuffix(key, "/busy") && (item.Version != 1 || strings.TrimPrefix(string(item.Value), "-") != "1") {
+		if written[key] = item.Modified; !strings.HasSuffix(key, "/busy") && (item.Version != 1 || strings.TrimPrefix(string(item.Value), "-") != "1") {
 			r.Errorf("%s was paid twice: it is %s at version %d", key, item.Value, item.Version)
 		}
 	}
-	return has
+	return written
 }
 
 // harm says where a disaster may cost writes.
@@ -182,6 +182,7 @@ type losses struct {
 		Session, Fate string
 		Legs          []struct {
 			Key, State string
+			Locked     int64 `json:",string"`
 			Writes     []string
 		}
 	}
@@ -208,28 +209,33 @@ func (l losses) lists(key string) bool {
 	return false
 }
 
-// checkLegs requires that each leg which the report lists as applied has a value. One that
-// it dropped may have one too, since its lock may have been a repeat's, or a late copy's.
-func (l losses) checkLegs(t *testing.T, has map[string]bool) {
+// checkLegs requires that each leg which the report lists is in the state that it gives. The lock
+// may have been a repeat's, or a late copy's, so only a value that is later than the lock is the leg's.
+func (l losses) checkLegs(t *testing.T, written map[string]int64) {
+	checked := map[string]int{}
 	for _, txn := range l.Transactions {
 		for _, leg := range txn.Legs {
-			if strings.Count(leg.Key, "/") == 2 && leg.State == "applied" && len(leg.Writes) > 0 && !has[leg.Key] {
-				t.Errorf("the report is wrong about %s: %+v", leg.Key, txn)
+			if strings.Count(leg.Key, "/") != 2 || leg.State == "unseen" {
+				continue
+			}
+			if checked[leg.State]++; leg.State == "dropped" && written[leg.Key] > leg.Locked || leg.State == "applied" && len(leg.Writes) > 0 && written[leg.Key] <= leg.Locked {
+				t.Errorf("the report is wrong about %s, which was written at %d: %+v", leg.Key, written[leg.Key], txn)
 			}
 		}
 	}
+	t.Logf("legs checked: %v", checked)
 }
 
 // judge requires that the report explains each missing leg of a payment that was acknowledged, or has another leg.
-func (l losses) judge(t *testing.T, sent []*payment, has map[string]bool, h harm) {
+func (l losses) judge(t *testing.T, sent []*payment, written map[string]int64, h harm) {
 	acknowledged, lost := map[string]int{}, 0
 	for _, p := range sent {
 		if p.at != 0 {
 			acknowledged[p.via]++
 		}
-		due := p.at != 0 || slices.ContainsFunc(p.keys, func(key string) bool { return has[key] })
+		due := p.at != 0 || slices.ContainsFunc(p.keys, func(key string) bool { return written[key] != 0 })
 		for _, key := range p.keys {
-			if due && !has[key] {
+			if due && written[key] == 0 {
 				if lost++; h == noLoss || !l.lists(key) && !l.spanMayLack(key, p.at, h) {
 					t.Errorf("%s is missing, and should not be: %+v", key, *p)
 				}

@@ -1,13 +1,21 @@
-# Some memory comes on top of `node.memory`
-
-This bug is open.
+# Span deletes and long scans took memory on top of `node.memory`
 
 **Found by** a reading of [what the journal had admitted](../resilience.md#what-falls-short).
 
-**How it shows.** A node with very many span deletes, long scans or replicas can pass 1.25 times `node.memory`.
+**How it showed.** Span deletes with long bounds, repeated in many ranges, took a node's memory without limit. An earlier try had missed it, since it takes ranges with some dozens of keys each.
 
-**The cause.** No share of that setting counts span deletes, the write buffers that a long scan keeps, or the replicas' own bookkeeping.
+**The causes.**
 
-**No fix** was built.
+- Each range could hold a sixteenth of `node.memory` in span deletes, and nothing counted a store's total. A split then gave each half a copy.
+- A scan keeps the write buffers that there were when it began. Eight that ran and 32 that waited could each keep different ones, of a sixteenth each.
 
-**No test** shows it yet. Five seconds of span deletes with bounds of 4 kB, from 64 callers, kept a node of 512 MiB within that limit.
+**The fix.** The plan has a sixteenth for the span deletes of all ranges together (`admission/memory.go`). Half of that is kept for ranges that have few, so one caller does not shut out the rest.
+Once it is all taken, a range that has many does not split, unless a repair needs that. Once scans keep two flushed buffers, they run one at a time, and none waits with a view.
+
+**The cost.** By default a node has room for half as many span deletes as one range had. While it is full, a range with many of them may outgrow its size, and a split by hand waits, until their history expires.
+A scan that outlasts the filling of a whole write buffer keeps the node's other scans waiting until it ends.
+
+**The limits.** Scans can still keep three or four buffers, which the plan does not set aside. A leader judges span deletes by its own store, as it does locks, so a node that follows many others can have more than its share.
+The replicas' own bookkeeping grows with their number, and is not in the plan.
+
+**The tests** are `TestSpanDeletesAreBoundedInAllRangesTogether`, `TestSplitsDoNotMultiplySpanDeletesWithoutEnd`, `TestLongScansKeepFewWriteBuffers`, and on a real node `TestClientCannotFillMemoryWithSpanDeletes`.

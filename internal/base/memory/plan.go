@@ -36,6 +36,8 @@ type Plan struct {
 	Clients int64
 	// Holds is for the locks and batches of transactions, in all of the node's ranges.
 	Holds int64
+	// SpanDeletes is for those that await collection, in all of the node's ranges.
+	SpanDeletes int64
 	// Connections is how many clients may connect.
 	Connections int
 }
@@ -50,6 +52,7 @@ func PlanFor(total int64) Plan {
 		Requests:    max(total, Smallest) / 32,
 		Clients:     max(total, Smallest) / 16,
 		Holds:       max(total, Smallest) / 16,
+		SpanDeletes: max(total, Smallest) / 16,
 		Connections: int(max(total, Smallest) / 8 / ConnectionBytes),
 	}
 }
@@ -61,7 +64,7 @@ func (p Plan) engine() int64 { return p.EngineCache + engineWork + MemTables*p.M
 
 // heap is the parts that are always in Go's heap.
 func (p Plan) heap() int64 {
-	return p.Unapplied + p.Reads + p.Requests/2 + Overdraft*(p.Requests+p.Clients+p.Holds) + int64(p.Connections)*ConnectionBytes
+	return p.Unapplied + p.Reads + p.SpanDeletes + p.Requests/2 + Overdraft*(p.Requests+p.Clients+p.Holds) + int64(p.Connections)*ConnectionBytes
 }
 
 // HeapLimit is the size to which Go's collector should hold its heap. The cache of newest versions, up to a third, and

@@ -7,7 +7,6 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -61,12 +60,9 @@ func (r *Recoverer) begin(j job) (done func()) {
 	}
 }
 
-// overduePatience is how long a coordinator has to say that it still needs locks which are overdue.
-const overduePatience = time.Second
-
-// End ends a session and finishes some locks, which are given as bare parts. It first gives
-// the coordinator some time to answer a reminder. A patience of 0 means that the locks are overdue.
-func (r *Recoverer) End(s *seampb.Session, bare []byte, patience time.Duration) {
+// End ends a reminder's session and finishes its locks, unless the coordinator answers in time that it will see to them.
+func (r *Recoverer) End(reminder *seampb.Reminder, patience time.Duration) {
+	s, bare := reminder.Session, reminder.Parts
 	j := job{nonce: s.Nonce, opened: s.Opened}
 	for p := range steps.Parts(bare) {
 		j.grant, j.key = p.Grant, string(p.Key)
@@ -77,7 +73,7 @@ func (r *Recoverer) End(s *seampb.Session, bare []byte, patience time.Duration) 
 	case s.Coordinator == 0:
 		r.end(s, bare, done)
 	default:
-		r.cluster.Remind(&seampb.Reminder{Session: s, Parts: bare, Overdue: patience == 0}, cmp.Or(patience, overduePatience), func(keep bool) {
+		r.cluster.Remind(reminder, patience, func(keep bool) {
 			if keep {
 				done()
 			} else {

@@ -65,6 +65,8 @@ type Range interface {
 
 	// SplitsAsked returns the keys at which callers are waiting for splits.
 	SplitsAsked() [][]byte
+	// HasRoomToSplit reports whether the store has the memory for both halves.
+	HasRoomToSplit() bool
 	// RefuseMerges answers the callers who are waiting for a merge.
 	RefuseMerges(why string)
 	// FindSplit looks in the background for the key that halves the range: its live data if

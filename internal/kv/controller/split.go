@@ -86,6 +86,9 @@ func (ctl *Controller) splitCanWait() bool {
 
 // split proposes a split, by hand, by size or by load, and reports whether one is under way.
 func (ctl *Controller) split() bool {
+	if !ctl.replica.HasRoomToSplit() && !ctl.SplitsFirst() { // a repair must not wait
+		return false
+	}
 	s := &ctl.search
 	if s.generation != ctl.desc().Generation {
 		s.found = nil

@@ -58,6 +58,7 @@ func (g *granting) Home(_ []byte, moveOn bool) (uint64, []byte) {
 }
 
 func (g *granting) Heard() Heard        { return nil }
+func (g *granting) Leads([]byte) bool   { return true }
 func (g *granting) Outranked() bool     { return false }
 func (g *granting) Mono() time.Duration { return g.now }
 func (g *granting) Now() int64          { return 1<<60 + int64(g.now) }

@@ -45,6 +45,8 @@ type Cluster interface {
 	// Home returns the node's store, and a key in a range that it leads, which is the last one if that will do.
 	// To move on, it gives another range if it has one. The store is 0 if the node had better not coordinate.
 	Home(last []byte, moveOn bool) (store uint64, key []byte)
+	// Leads reports whether a step to a key's range stays within the node.
+	Leads(key []byte) bool
 	// Outranked reports whether another node should have the transactions.
 	Outranked() bool
 	Mono() time.Duration

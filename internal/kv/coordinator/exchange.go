@@ -137,7 +137,7 @@ func (s *session) sortSlots() {
 // isDue reports whether a slot has anything to send now, and settles what.
 func (s *session) isDue(l *slot) bool {
 	// A part goes out only once it has committed. Only a retired session sends anything while a Commit is under way.
-	if l.flight != nil || s != s.session && l.batch != nil && l.batch == s.committing {
+	if l.flight != nil || s != s.session && s.awaitsCommit(l) {
 		return false
 	}
 	if l.grant != 0 && !l.wanted {

@@ -6,15 +6,10 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
-const (
-	// A home is left for another once it has kept a step for homeTimeout. That doubles each time, in case all are slow.
-	homeTimeout = time.Second
-	// A leader that keeps reminding of a lock, and has not been reached for unreachedAfter, may end the session.
-	unreachedAfter = 5 * time.Second
-)
+// A home is left for another once it has kept a step for homeTimeout. That doubles each time, in case all are slow.
+const homeTimeout = time.Second
 
 // A session has all that is known under one Open. If it is lost, all of that is dropped at once.
 type session struct {
@@ -215,7 +210,6 @@ func (s *session) commit(b *batch, step *seampb.SessionStep) {
 func (c *Coordinator) Committing() []*Transaction { return c.session.committing.run }
 
 // lose gives the session up, and releases nothing, since its last Commit may have applied (R25). The leaders will end it, and finish its locks.
-// A transaction that may have committed runs again only if that is harmless: its record will be found, or it has no writes.
 func (s *session) lose() {
 	if s == s.session {
 		s.Stats.LostSessions++
@@ -225,7 +219,7 @@ func (s *session) lose() {
 	var again []*Transaction
 	for _, b := range s.batches {
 		for _, t := range b.run {
-			if t.owed = 0; t.plan.Name < 0 && t.plan.Writes() {
+			if t.owed = 0; !t.mayRepeat() {
 				t.fail(errLost)
 			}
 		}
@@ -234,52 +228,5 @@ func (s *session) lose() {
 	s.requeue(append(again, s.active...))
 }
 
-// Remind answers a leader that has old locks of a session, and reports whether they will be seen to. Advance must follow.
-func (c *Coordinator) Remind(r *seampb.Reminder) (keep bool) {
-	all := c.sessions()
-	i := slices.IndexFunc(all, func(s *session) bool {
-		return r.Session.GetNonce() == s.id.Nonce && (s.id.Opened == 0 || r.Session.Opened == s.id.Opened)
-	})
-	if i < 0 {
-		return false
-	}
-	s := all[i]
-	c.now = c.cluster.Mono()
-	for p := range steps.Parts(r.Parts) {
-		l := s.seeTo(p)
-		if l == nil {
-			s.lose()
-			return false
-		} else if r.Overdue && (s.now >= l.excusedUntil || s != c.session) {
-			return false
-		}
-	}
-	return true
-}
-
-// seeTo returns the slot that will release a lock, which a late copy of a step may have taken. It returns nil if only the session's end can.
-func (s *session) seeTo(lock steps.Part) *slot {
-	if lock.IsSpan() {
-		for _, l := range s.pieces[s.pieces.from(lock.Key):] {
-			if !l.Meets(lock.Extent) {
-				break
-			} else if l.inUse() && s.reaches(l) {
-				return l
-			}
-		}
-		return nil
-	}
-	l := s.slotOf(hashOf(lock.Key), bytes.Clone(lock.Key))
-	if !l.inUse() {
-		l.grant, s.news = lock.Grant, true
-		s.giveUp(l)
-	}
-	if !s.reaches(l) {
-		return nil
-	}
-	return l
-}
-
-func (s *session) reaches(l *slot) bool {
-	return l.flight == nil || s.now-l.flight.sent < s.stretch(unreachedAfter)
-}
+// mayRepeat reports whether it is harmless to run a transaction that may have committed: its record will be found, or it has no writes.
+func (t *Transaction) mayRepeat() bool { return t.plan.Name >= 0 || !t.plan.Writes() }

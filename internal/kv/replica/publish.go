@@ -31,7 +31,7 @@ func (r *Replica) restrictHistory() {
 
 // announce brings the store's directory and counts up to date with a view.
 func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
-	r.requests.CountLocks()
+	r.requests.CountMemory()
 	if v.State.HasData() && rerouted {
 		r.env.Directory.Learn(v.Route())
 	}
@@ -49,7 +49,7 @@ func (r *Replica) publishApplied(v *lifecycle.View) {
 		r.publish()
 	default:
 		v.Advance(r.progress())
-		r.requests.CountLocks()
+		r.requests.CountMemory()
 	}
 }
 

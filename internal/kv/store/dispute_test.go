@@ -18,8 +18,8 @@ type recoveryCount struct{ locks, homes int }
 
 func (n *recoveryCount) Finish(*seampb.Session, []*seampb.SessionStep) { n.homes++ }
 
-func (n *recoveryCount) End(_ *seampb.Session, bare []byte, _ time.Duration) {
-	if bare == nil {
+func (n *recoveryCount) End(r *seampb.Reminder, _ time.Duration) {
+	if r.Parts == nil {
 		n.homes++
 	} else {
 		n.locks++

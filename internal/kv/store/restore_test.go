@@ -134,6 +134,7 @@ func (s *survivor) Random() uint64 {
 }
 
 func (s *survivor) Heard() coordinator.Heard           { return s.heard }
+func (s *survivor) Leads([]byte) bool                  { return true }
 func (s *survivor) Outranked() bool                    { return false }
 func (s *survivor) Home([]byte, bool) (uint64, []byte) { return 9, []byte("a") }
 func (s *survivor) Mono() time.Duration                { return s.clock }

@@ -24,6 +24,8 @@ const (
 	// A view keeps buffers that have since been flushed, so only a scan that will run soon has one.
 	// Further scans give theirs up, and pass the gate again later.
 	maxPinnedScans = 32
+	// Once views keep so many buffers, scans go one at a time and none waits with a view. Otherwise each could keep others.
+	maxKeptBuffers = 2
 )
 
 // A Responder may tell by which of a certificate's streams its requests came, in a value that can be compared.
@@ -53,6 +55,9 @@ type waitingScan struct {
 }
 
 func (s *Store) scanSlots() int {
+	if s.env.Engine.KeptBuffers() >= maxKeptBuffers {
+		return 1
+	}
 	slots := max(minScanSlots, scanSlotsPerWorker*len(s.workers))
 	if s.env.Engine.Cold() {
 		slots *= coldScanFactor
@@ -62,14 +67,15 @@ func (s *Store) scanSlots() int {
 
 func (s *Store) scan(reading replica.Reading) {
 	q, scan := &s.scans, waitingScan{reading, s.runtime.Mono(), 1}
+	slots := s.scanSlots()
 	q.mu.Lock()
-	if q.running < s.scanSlots() {
+	if q.running < slots {
 		q.running++
 		q.mu.Unlock()
 		s.runScan(reading)
 		return
 	}
-	if q.waiting >= maxPinnedScans {
+	if q.waiting >= maxPinnedScans || slots == 1 {
 		scan.Reading, scan.pinned = replica.Reading{Reading: admission.Reading{Call: reading.Call}}, 0
 		defer reading.Discard()
 	}
@@ -94,11 +100,11 @@ func (q *scanQueue) add(scan waitingScan) (excess waitingScan, full bool) {
 	return excess, full
 }
 
-// next gives up the caller's slot if no scan is waiting.
-func (q *scanQueue) next() (scan waitingScan, ok bool) {
+// next gives up the caller's slot if no scan is waiting, or there are now fewer slots.
+func (q *scanQueue) next(slots int) (scan waitingScan, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.waiting == 0 {
+	if q.waiting == 0 || q.running > slots {
 		q.running--
 		return scan, false
 	}
@@ -161,7 +167,7 @@ func (l *scanLane) popExcess(path []any) (scan waitingScan) {
 func (s *Store) runScan(reading replica.Reading) {
 	s.runtime.Go(TaskRead, func() {
 		s.finishScan(reading)
-		for next, ok := s.scans.next(); ok; next, ok = s.scans.next() {
+		for next, ok := s.scans.next(s.scanSlots()); ok; next, ok = s.scans.next(s.scanSlots()) {
 			switch {
 			case s.runtime.Mono() >= next.since+scanTimeout || s.stopped.Load():
 				s.shed(next)

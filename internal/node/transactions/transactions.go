@@ -2,6 +2,7 @@
 package transactions
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -119,7 +120,7 @@ func (s *Service) Prove(recorded *seampb.RequestStatus, admin bool, respond func
 
 // remind answers at once, since a leader soon gives up, and the goroutine may be in the middle of a large batch.
 // If it then finds that it must give the session up, the next reminder is told so.
-// Only the goroutine itself may keep locks that are overdue.
+// Only the goroutine itself may keep locks that are overdue, or whose home is at another node, which it may not reach.
 func (s *Service) remind(r *seampb.Reminder, respond func(*seampb.Response)) {
 	s.mu.Lock()
 	known := slices.Contains(s.nonces, r.Session.GetNonce())
@@ -131,12 +132,13 @@ func (s *Service) remind(r *seampb.Reminder, respond func(*seampb.Response)) {
 		}
 		respond(&seampb.Response{Step: reply})
 	}
+	judges := r.Overdue || known && !(cluster{s}).Leads(r.Session.Home)
 	posted := known && s.post(nil, func() {
-		if keep := s.logic.Remind(r); r.Overdue {
+		if keep := s.logic.Remind(r); judges {
 			go answer(keep)
 		}
 	})
-	if !posted || !r.Overdue {
+	if !posted || !judges {
 		answer(posted)
 	}
 }
@@ -233,6 +235,12 @@ func (c cluster) Heard() coordinator.Heard { return c.cfg.Client.Heard(c.cfg.Add
 func (c cluster) Range(key []byte) *seampb.Descriptor {
 	return c.cfg.Client.CachedRange(key, c.cfg.Route(key))
 }
+
+func (c cluster) Leads(key []byte) bool {
+	store, led := c.cfg.Home(key, false)
+	return store != 0 && bytes.Equal(led, key)
+}
+
 func (c cluster) Outranked() bool                                { return c.cfg.Outranked() }
 func (c cluster) Home(last []byte, moveOn bool) (uint64, []byte) { return c.cfg.Home(last, moveOn) }
 func (c cluster) Now() int64                                     { return c.cfg.Now() }

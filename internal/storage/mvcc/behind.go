@@ -41,6 +41,8 @@ type writeBehind struct {
 	tending bool
 	// held is sealed plus the size of the filling buffer.
 	held atomic.Int64
+	// anyRetired spares readers the lock.
+	anyRetired atomic.Bool
 }
 
 func (w *writeBehind) filling() *buffer { return (*w.list.Load())[0] }
@@ -217,6 +219,7 @@ func (w *writeBehind) free() {
 		over = append(over, b)
 		return true
 	})
+	w.anyRetired.Store(len(w.retired) > 0)
 	w.mu.Unlock()
 	for _, b := range over {
 		if b.size() < len(b.memory)/2 { // writes are slow
@@ -228,6 +231,22 @@ func (w *writeBehind) free() {
 		spare.ready = b.size()
 		w.replaceSpare(spare)
 	}
+}
+
+// KeptBuffers counts the write buffers that are in the tables, and that open views keep in memory.
+func (e *Engine) KeptBuffers() (kept int) {
+	w := &e.behind
+	if !w.anyRetired.Load() {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, b := range w.retired {
+		if b.pins.Load() > 0 {
+			kept++
+		}
+	}
+	return kept
 }
 
 func (w *writeBehind) replaceSpare(b *buffer) {

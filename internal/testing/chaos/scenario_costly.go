@@ -40,10 +40,7 @@ var burdens = []burden{
 		step.Kind, step.Batch, step.Unfinished = seampb.SessionStep_COMMIT, 2, slices.Repeat([]uint64{1}, 60_000)
 		return batch
 	}},
-	{"listings of many locks", 4, func() *seampb.RequestBatch {
-		list := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS}}
-		return &seampb.RequestBatch{Requests: append(locksOf(1, 4000).Requests, list, list, list)}
-	}},
+	{"listings of many locks", 4, func() *seampb.RequestBatch { return listingsOf(1) }},
 	{"slow scans among large writes", 2, func() *seampb.RequestBatch {
 		put := writeOf(fmt.Sprint("large/scanned/", rand.IntN(32)), &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: make([]byte, 1<<20)})
 		scan := &seampb.Request{Read: &seampb.Read{Mode: seampb.Read_RECENT, Shape: seampb.Read_DIGEST}}
@@ -54,6 +51,14 @@ var burdens = []burden{
 		scan := &seampb.Request{Read: &seampb.Read{Mode: seampb.Read_RECENT, Shape: seampb.Read_DIGEST}}
 		return &seampb.RequestBatch{Requests: append(slices.Repeat([]*seampb.Request{scan}, 2000), put)}
 	}},
+}
+
+// A lock with no coordinator lasts only 150 ms, so it takes steps this large to keep a range as full of them as it may be.
+var fullListings = burden{"listings of a range that is full of locks", 4, func() *seampb.RequestBatch { return listingsOf(256) }}
+
+func listingsOf(newLocks int) *seampb.RequestBatch {
+	list := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS}}
+	return &seampb.RequestBatch{Requests: append(locksOf(newLocks, 4000).Requests, list, list, list)}
 }
 
 func writeOf(key string, m *seampb.Mutation) *seampb.Request {
@@ -74,7 +79,7 @@ func locksOf(keys, digits int) *seampb.RequestBatch {
 func costlyScript() Script {
 	return Script{nodes: 1, direct: true, settings: overloadSettings, play: func(r *run) (failed error) {
 		resident := r.watchMemory()
-		for _, b := range burdens {
+		for _, b := range append(slices.Clip(burdens), fullListings) {
 			stop := r.burden(b, plainDialer(r.endpoints[0]))
 			err := r.othersAreServed(make([]byte, 100))
 			stop()

@@ -175,6 +175,10 @@ func (w world) Home(last []byte, moveOn bool) (store uint64, key []byte) {
 	return 0, nil
 }
 
+func (w world) Leads(key []byte) bool {
+	return w.node != nil && w.node.directory.Lookup(key).GetLeader() == w.node.store.ID()
+}
+
 // Outranked holds of a node's coordinator unless it is that of the first node that runs.
 func (w world) Outranked() bool { return w.node != nil && w.c.running()[0] != w.node.node }
 

@@ -18,10 +18,10 @@ import (
 //
 //   - A write rides in that entry, between its Unlocks and its Locks.
 //   - A current read is answered as of the new grant.
-//   - Whatever needs many keys at once, and has waited for a while, claims them. Their Locks are then refused (R33).
+//   - A span delete claims its keys, as does a scan that has waited for a while. Their Locks are then refused (R33).
 
 const (
-	// grace is how long a call waits before it claims its keys. Most locks are gone by then.
+	// grace is how long a scan waits before it claims its keys. Most locks are gone by then.
 	grace     = 10 * time.Millisecond
 	maxClaims = 32
 	maxRivals = 128
@@ -138,18 +138,18 @@ func (q *Queue) admitRiders(step *seampb.SessionStep) {
 	}
 }
 
-// claimed returns the spans that parked calls have waited for too long. Behind a lock that is
+// claimed returns the spans that parked calls have claimed. Behind a lock that is
 // overdue a call may wait for as long as a home is away, so it then leaves its keys to those that can get through.
 func (q *Queue) claimed() (list []byte) {
 	claims, waited := 0, q.host.Now()-q.commits.hold(grace)
 	for _, c := range q.parked {
 		var e steps.Extent
 		switch read := c.Request.Read; {
-		case c.waiting == nil || c.since > waited || claims == maxClaims:
+		case c.waiting == nil || claims == maxClaims:
 			continue
 		case read == nil:
 			e = eval.ExtentOf(c.Request.Write)
-		case read.Mode == seampb.Read_CURRENT && !read.Snapshot:
+		case read.Mode == seampb.Read_CURRENT && !read.Snapshot && c.since <= waited:
 			e = extentOf(read)
 		}
 		if !e.IsSpan() {

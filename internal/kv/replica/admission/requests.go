@@ -58,8 +58,8 @@ type Queue struct {
 	listingAllowedAt time.Duration
 
 	shared *Shared
-	// countedLocks is its part of Shared.lockBytes.
-	countedLocks int64
+	// These are its parts of the totals in Shared.
+	countedLocks, countedTombstones int64
 	// recovering is its part of Shared.recovering.
 	recovering int64
 }

@@ -106,6 +106,7 @@ func (q *Queue) handleFence(c Call) {
 	case changing && !q.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:
+		q.hurry(q.machine.Data.Locks.Earliest(extentOf(c.Request.Read)))
 		c.Respond(q.bounded(c, &seampb.Response{}))
 	}
 }

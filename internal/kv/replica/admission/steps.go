@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/locks"
-	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -75,7 +73,7 @@ func (q *Queue) refusals(fenced bool) refusals {
 	if q.env.Space() != storeenv.Ample || q.raft.Full() || q.env.Engine.Overloaded() || q.locksAreFull() {
 		r.flags |= steps.Grows
 	}
-	if tooManyTombstones(q.machine.Data.Tombstones, q.env.Settings().NodeMemory) {
+	if q.tombstonesAreFull() {
 		r.flags |= steps.Clears
 	}
 	return r
@@ -160,21 +158,6 @@ func (q *Queue) admitLoss(lost []byte) bool {
 	return false
 }
 
-// CountLocks brings the replica's part of the store's total up to date.
-func (q *Queue) CountLocks() {
-	var size int64
-	if q.gate.State() < lifecycle.Destroyed {
-		size = q.machine.Data.Locks.Bytes()
-	}
-	if size == 0 || q.leading == nil {
-		q.countRecovering(0)
-	}
-	if size != q.countedLocks {
-		q.shared.lockBytes.Add(size - q.countedLocks)
-		q.countedLocks = size
-	}
-}
-
 // maxHeld bounds a range's records of locks, since every step looks at them all.
 const maxHeld = 512
 
@@ -205,9 +188,3 @@ func (q *Queue) shedLocks(calls []Call) []Call {
 func takesLocks(c Call) bool { return len(c.Request.Write.Step.GetLocks()) > 0 }
 
 const whyTooManyLocks = "too many transactions are under way"
-
-// locksAreFull reports whether locks and batches have had their share of the range's memory, or of the store's.
-func (q *Queue) locksAreFull() bool {
-	total := q.env.Settings().NodeMemory
-	return q.countedLocks >= memory.Holds(total) || q.shared.lockBytes.Load() >= memory.PlanFor(total).Holds
-}

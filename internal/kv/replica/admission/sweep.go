@@ -20,6 +20,8 @@ const (
 	askAgain = 350 * time.Millisecond
 	// After maxReminders, a lock is overdue, and a coordinator keeps it only to read a large span.
 	maxReminders = 12
+	// overduePatience is how long it has to say so.
+	overduePatience = time.Second
 	// While a store's recoveries take recoveryWindow, a range that has one begins no other. All at once they could be more than
 	// a node admits, and would be refused and sent again. After windowAsks one no longer counts, since its home may be away.
 	recoveryWindow, windowAsks = 4 << 20, 6
@@ -28,9 +30,8 @@ const (
 // Recoverer finishes sessions in place of their coordinators, as a client of the cluster.
 // Its methods are called on a worker, and must only start the work.
 type Recoverer interface {
-	// End ends a session and finishes some locks, which are given as bare parts. It first gives
-	// the coordinator some time to answer a reminder. A patience of 0 means that the locks are overdue.
-	End(s *seampb.Session, bare []byte, patience time.Duration)
+	// End ends a reminder's session and finishes its locks, unless the coordinator answers in time that it will see to them.
+	End(r *seampb.Reminder, patience time.Duration)
 	// Finish unlocks all the batches of a session that has ended, and then has its home forget it.
 	Finish(s *seampb.Session, batches []*seampb.SessionStep)
 }
@@ -46,6 +47,8 @@ type sweeper struct {
 	stranded int
 	// entryTakes is how long the disks may take over an entry, as of the last sweep that met an old lock.
 	entryTakes time.Duration
+	// hurriedAt is when a coordinator was last reminded for a scan.
+	hurriedAt time.Duration
 }
 
 type recovery struct {
@@ -118,12 +121,12 @@ func (q *Queue) SweepLocks() {
 		if s.late = s.late || times > 1; !ok {
 			continue
 		}
-		patience := q.patience()
+		reminder, patience := &seampb.Reminder{Session: r.Session.Message(), Parts: r.Bare()}, q.patience()
 		if times > maxReminders {
-			patience = 0
+			reminder.Overdue, patience = true, overduePatience
 		}
 		q.env.Counters.Recoveries.Add(1)
-		q.shared.Recoverer.End(r.Session.Message(), r.Bare(), patience)
+		q.shared.Recoverer.End(reminder, patience)
 	}
 	if s.behind {
 		q.clock.WakeIn(grace)
@@ -132,7 +135,7 @@ func (q *Queue) SweepLocks() {
 		switch ok, _ := due(h.latest, idlePatience, idlePatience); {
 		case !ok:
 		case h.open:
-			q.shared.Recoverer.End(h.latest.Session.Message(), nil, idlePatience)
+			q.shared.Recoverer.End(&seampb.Reminder{Session: h.latest.Session.Message()}, idlePatience)
 		default:
 			q.env.Counters.Recoveries.Add(1)
 			q.shared.Recoverer.Finish(h.latest.Session.Message(), h.unlocks())
@@ -140,16 +143,21 @@ func (q *Queue) SweepLocks() {
 	}
 }
 
+// hurry reminds the coordinator of a lock that a scan has waited for in vain, before the sweep would.
+func (q *Queue) hurry(lock *locks.Record) {
+	s, now := &q.leading.sweeper, q.host.Now()
+	if lock == nil || q.doubted() || now >= lock.At+q.patience() || now < max(lock.At, s.hurriedAt)+q.commits.hold(grace) {
+		return
+	}
+	s.hurriedAt = now
+	q.shared.Recoverer.End(&seampb.Reminder{Session: lock.Session.Message(), Parts: lock.Bare(), Awaited: true}, q.patience())
+}
+
 // recoveryBytes is about the memory that the recovery of a record takes.
 func recoveryBytes(r *locks.Record) int64 { return int64(2<<10 + len(r.List) + 128*r.Len()) }
 
 // countRecovering sets the replica's part of the store's window.
-func (q *Queue) countRecovering(size int64) {
-	if size != q.recovering {
-		q.shared.recovering.Add(size - q.recovering)
-		q.recovering = size
-	}
-}
+func (q *Queue) countRecovering(size int64) { setPart(&q.shared.recovering, &q.recovering, size) }
 
 // A home is what a table has of a session, but for its locks.
 type home struct {

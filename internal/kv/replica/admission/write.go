@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -42,7 +41,7 @@ func (q *Queue) handleWrite(c Call) {
 		q.awaitTime(c) // a refusal of its birth would be final
 	case len(q.writes) >= maxWaiting, q.env.Engine.Overloaded():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
-	case w.DeletesSpan() && tooManyTombstones(q.machine.Data.Tombstones, q.env.Settings().NodeMemory):
+	case w.DeletesSpan() && q.tombstonesAreFull():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
 	case (q.env.Space() != storeenv.Ample || q.raft.Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
@@ -282,12 +281,6 @@ func (q *Queue) GiveUp(p *Proposal) {
 	for _, c := range p.calls {
 		q.refuse(c, seampb.Error_UNKNOWN_OUTCOME, "the write is in the log, but not known to be committed")
 	}
-}
-
-// tooManyTombstones bounds the memory of a range's span deletes that are awaiting collection.
-func tooManyTombstones(t mvcc.Tombstones, nodeMemory int64) bool {
-	const each = 512 // besides its keys
-	return t.Bytes()+each*int64(t.Len()) >= memory.SpanDeletes(nodeMemory)
 }
 
 // RaiseHighWater keeps the store's high-water mark above the writes of an entry that has yet to be applied.

@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+)
+
+// Locks and span deletes stay in the memory of every replica. A leader takes more only while its own store has room for them.
+
+const (
+	// tombstoneBytes is what a span delete takes besides its keys.
+	tombstoneBytes = 512
+	// Half of the span deletes' share is kept for ranges with under one part in fewTombstones of it, so that no range shuts out the rest.
+	fewTombstones = 1024
+)
+
+// CountMemory brings the replica's parts of the store's totals up to date.
+func (q *Queue) CountMemory() {
+	var locks, tombstones int64
+	if d := &q.machine.Data; q.gate.State() < lifecycle.Destroyed {
+		locks, tombstones = d.Locks.Bytes(), d.Tombstones.Bytes()+tombstoneBytes*int64(d.Tombstones.Len())
+	}
+	if locks == 0 || q.leading == nil {
+		q.countRecovering(0)
+	}
+	setPart(&q.shared.lockBytes, &q.countedLocks, locks)
+	setPart(&q.shared.tombstoneBytes, &q.countedTombstones, tombstones)
+}
+
+func setPart(total *atomic.Int64, part *int64, size int64) {
+	if size != *part {
+		total.Add(size - *part)
+		*part = size
+	}
+}
+
+// locksAreFull reports whether locks and batches have had their share of the range's memory, or of the store's.
+func (q *Queue) locksAreFull() bool {
+	total := q.env.Settings().NodeMemory
+	return q.countedLocks >= memory.Holds(total) || q.shared.lockBytes.Load() >= memory.PlanFor(total).Holds
+}
+
+// tombstonesAreFull is the same for span deletes that await collection.
+func (q *Queue) tombstonesAreFull() bool {
+	share := memory.PlanFor(q.env.Settings().NodeMemory).SpanDeletes
+	if q.countedTombstones >= share/fewTombstones {
+		share /= 2
+	}
+	return q.countedTombstones >= memory.SpanDeletes(q.env.Settings().NodeMemory) || q.shared.tombstoneBytes.Load() >= share
+}
+
+// HasRoomToSplit reports whether the store can take a second copy of the range's span deletes, since each half may need them all.
+func (q *Queue) HasRoomToSplit() bool {
+	share := memory.PlanFor(q.env.Settings().NodeMemory).SpanDeletes
+	return q.countedTombstones < share/fewTombstones || q.shared.tombstoneBytes.Load() < share
+}

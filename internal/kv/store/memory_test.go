@@ -1,0 +1,101 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
+)
+
+// fillWithSpanDeletes repeats a delete with long bounds until it is refused.
+func (c *stepped) fillWithSpanDeletes(s *steppedStore, prefix string) (taken int) {
+	for i := range 40 { // so many that a delete leaves a tombstone
+		c.served(put(fmt.Sprint(prefix, "/m", i), "v"))
+	}
+	c.served(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_TRANSFER, Key: []byte(prefix), Store: s.ID()}})
+	span := &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte(prefix + "/" + strings.Repeat("z", 4000))}
+	for refused, nonce := false, uint64(1); !refused; {
+		var answers []func() *seampb.Response
+		for ; len(answers) < 32; nonce++ {
+			answers = append(answers, begin(s, step(&seampb.Write{Key: []byte(prefix + "/" + strings.Repeat("a", 4000)), Nonce: nonce, Born: s.Now(), Mutation: span})))
+		}
+		for _, answer := range answers {
+			if c.runUntil(time.Minute, func() bool { return answer() != nil }) && answer().Error == nil {
+				taken++
+			} else {
+				refused = true
+			}
+		}
+	}
+	return taken
+}
+
+func spanDeleteBytes(s *steppedStore) (total int64) {
+	for _, r := range s.index.all() {
+		total += r.View().Tombstones.Bytes()
+	}
+	return total
+}
+
+func TestSpanDeletesAreBoundedInAllRangesTogether(t *testing.T) {
+	t.Parallel()
+	c, s := leaderWithKey(t)
+	for _, prefix := range []string{"p", "q", "r", "s", "t"} {
+		if c.served(split(prefix)); c.fillWithSpanDeletes(s, prefix) == 0 {
+			t.Errorf("the others have left range %s no span delete", prefix)
+		}
+	}
+	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share {
+		t.Errorf("they take %d MiB, and the store's share is %d", got>>20, share>>20)
+	}
+}
+
+func TestSplitsDoNotMultiplySpanDeletesWithoutEnd(t *testing.T) {
+	t.Parallel()
+	c, s := leaderWithKey(t)
+	c.fillWithSpanDeletes(s, "p")
+	next := func(i int) *seampb.Request { return split(fmt.Sprint("p/m", i, strings.Repeat("m", 4000))) }
+	splits := 0
+	for ; splits < 6 && c.ask(next(splits)); splits++ {
+	}
+	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share {
+		t.Fatalf("after %d splits they take %d MiB, and the store's share is %d", splits, got>>20, share>>20)
+	}
+	s.env.Settings().HistoryKeep = time.Second
+	if !c.runUntil(5*time.Minute, func() bool { return spanDeleteBytes(s) == 0 }) || !c.ask(next(splits+1)) {
+		t.Errorf("%d bytes of them are left, or the range does not split", spanDeleteBytes(s))
+	}
+}
+
+// No scan ends until all have been sent, and the write buffer is filled after each.
+func TestLongScansKeepFewWriteBuffers(t *testing.T) {
+	t.Parallel()
+	c, s := leaderWithKey(t)
+	scan, served := &seampb.Read{Mode: seampb.Read_AT, Shape: seampb.Read_COUNT, Timestamp: s.Replicas()[0].Closed}, 0
+	const scans = minScanSlots + 4
+	var running []func()
+	for range scans {
+		s.Submit([]*seampb.Request{{Read: scan}}, responder(func(r *seampb.Response) {
+			if r.Error == nil {
+				served++
+			}
+		}))
+		running, c.tasks = append(running, c.tasks...), nil
+		for before := int64(0); before <= s.env.Engine.Unflushed(); {
+			before = s.env.Engine.Unflushed()
+			large := put("large", fmt.Sprint(c.now))
+			large.Write.Mutation.Value = make([]byte, 64<<10)
+			c.served(large)
+		}
+	}
+	if kept := s.env.Engine.KeptBuffers(); kept == 0 || kept > maxKeptBuffers+1 {
+		t.Errorf("%d buffers are kept", kept)
+	}
+	c.tasks = running
+	if c.runTasks(); served != scans || s.env.Engine.KeptBuffers() != 0 {
+		t.Errorf("%d of %d were served, and %d buffers are still kept", served, scans, s.env.Engine.KeptBuffers())
+	}
+}
