@@ -166,6 +166,30 @@ func TestStoresWhoseLogsArePutBackGoOn(t *testing.T) {
 	checkStatements(t, w.kv, 10, 1<<10)
 }
 
+func TestSalvageRebuildsABadPageFromItsTablesParity(t *testing.T) {
+	t.Parallel()
+	const size = 16 << 10
+	w := newWreck(t)
+	w.write(0, 40, 1, size)
+	w.awaitApplied(0)
+	w.Restart(0) // which flushes
+	for i := range 3 {
+		w.Stop(i)
+	}
+	flipBitOf(t, w.Dir(0), blobOf(10, 1, size))
+	w.Restart(0)
+	if _, lost := w.salvage(0); len(lost) > 0 {
+		t.Errorf("it lost %v", lost)
+	}
+}
+
+// flipBeyondParity damages two pages of a value.
+func flipBeyondParity(t *testing.T, dir string, value []byte) {
+	path, _, offset := tableWith(t, dir, value)
+	flipBitAt(t, path, offset+100)
+	flipBitAt(t, path, offset+5000)
+}
+
 // The first node's log needs a bad page, the second is lost, and the third is behind.
 func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 	const size, large = 16 << 10, 1 << 20
@@ -196,7 +220,7 @@ func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 			w.awaitApplied(0)
 			w.Restart(0)
 			w.Stop(0)
-			flipBitOf(t, w.Dir(0), blobOf(10, 1, size))
+			flipBeyondParity(t, w.Dir(0), blobOf(10, 1, size))
 			w.Restart(0)
 			eventually(t, "the second node to lead", func() bool { return w.kv.TransferLeader(briefly(t), statementKey(10), w.Node(1).StoreID()) == nil })
 			w.write(10, 11, 2, size)
@@ -242,7 +266,8 @@ func TestOnlyNodeIsSalvagedThoughItsStoreCannotRun(t *testing.T) {
 		"its log":            {harm: losing("store/log")},
 		"its engine":         {harm: losing("store/state")},
 		"the cluster's name": {harm: losing("CLUSTER")},
-		"a page":             {harm: func(w *wreck) { flipBitOf(w.t, w.Dir(0), blobOf(10, 1, size)) }, mayLose: 4},
+		"a page":             {harm: func(w *wreck) { flipBitOf(w.t, w.Dir(0), blobOf(10, 1, size)) }},
+		"two pages":          {harm: func(w *wreck) { flipBeyondParity(w.t, w.Dir(0), blobOf(10, 1, size)) }, mayLose: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -39,22 +39,3 @@ func TestSalvageKeepsAWriteThatEveryStoreHasLost(t *testing.T) {
 		t.Errorf("it lost %v", lost)
 	}
 }
-
-func TestSalvageRebuildsABadPageFromItsTablesParity(t *testing.T) {
-	if knownbug.Shows(t, "salvage-ignores-parity") {
-		return
-	}
-	const size = 16 << 10
-	w := newWreck(t)
-	w.write(0, 40, 1, size)
-	w.awaitApplied(0)
-	w.Restart(0) // which flushes
-	for i := range 3 {
-		w.Stop(i)
-	}
-	flipBitOf(t, w.Dir(0), blobOf(10, 1, size))
-	w.Restart(0)
-	if _, lost := w.salvage(0); len(lost) > 0 {
-		t.Errorf("it lost %v", lost)
-	}
-}

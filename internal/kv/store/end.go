@@ -29,7 +29,10 @@ func (s *Store) readEnded(cfg Config, identity *wire.Identity) error {
 	if RemainsEnded(cfg.FS, cfg.Dir) { // and it has been mended since
 		s.endedIn = identity.Incarnation
 	}
-	return readEnd(s.env.Engine, &s.endedIn, s.hearsayAtEnd)
+	if err := readEnd(s.env.Engine, &s.endedIn, s.hearsayAtEnd); err != nil || !s.Ended() {
+		return err
+	}
+	return s.env.Engine.RebuildPages()
 }
 
 // readEnd changes nothing unless the engine has the record.

@@ -17,6 +17,8 @@ type Failure struct {
 	damaged atomic.Pointer[func(error)]
 	// badCut is set once a read has failed while Pebble was cutting a table.
 	badCut atomic.Bool
+	// patches is set by Rebuild.
+	patches atomic.Pointer[patches]
 }
 
 // NewFailure calls report once, from whichever goroutine meets the error.

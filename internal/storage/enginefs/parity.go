@@ -39,14 +39,20 @@ func (e *BadTable) Unwrap() error { return e.Err }
 
 // Mend writes a table's file anew if just one of its pages is wrong or lost, and reports whether it has.
 func Mend(disk vfs.FS, path string, key Key) (bool, error) {
-	content, err := salvage(disk, path)
+	content, _, err := salvage(disk, path)
 	if err != nil {
 		return false, err
-	}
-	base := disk.PathBase(path)
-	first, sound := firstBadPage(content, base, key)
-	if sound {
+	} else if _, ok := rebuild(content, -1, disk.PathBase(path), key); !ok {
 		return false, nil
+	}
+	return true, Replace(disk, path, content)
+}
+
+// rebuild corrects the one bad page of a file's content, and returns its offset. lost is as salvage gives it.
+func rebuild(content []byte, lost int64, base string, key Key) (at int64, ok bool) {
+	first, sound := firstBadPage(content, base, key)
+	if sound { // a page of zeros may be lost
+		return lost, lost >= 0
 	}
 	var wrong parity
 	wrong.add(content, 0)
@@ -58,31 +64,33 @@ func Mend(disk vfs.FS, path string, key Key) (bool, error) {
 		b := content[page*pageBytes:]
 		subtle.XORBytes(b, b, wrong[:])
 		if _, sound := firstBadPage(content, base, key); sound {
-			return true, Replace(disk, path, content)
+			return page * pageBytes, true
 		}
 		subtle.XORBytes(b, b, wrong[:])
 	}
-	return false, nil
+	return 0, false
 }
 
-// salvage reads a file, but for the pages that the disk says are lost.
-func salvage(disk vfs.FS, path string) ([]byte, error) {
+// salvage reads a file, but for the pages that the disk says are lost. It returns the offset of the last of those, or -1.
+func salvage(disk vfs.FS, path string) (content []byte, lost int64, _ error) {
 	f, err := disk.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	content := make([]byte, info.Size())
+	content, lost = make([]byte, info.Size()), -1
 	for at := 0; at < len(content); at += pageBytes {
-		if _, err := f.ReadAt(content[at:min(at+pageBytes, len(content))], int64(at)); err != nil && err != io.EOF && !pebble.IsCorruptionError(err) {
-			return nil, err
+		if _, err := f.ReadAt(content[at:min(at+pageBytes, len(content))], int64(at)); pebble.IsCorruptionError(err) {
+			lost = int64(at)
+		} else if err != nil && err != io.EOF {
+			return nil, 0, err
 		}
 	}
-	return content, nil
+	return content, lost, nil
 }
 
 // firstBadPage returns 0 for a file that does not have its own seal.

@@ -21,6 +21,11 @@ func TestOneBadPageOfATableIsMendedAndTwoAreNot(t *testing.T) {
 				copy(bad[first:], noise(1, pageBytes))
 				copy(bad[second:], noise(2, pageBytes))
 				store(t, disk, "1.sst", bad)
+				salvaged := NewFailure(func(error) {})
+				salvaged.Rebuild()
+				if got, err := load(Sealed(disk, 1, salvaged), "1.sst"); err == nil && !bytes.Equal(got, want) || err != nil && first == second {
+					t.Errorf("a table of %d bytes with bad pages at %d and %d gave a salvage %v", size, first, second, err)
+				}
 				mended := must(Mend(disk, "1.sst", 1))
 				got, err := load(fs, "1.sst")
 				if err == nil && !bytes.Equal(got, want) || err != nil && (mended || first == second) {

@@ -71,7 +71,7 @@ func (fs sealedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if !IsTable(name) {
 		return fs.FS.Open(name, opts...)
 	}
-	t, err := OpenTable(fs.FS, name, fs.key, slices.Contains(opts, vfs.SequentialReadsOption))
+	t, err := fs.failure.OpenTable(fs.FS, name, fs.key, slices.Contains(opts, vfs.SequentialReadsOption))
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ type Table struct {
 	bulk bool
 	// offset is for Read.
 	offset int64
+	// instead, if it is set, opens the table anew for a read that has failed (rebuild.go).
+	instead func(error) (*Table, error)
 }
 
 // OpenTable returns ErrDamaged unless the file is the one that the engine wrote under that
@@ -145,8 +147,21 @@ const scratchBytes = 8 * pageBytes
 
 var scratch = sync.Pool{New: func() any { return new(make([]byte, scratchBytes)) }}
 
-// ReadAt reads whole pages straight into p, and the rest by way of a buffer.
-func (t *Table) ReadAt(p []byte, offset int64) (n int, err error) {
+func (t *Table) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := t.readAt(p, offset)
+	if err == nil || t.instead == nil {
+		return n, err
+	}
+	patched, err := t.instead(err)
+	if err != nil {
+		return n, err
+	}
+	defer patched.Close()
+	return patched.readAt(p, offset)
+}
+
+// readAt reads whole pages straight into p, and the rest by way of a buffer.
+func (t *Table) readAt(p []byte, offset int64) (n int, err error) {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	for n < len(p) && err == nil {

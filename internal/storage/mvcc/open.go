@@ -43,14 +43,14 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	if earlier.packTableBytes = enginefs.LoggedMemTableBytes(disk, dir); earlier.packTableBytes > opts.withDefaults().packTableBytes ||
 		earlier.packTableBytes > 0 && enginefs.HasEarlierLog(disk, dir) {
 		earlier.replaying = true
-		e, err := openMending(disk, dir, key, earlier, openOnce)
+		e, err := openMending(disk, dir, key, earlier)
 		if err != nil {
 			return nil, err
 		} else if err := e.Close(); err != nil {
 			return nil, openError(dir, err)
 		}
 	}
-	return openMending(disk, dir, key, opts, openOnce)
+	return openMending(disk, dir, key, opts)
 }
 
 // reinstate writes the key and the markers anew if any is lost, provided that the engine proves whole with them.
@@ -75,9 +75,9 @@ func reinstate(disk vfs.FS, dir string, opts Options) error {
 	return enginefs.Reinstate(disk, dir, key, markers)
 }
 
-func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options, open func(vfs.FS, string, enginefs.Key, Options) (*Engine, error)) (*Engine, error) {
+func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engine, error) {
 	for mended := map[string]bool{}; ; {
-		e, err := open(disk, dir, key, opts)
+		e, err := openOnce(disk, dir, key, opts)
 		bad, ok := errors.AsType[*enginefs.BadTable](err)
 		if !ok || opts.Damaged == nil || mended[bad.Path] {
 			return e, err

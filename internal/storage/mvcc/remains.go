@@ -14,26 +14,29 @@ import (
 )
 
 // OpenRemains opens a damaged engine for batches that are never committed. It has some earlier state of the engine, and perhaps later Installs.
-// The reads that need a lost table fail. No file changes, unless its parity mends it. End it with CloseRemains.
+// The reads that need a lost table fail. No file changes. End it with CloseRemains.
 func OpenRemains(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	key, _, err := enginefs.DeduceKey(disk, dir, comparer.Name)
 	if err != nil {
 		return nil, openError(dir, err)
 	}
 	opts.Damaged, opts.packTableBytes = func(error) {}, enginefs.LoggedMemTableBytes(disk, dir)
-	e, err := openMending(disk, dir, key, opts, func(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engine, error) {
-		view := &enginefs.Remains{FS: disk, Key: key}
-		for {
-			lost := len(view.Lost)
-			if e, err := openView(view, dir, opts); len(view.Lost) == lost {
-				return e, err
-			}
+	for view := (&enginefs.Remains{FS: disk, Key: key}); ; {
+		lost := len(view.Lost)
+		switch e, err := openView(view, dir, opts); {
+		case len(view.Lost) > lost:
+		case errors.Is(err, fs.ErrNotExist): // a table that it cannot do without
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		default:
+			return e, err
 		}
-	})
-	if errors.Is(err, fs.ErrNotExist) { // a table that it cannot do without
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return e, err
+}
+
+// RebuildPages is for an engine that is to be salvaged. From then on, as in remains, one bad page of a table costs nothing.
+func (e *Engine) RebuildPages() error {
+	e.failure.Rebuild()
+	return errors.Join(e.checkSalts(), e.checkTwins()) // a table that nobody could open has passed unchecked
 }
 
 // EmptyRemains returns those of an engine that holds nothing, and is on no disk.
@@ -54,6 +57,7 @@ func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err 
 	e := newEngine(new(*view), dir, view.Key, opts)
 	defer e.tuning.Cache.Unref()
 	e.failure.Survive(opts.Damaged)
+	e.failure.Rebuild()
 	e.tuning.ReadOnly, e.tuning.DisableConsistencyCheck = true, true
 	if e.db, err = e.openPebble(); err != nil {
 		return nil, openError(dir, err)

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -64,5 +65,29 @@ func TestEngineThatWasRefusedOpensOnceItsFileIsBack(t *testing.T) {
 		if got, _ := recovered(t, disk, name, vouched); got != want {
 			t.Errorf("with %s back, it holds %q", name, got)
 		}
+	}
+}
+
+func TestOneBadPageOfATableCostsASalvageNothing(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	path := addBlocks(t, sound, "abcdefgh")
+	size := int(must(sound.Stat(path)).Size())
+	for _, at := range []int{100, size / 2, size - sealedEnd, size - 4096 - 20, size - 1} {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(t, disk, path, func(b []byte) []byte { b[at] ^= 1; return b })
+		requireWhole := func(e *Engine) {
+			holes := must(e.Holes(everything, pebble.IsCorruptionError))
+			if v, err := e.Get([]byte("a"), never, Tombstones{}); v == nil || len(holes) > 0 {
+				t.Errorf("with byte %d of %d bad, the holes are %v, and a read gave %v", at, size, holes, err)
+			}
+		}
+		e := must(OpenRemains(disk, "db", Options{}))
+		requireWhole(e)
+		check(t, e.CloseRemains())
+		e = must(Open(disk, "db", Options{Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
+		check(t, e.RebuildPages())
+		requireWhole(e)
+		check(t, e.Close())
 	}
 }

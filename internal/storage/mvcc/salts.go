@@ -33,7 +33,7 @@ func tableName(number uint64) string { return fmt.Sprintf("%06d.sst", number) }
 
 // saltOf reports false for a file that nobody can open.
 func (e *Engine) saltOf(number uint64) (salt uint64, ok bool, _ error) {
-	t, err := enginefs.OpenTable(e.disk, e.disk.PathJoin(e.dir, tableName(number)), e.key, false)
+	t, err := e.failure.OpenTable(e.disk, e.disk.PathJoin(e.dir, tableName(number)), e.key, false)
 	if errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err) {
 		return 0, false, nil
 	} else if err != nil {

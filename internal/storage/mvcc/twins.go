@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-
-	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // A table's seal ties it to its engine and its name, and no two runs give out the same names. But those of earlier releases
@@ -59,7 +57,7 @@ func (e *Engine) isOwn(t pebble.SSTableInfo) (bool, error) {
 }
 
 func (e *Engine) openReader(t pebble.SSTableInfo) (file *sstable.Reader, err error) {
-	f, err := enginefs.OpenTable(e.disk, e.pathOf(t), e.key, false)
+	f, err := e.failure.OpenTable(e.disk, e.pathOf(t), e.key, false)
 	if err != nil {
 		return nil, err
 	}
