@@ -3,7 +3,6 @@ package backupapi
 import (
 	"context"
 	"io"
-	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -73,30 +71,72 @@ func TestPlaceOfAForgottenAuthorIsForked(t *testing.T) {
 	}
 }
 
+// The trail may have dropped the stop.
 func TestJobThatTakesAStoppedJobsNameAcceptsItsManifests(t *testing.T) {
 	for _, c := range []struct {
-		stopped string
-		at      int64
+		through int64
 		code    codes.Code
 		fork    backup.Fork
-	}{{"/p", 16, codes.OK, 0}, {"/p", 14, codes.AlreadyExists, 10}, {"/q", 16, codes.AlreadyExists, 10}} {
+	}{{15, codes.OK, 0}, {14, codes.AlreadyExists, 10}, {16, codes.AlreadyExists, 10}} {
 		authors := new(backup.Authors)
-		authors.Note(3, "/p", 15)
-		r := roundIn(clusterWith{
-			jobs:    []*seampb.BackupJob{{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20, After: 10}}},
-			authors: authors,
-			entry:   &seampb.AuditEntry{Time: c.at, Action: stopAction, Detail: c.stopped},
-		}, backup.Name{Since: 10, Timestamp: 20})
+		authors.Note(3, "/p", 12)
+		authors.Note(3, "/p", c.through)
+		r := roundIn(clusterWith{jobs: []*seampb.BackupJob{addingChanges(10, 20)}, authors: authors}, backup.Name{Since: 10, Timestamp: 20})
+		writeFull(t, r.bucket, 12, 3)
 		writeFull(t, r.bucket, 15, 3)
 		r.requireEnd(t, r.requireAlone(t.Context()), c.code, c.fork)
 	}
 }
 
+func addingChanges(since, at int64) *seampb.BackupJob {
+	return &seampb.BackupJob{To: "/p", Epoch: 1, Since: since, Changes: &seampb.BackupRound{Timestamp: at, After: since}}
+}
+
 func TestCopyOfARunningOwnerIsSeen(t *testing.T) {
-	r := firstRound(new(backup.Authors))
+	authors := new(backup.Authors)
+	authors.Note(1, "/p", 10)
+	r := firstRound(authors)
 	r.latest, r.after = 10, 10
 	writeFull(t, r.bucket, 15, 1)
 	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
+}
+
+// The round wrote its manifest and then saw that of a copy of its running owner. The operator has deleted the fork.
+func TestOwnManifestAfterARaceIsNoCopy(t *testing.T) {
+	job := &seampb.BackupJob{To: "/p", Epoch: 1, Latest: 10, Begun: 20, Full: &seampb.BackupRound{Timestamp: 20, After: 10}}
+	report{ended: true, err: status.Error(codes.AlreadyExists, "a copy")}.record(job, job.Full, 25)
+	job.Full = &seampb.BackupRound{Timestamp: 30}
+	noteBegun(job)
+	authors := new(backup.Authors)
+	authors.Note(3, "/p", 10)
+	authors.Note(3, "/p", 20)
+	authors.Note(1, "/p", 30)
+	r := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, authors: authors}, backup.Name{Timestamp: 30})
+	r.latest, r.after = job.Latest, job.Full.After
+	writeFull(t, r.bucket, 20, 3)
+	r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
+	writeFull(t, r.bucket, 15, 3)
+	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
+}
+
+// Its full backup is of a time that another job's changes had reached.
+func TestEachRoundOfAJoinedJobHasAnAuthor(t *testing.T) {
+	authors, job := new(backup.Authors), addingChanges(15, 20)
+	authors.Note(1, "/p", 10)
+	job.Full = &seampb.BackupRound{Timestamp: 15}
+	puts, err := noteAuthor(&system.Copy{Records: system.Records{{Key: system.AuthorsKey, Value: wire.Encode(authors)}}}, job)
+	if authors.Reset(); err != nil || authors.UnmarshalVT(puts[0].Value) != nil || authors.For("/p", 15) == nil || authors.For("/p", 20) == nil {
+		t.Error(authors, err)
+	}
+}
+
+func TestManifestDisownsStrangersSinceItsPlacesLast(t *testing.T) {
+	r, m := firstRound(&backup.Authors{Forgotten: 18}), &backup.Manifest{Timestamp: 20}
+	writeFull(t, r.bucket, 5, 5)
+	c, err := r.cfg.System.Read(t.Context())
+	if err != nil || r.sign(t.Context(), c, m) != nil || m.Authors.Disown(&backup.Manifest{Timestamp: 5, Author: 5}) || !m.Authors.Disown(&backup.Manifest{Timestamp: 6, Author: 3}) {
+		t.Error(m, err)
+	}
 }
 
 func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
@@ -113,65 +153,9 @@ func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
 	}
 }
 
-func TestStoppedJobOfAnEarlierReleaseIsNoCopy(t *testing.T) {
-	dir := t.TempDir()
-	place, _ := backup.Open(dir)
-	writeFull(t, place, 15, 0)
-	for stopped, fork := range map[string]bool{dir: false, t.TempDir(): true} {
-		r := roundIn(clusterWith{
-			jobs:  []*seampb.BackupJob{{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20, After: 10}}},
-			entry: &seampb.AuditEntry{Time: 16, Action: stopAction, Detail: stopped},
-		}, backup.Name{Since: 10, Timestamp: 20})
-		r.bucket = place
-		if err := r.requireAlone(t.Context()); (err != nil) != fork {
-			t.Errorf("with a stop of %s, the round in %s ends in %v", stopped, dir, err)
-		}
-	}
-}
-
 func TestCopyWhoseParentsWerePrunedRecordsAFork(t *testing.T) {
 	job := &seampb.BackupJob{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 40, After: 10}}
 	r := roundBesideALaterBackup(t, job, backup.Name{Since: 10, Timestamp: 40})
 	r.restsOn = []string{backup.Name{Timestamp: 10}.File()}
 	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 10)
-}
-
-func TestStopDoesNotHideACopyOfAnEarlierRelease(t *testing.T) {
-	puts, err := dropJob(&system.Copy{Backups: []*seampb.BackupJob{{To: "/p", Latest: 10}}}, "/p", 16)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for at, fork := range map[int64]backup.Fork{5: 0, 15: 10, 17: 0} {
-		job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
-		r, code := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, stopped: puts[len(puts)-1].Value}, backup.Name{Timestamp: 20}), codes.OK
-		if fork != 0 {
-			code = codes.AlreadyExists
-		}
-		writeFull(t, r.bucket, 10, 0)
-		writeFull(t, r.bucket, at, 0)
-		r.requireEnd(t, r.requireAlone(t.Context()), code, fork)
-	}
-}
-
-func TestImagesOlderThanTheJobLeaveAnEarlierReleasesBackups(t *testing.T) {
-	const known, unknown = string(systemapi.Admin), string(systemapi.Admin) + "1"
-	for _, c := range []struct {
-		key   string
-		trail int
-		code  codes.Code
-		fork  backup.Fork
-	}{{known, 0, codes.OK, 0}, {unknown, 0, codes.AlreadyExists, 9}, {unknown, 47 << 10, codes.OK, 0}} {
-		job := &seampb.BackupJob{To: "/p", Epoch: 1, Full: &seampb.BackupRound{Timestamp: 20}}
-		r := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, entry: &seampb.AuditEntry{Time: 1, Detail: strings.Repeat("x", c.trail)}}, backup.Name{Timestamp: 20})
-		for _, m := range []*backup.Manifest{
-			{Timestamp: 10, System: system.Records{{Key: c.key, Value: wire.Encode(&seampb.AuditEntry{Action: "backup"})}}},
-			{Since: 10, Timestamp: 15},
-		} {
-			m.Cluster, m.Spans = "c", []*backup.Span{{Since: m.Since, Timestamp: m.Timestamp}}
-			if err := backup.WriteManifest(t.Context(), r.bucket, m); err != nil {
-				t.Fatal(err)
-			}
-			r.requireEnd(t, r.requireAlone(t.Context()), c.code, c.fork)
-		}
-	}
 }

@@ -55,6 +55,8 @@ type round struct {
 	audit    *auditTrail
 	cancel   func()
 	bucket   backup.Bucket
+	// commands has what commandOf has read.
+	commands sync.Map
 
 	mu    sync.Mutex
 	state report
@@ -310,15 +312,10 @@ func (r *round) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	authors, err := authorsIn(c)
-	if err != nil {
+	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
+	if err := r.sign(ctx, c, m); err != nil {
 		return err
 	}
-	author := authors.For(r.to, r.name.Timestamp)
-	if author == nil {
-		return status.Error(codes.Unavailable, errDeposed.Error())
-	}
-	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans, Author: author.Id, Authors: authors.Latest()}
 	m.System = slices.DeleteFunc(slices.Clone(c.Records), func(record *seampb.SystemRecord) bool {
 		return slices.Contains(notBackedUp, record.Key) || !r.name.Full() && r.audit.has(record.Key)
 	})

@@ -22,15 +22,16 @@ type clusterWith struct {
 	authors *backup.Authors
 	entry   *seampb.AuditEntry
 	stopped []byte
+	trail   system.Records
 }
 
 func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
-	return system.Records{
+	return append(system.Records{
 		{Key: string(systemapi.Admin), Value: wire.Encode(c.entry)},
 		{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})},
 		{Key: system.AuthorsKey, Value: wire.Encode(c.authors)},
 		{Key: system.StoppedKey, Value: c.stopped},
-	}, nil
+	}, c.trail...), nil
 }
 
 func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {

@@ -1,38 +1,42 @@
 package backup
 
-// Copies of the nodes' folders have the cluster's ID. So a cluster records a random ID, and a time, before it writes a manifest
+// Copies of the nodes' folders have the cluster's ID. So a cluster records a random ID, and a round's time, before it writes a manifest
 // under them. A copy has the record as it was when the two parted, and so neither vouches for the other's later backups (R42).
+// A copy of a running machine has the ID too, and differs only in its rounds' times.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 )
 
-const (
-	// maxAuthors keeps the cluster's record to 8 KiB, with room for a place for each day of a year.
-	maxAuthors = 400
-	// authorsPerManifest is more than there can be jobs at work.
-	authorsPerManifest = 32
-)
+// maxAuthors keeps the cluster's record to about 10 KiB, with room for a place for each day of a year.
+const maxAuthors = 400
 
-// WritesTo goes by the name that the author's job gave its place.
-func (w *Author) WritesTo(place string) bool { return w.Place == uint32(hashOf([]byte(place))) }
+// writesTo goes by the name that the author's job gave its place.
+func (w *Author) writesTo(place string) bool { return w.Place == uint32(hashOf([]byte(place))) }
+
+func (w *Author) mayEndAt(at int64) bool { return at == w.Through || at <= w.Through-w.Gap }
 
 // For returns the author under which a place's manifest of some time may be written, or nil.
 func (all *Authors) For(place string, at int64) *Author {
 	for _, w := range slices.Backward(all.Authors) {
-		if w.WritesTo(place) && w.Through >= at {
+		if w.writesTo(place) && w.mayEndAt(at) {
 			return w
 		}
 	}
 	return nil
 }
 
-// Note records an author. The place that has the most makes room for it, so that each keeps its latest for as long as can be.
-func (all *Authors) Note(id uint32, place string, through int64) {
-	all.Authors = slices.DeleteFunc(all.Authors, func(w *Author) bool { return w.Id == id && w.WritesTo(place) })
+// Note records an author's round. The place that has the most makes room for it, so that each keeps its latest for as long as can be.
+func (all *Authors) Note(id uint32, place string, at int64) {
+	noted := &Author{Id: id, Place: uint32(hashOf([]byte(place))), Through: at}
+	if i := slices.IndexFunc(all.Authors, func(w *Author) bool { return w.Id == id && w.writesTo(place) }); i >= 0 {
+		before := all.Authors[i].Through
+		noted.Through, noted.Gap, all.Authors = max(at, before), max(at-before, 0), slices.Delete(all.Authors, i, i+1)
+	}
 	if len(all.Authors) >= maxAuthors {
 		count := map[uint32]int{}
 		for _, w := range all.Authors {
@@ -41,23 +45,21 @@ func (all *Authors) Note(id uint32, place string, through int64) {
 		oldest := slices.MaxFunc(all.Authors, func(a, b *Author) int { return cmp.Compare(count[a.Place], count[b.Place]) })
 		all.Authors, all.Forgotten = slices.DeleteFunc(all.Authors, func(w *Author) bool { return w == oldest }), max(all.Forgotten, oldest.Through)
 	}
-	all.Authors = append(all.Authors, &Author{Id: id, Place: uint32(hashOf([]byte(place))), Through: through})
+	all.Authors = append(all.Authors, noted)
 	slices.SortStableFunc(all.Authors, func(a, b *Author) int { return cmp.Compare(a.Through, b.Through) })
 }
 
-// Latest returns as many as a manifest carries.
-func (all *Authors) Latest() *Authors {
-	older := len(all.Authors) - authorsPerManifest
-	if older <= 0 {
-		return all
-	}
-	return &Authors{Authors: all.Authors[older:], Forgotten: max(all.Forgotten, all.Authors[older-1].Through)}
+// Carried returns those for a manifest that begins at since. Its place has nothing of the cluster's after previous,
+// so whatever the cluster has forgotten of later times is about other places.
+func (all *Authors) Carried(since, previous int64) *Authors {
+	forgotten := max(since, min(all.Forgotten, previous))
+	return &Authors{Authors: slices.DeleteFunc(slices.Clone(all.Authors), func(w *Author) bool { return w.Through <= forgotten }), Forgotten: forgotten}
 }
 
 // Of returns a manifest's author, if it is among them.
 func (all *Authors) Of(m *Manifest) *Author {
 	for _, w := range all.GetAuthors() {
-		if w.Id == m.Author && w.Through >= m.Timestamp {
+		if w.Id == m.Author && w.mayEndAt(m.Timestamp) {
 			return w
 		}
 	}
@@ -84,8 +86,8 @@ func rivals(a, b *Manifest) bool {
 	return a.Authors.Disown(b) && b.Authors.Disown(a) && a.Cluster == b.Cluster
 }
 
-// requireNoRival compares one of a place's manifests with those on either side, and with both ends of each run of
-// manifests that continue one another. A copy continues only its own, so the rest need not be read.
+// requireNoRival returns the earliest fork that puts one of a place's manifests in doubt. A copy continues only its own, so it reads
+// just that one, those on either side, and both ends of each run. It compares each with that one, and with the last that it read.
 func requireNoRival(ctx context.Context, b Bucket, names []Name, n Name) error {
 	own, err := ReadNamed(ctx, b, n)
 	if Lost(err) {
@@ -93,21 +95,38 @@ func requireNoRival(ctx context.Context, b Bucket, names []Name, n Name) error {
 	} else if err != nil || own.Authors == nil {
 		return err
 	}
+	var earliest *Rivals
+	note := func(first, last int) {
+		if fork := ForkBefore(names[:first], names[first:last+1]); int64(fork) < n.Timestamp && (earliest == nil || fork < earliest.Fork) {
+			earliest = &Rivals{names[first], names[last], fork}
+		}
+	}
 	continues := func(j int) bool { return 0 < j && j < len(names) && names[j].Since == names[j-1].Timestamp }
 	i := slices.Index(names, n)
+	before, k := own, i
 	for j, other := range names {
-		first, last := min(i, j), max(i, j)
-		if j == i || other.Timestamp <= own.Authors.Forgotten || last-first > 1 && continues(j) && continues(j+1) {
+		distant := j < i-1 || j > i+1
+		if distant && continues(j) && continues(j+1) {
 			continue
 		}
 		m, err := ReadNamed(ctx, b, other)
-		if err != nil && !Lost(err) {
+		if Lost(err) || err != nil && distant && !errors.Is(err, ErrAway) && ctx.Err() == nil { // an old one may have been archived
+			continue
+		} else if err != nil {
 			return err
-		} else if err == nil && rivals(own, m) {
-			return &Rivals{names[first], names[last], ForkBefore(names[:first], names[first:last+1])}
 		}
+		if rivals(own, m) {
+			note(min(i, j), max(i, j))
+		}
+		if rivals(before, m) {
+			note(min(k, j), max(k, j))
+		}
+		before, k = m, j
 	}
-	return nil
+	if earliest == nil {
+		return nil
+	}
+	return earliest
 }
 
 // ForkBefore returns the fork that puts some manifests in doubt, given those that come before them.

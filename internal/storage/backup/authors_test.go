@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"testing"
 )
 
@@ -13,7 +15,7 @@ func TestBusyPlacePushesOutOnlyItsOwnAuthors(t *testing.T) {
 	for i := range 2 * maxAuthors {
 		all.Note(uint32(i+2), "busy", int64(i+2))
 	}
-	if all.Of(quiet) == nil || len(all.Authors) != maxAuthors || all.Latest().Disown(quiet) {
+	if all.Of(quiet) == nil || len(all.Authors) != maxAuthors || all.Carried(0, 1).Disown(quiet) {
 		t.Error("the quiet place's author is not known")
 	}
 	for i := range maxAuthors {
@@ -29,7 +31,7 @@ func TestRaceThatNoCopyRecordedIsFoundByReaders(t *testing.T) {
 	ctx, b, real := t.Context(), InMemory(), new(Authors)
 	write := func(all *Authors, id uint32, at int64) {
 		all.Note(id, "place", at)
-		must(t, WriteManifest(ctx, b, &Manifest{Cluster: "c", Timestamp: at, Spans: []*Span{{Timestamp: at}}, Author: id, Authors: all.Latest()}))
+		must(t, WriteManifest(ctx, b, &Manifest{Cluster: "c", Timestamp: at, Spans: []*Span{{Timestamp: at}}, Author: id, Authors: all.Carried(0, at)}))
 	}
 	write(real, 1, 10)
 	drill := real.CloneVT()
@@ -51,15 +53,75 @@ func TestRaceThatNoCopyRecordedIsFoundByReaders(t *testing.T) {
 	must(t, errors.Join(err, errVerify))
 }
 
+// writeChain writes manifests that continue one another, each under a new author. The place's last ended at previous.
+func writeChain(t *testing.T, b Bucket, all *Authors, previous, since int64, times ...int64) {
+	for _, at := range times {
+		all.Note(uint32(at), "place", at)
+		must(t, WriteManifest(t.Context(), b, &Manifest{Cluster: "c", Since: since, Timestamp: at, Spans: []*Span{{Since: since, Timestamp: at}}, Author: uint32(at), Authors: all.Carried(since, previous)}))
+		since, previous = at, at
+	}
+}
+
+func TestRivalIsFoundAfterManyOtherBackups(t *testing.T) {
+	b, real := InMemory(), new(Authors)
+	writeChain(t, b, real, 0, 0, 10)
+	writeChain(t, b, real.CloneVT(), 10, 0, 20)
+	for i := range 2 * maxAuthors {
+		real.Note(uint32(30+i), "elsewhere", int64(30+i))
+	}
+	writeChain(t, b, real, 10, 0, 1000)
+	if reach, err := ReadReach(t.Context(), b, 20); err != nil || reach.Fork != 10 {
+		t.Error(reach, err)
+	}
+}
+
+func TestRivalIsFoundFromTheEndOfALongDrill(t *testing.T) {
+	b, real := InMemory(), new(Authors)
+	writeChain(t, b, real, 0, 0, 10)
+	drill, last := real.CloneVT(), int64(10)
+	for at := int64(100); at < 100+2*maxAuthors; at, last = at+2, at+1 {
+		writeChain(t, b, drill, last, 0, at, at+1)
+	}
+	if reach, err := ReadReach(t.Context(), b, 0); err != nil || reach.Fork != 0 {
+		t.Error("in the drill's own place:", reach, err)
+	}
+	writeChain(t, b, real, 10, 0, 20)
+	if reach, err := ReadReach(t.Context(), b, 0); err != nil || reach.Fork != 10 {
+		t.Error(reach, err)
+	}
+}
+
+type refusing struct {
+	Bucket
+	file string
+	err  error
+}
+
+func (b refusing) Size(ctx context.Context, name string) (int64, error) {
+	if name == b.file {
+		return 0, b.err
+	}
+	return b.Bucket.Size(ctx, name)
+}
+
+func TestDistantManifestThatCannotBeReadCountsAsLost(t *testing.T) {
+	ctx, b, real := t.Context(), InMemory(), new(Authors)
+	writeChain(t, b, real, 0, 0, 10, 20)
+	writeChain(t, b, real, 20, 0, 30, 40)
+	writeChain(t, b, real, 40, 0, 50)
+	if _, err := ReadReach(ctx, refusing{b, Name{10, 20}.File(), ErrAway}, 0); !errors.Is(err, ErrAway) {
+		t.Error("trouble that may pass gave", err)
+	}
+	denied := refusing{b, Name{10, 20}.File(), fs.ErrPermission}
+	_, err := ReadReach(ctx, denied, 0)
+	must(t, err)
+	_, err = Prune(ctx, denied, 50)
+	must(t, err)
+}
+
 func TestRivalIsFoundBeyondTheNextManifest(t *testing.T) {
 	ctx, b, real := t.Context(), InMemory(), new(Authors)
-	write := func(all *Authors, since int64, times ...int64) {
-		for _, at := range times {
-			all.Note(uint32(at), "place", at)
-			must(t, WriteManifest(ctx, b, &Manifest{Cluster: "c", Since: since, Timestamp: at, Spans: []*Span{{Since: since, Timestamp: at}}, Author: uint32(at), Authors: all.Latest()}))
-			since = at
-		}
-	}
+	write := func(all *Authors, since int64, times ...int64) { writeChain(t, b, all, since, since, times...) }
 	write(real, 0, 10, 20)
 	write(real.CloneVT(), 20, 30, 40, 50)
 	write(real, 20, 60, 70, 80)

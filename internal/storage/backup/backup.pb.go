@@ -39,7 +39,7 @@ type Manifest struct {
 	Salvage *Salvage `protobuf:"bytes,4,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// The cluster's settings, policies and audit trail, unless the first range was lost.
 	System []*seampb.SystemRecord `protobuf:"bytes,5,rep,name=system,proto3" json:"system,omitempty"`
-	// The ID under which it was written, and the cluster's latest authors at that time. A salvage and an earlier release have neither.
+	// The ID under which it was written, and the cluster's authors of the times after since. A salvage and an earlier release have neither.
 	Author        uint32   `protobuf:"fixed32,8,opt,name=author,proto3" json:"author,omitempty"`
 	Authors       *Authors `protobuf:"bytes,9,opt,name=authors,proto3" json:"authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -137,7 +137,7 @@ type Authors struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of their times.
 	Authors []*Author `protobuf:"bytes,1,rep,name=authors,proto3" json:"authors,omitempty"`
-	// The latest time of any that has been left out.
+	// They include the author of each manifest that ends after this time.
 	Forgotten     int64 `protobuf:"fixed64,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,8 +193,10 @@ type Author struct {
 	Id uint32 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A hash of the place's name.
 	Place uint32 `protobuf:"fixed32,2,opt,name=place,proto3" json:"place,omitempty"`
-	// None of its manifests ends later.
-	Through       int64 `protobuf:"fixed64,3,opt,name=through,proto3" json:"through,omitempty"`
+	// The time of its latest round. None of its manifests ends later.
+	Through int64 `protobuf:"fixed64,3,opt,name=through,proto3" json:"through,omitempty"`
+	// How much earlier its round before was, if it had one. None of its manifests ends between the two.
+	Gap           int64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *Author) GetPlace() uint32 {
 func (x *Author) GetThrough() int64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *Author) GetGap() int64 {
+	if x != nil {
+		return x.Gap
 	}
 	return 0
 }
@@ -745,11 +754,12 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthorsJ\x04\b\x01\x10\x02\"Y\n" +
 	"\aAuthors\x120\n" +
 	"\aauthors\x18\x01 \x03(\v2\x16.seam.backup.v1.AuthorR\aauthors\x12\x1c\n" +
-	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\"H\n" +
+	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\"Z\n" +
 	"\x06Author\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\aR\x05place\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x10R\athrough\"a\n" +
+	"\athrough\x18\x03 \x01(\x10R\athrough\x12\x10\n" +
+	"\x03gap\x18\x04 \x01(\x03R\x03gap\"a\n" +
 	"\aSalvage\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12 \n" +

@@ -94,6 +94,7 @@ func (m *Author) CloneVT() *Author {
 	r.Id = m.Id
 	r.Place = m.Place
 	r.Through = m.Through
+	r.Gap = m.Gap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -422,6 +423,9 @@ func (this *Author) EqualVT(that *Author) bool {
 		return false
 	}
 	if this.Through != that.Through {
+		return false
+	}
+	if this.Gap != that.Gap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -892,6 +896,11 @@ func (m *Author) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Gap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Through != 0 {
 		i -= 8
@@ -1432,6 +1441,9 @@ func (m *Author) SizeVT() (n int) {
 	}
 	if m.Through != 0 {
 		n += 9
+	}
+	if m.Gap != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gap))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2039,6 +2051,25 @@ func (m *Author) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Through = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
+			}
+			m.Gap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3499,6 +3530,25 @@ func (m *Author) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Through = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
+			}
+			m.Gap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
