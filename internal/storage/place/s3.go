@@ -86,6 +86,25 @@ func (a s3Address) String() string {
 // transport is shared, so that connections outlast the buckets, which are opened for each piece of work.
 var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
 
+// wholeAnswers fails a request whose answer breaks off, so that the client repeats it like any other.
+// No answer is larger than the part of a file that its caller holds anyway, or a page of a listing.
+type wholeAnswers struct{ http.RoundTripper }
+
+func (w wholeAnswers) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := w.RoundTripper.RoundTrip(req)
+	if err != nil || req.Method == http.MethodHead {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	var body bytes.Buffer
+	body.Grow(int(min(resp.ContentLength, partBytes)) + bytes.MinRead)
+	if _, err := body.ReadFrom(resp.Body); err != nil {
+		return nil, fmt.Errorf("the answer broke off: %w", err)
+	}
+	resp.Body = io.NopCloser(&body)
+	return resp, nil
+}
+
 type s3Bucket struct {
 	s3Address
 	client minio.Core
@@ -110,7 +129,7 @@ func openS3(name string) (*s3Bucket, error) {
 		return nil, err
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: creds, Secure: endpoint.Scheme == "https", Transport: shared, MaxRetries: s3Attempts,
+		Creds: creds, Secure: endpoint.Scheme == "https", Transport: wholeAnswers{shared}, MaxRetries: s3Attempts,
 		Region: cmp.Or(a.region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
 	if err != nil {
@@ -152,12 +171,7 @@ func (b *s3Bucket) ReadAt(ctx context.Context, name string, p []byte, offset int
 		return b.explain(name, err)
 	}
 	defer body.Close()
-	// A connection that breaks must not pass for a file that is too short.
-	var data bytes.Buffer
-	data.Grow(len(p) + bytes.MinRead)
-	if _, err := data.ReadFrom(io.LimitReader(body, int64(len(p)))); err != nil {
-		return fmt.Errorf("%w: reading %s from S3: %v", backup.ErrAway, name, err)
-	} else if copy(p, data.Bytes()) < len(p) {
+	if n, _ := io.ReadFull(body, p); n < len(p) { // it is all in memory
 		return io.ErrUnexpectedEOF
 	}
 	return nil

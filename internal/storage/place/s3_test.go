@@ -68,6 +68,27 @@ func TestS3sTroubleIsToldFromItsRefusals(t *testing.T) {
 	}
 }
 
+func TestAnswerThatBreaksOffIsAskedForAgain(t *testing.T) {
+	server, b := openFake(t, false)
+	ctx, cut := t.Context(), false
+	if err := backup.Claim(ctx, b, "one"); err != nil {
+		t.Fatal(err)
+	}
+	server.Fail(func(r *http.Request) fakes3.Fault {
+		if cut = r.Method == http.MethodGet && !cut; cut {
+			return fakes3.AnswerCut
+		}
+		return fakes3.None
+	})
+	if ours, err := backup.Inspect(ctx, b, "one"); !ours { // which reads and lists
+		t.Error(err)
+	}
+	server.Fail(func(*http.Request) fakes3.Fault { return fakes3.AnswerCut })
+	if _, err := backup.Inspect(ctx, b, "one"); !errors.Is(err, backup.ErrAway) || backup.Lost(err) {
+		t.Error("if every answer does:", err)
+	}
+}
+
 func TestALargeFileIsNeverHeldWhole(t *testing.T) {
 	server, b := openFake(t, false)
 	data := make([]byte, partBytes+smallBytes)

@@ -21,13 +21,14 @@ var Env = []string{"AWS_ACCESS_KEY_ID=tester", "AWS_SECRET_ACCESS_KEY=no-secret-
 // A Fault is what becomes of a request.
 type Fault int
 
-// A request that meets AnswerLost takes effect. One that meets the others does not.
+// A request that meets AnswerLost or AnswerCut takes effect. One that meets the others does not.
 const (
 	None Fault = iota
 	SlowDown
 	Denied
 	Reset
 	AnswerLost
+	AnswerCut
 )
 
 // Server is safe for concurrent use.
@@ -106,7 +107,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(answer, http.StatusServiceUnavailable, "SlowDown")
 	case Denied:
 		refuse(answer, http.StatusForbidden, "AccessDenied")
-	case None, AnswerLost:
+	case None, AnswerLost, AnswerCut:
 		s.serve(answer, r, body)
 	}
 	if s.mu.Unlock(); fault == Reset || fault == AnswerLost {
@@ -114,6 +115,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	maps.Copy(w.Header(), answer.Header())
 	w.WriteHeader(answer.Code)
+	if fault == AnswerCut {
+		_, _ = w.Write(answer.Body.Next(answer.Body.Len() / 2))
+		w.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	}
 	_, _ = answer.Body.WriteTo(w) // the client may have gone
 }
 
