@@ -18,6 +18,8 @@ const forkPrefix, holdPrefix = "fork-", "restoring-"
 // holdLasts is how long a restore that never ends keeps files from a prune.
 const holdLasts = 24 * time.Hour
 
+const withdrawWithin = 10 * time.Second
+
 func writeMark(ctx context.Context, b Bucket, file string) error {
 	if err := b.Create(ctx, file, func(io.Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {
 		return err
@@ -86,7 +88,15 @@ func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
 	if h.At == 0 {
 		return nil
 	}
-	return writeMark(ctx, b, fmt.Sprintf("%s%019d%s%d", holdPrefix, h.At, h.holder(), now.Unix()))
+	file := fmt.Sprintf("%s%019d%s%d", holdPrefix, h.At, h.holder(), now.UnixNano())
+	if err := writeMark(ctx, b, file); ctx.Err() == nil {
+		return err
+	}
+	// The restore has gone on without this write, and may have released its hold already.
+	later, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
+	defer cancel()
+	_ = b.Delete(later, file) // or it lapses
+	return ctx.Err()
 }
 
 // Release ends it.
