@@ -63,11 +63,15 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 		begun = codes.Aborted
 	}
 	action := audit.Begin(ActorIn(ctx), strings.ToLower(name), detail)
-	if !carriedByCommand(req) {
-		if err := cmp.Or(audit.Secure(), ctx.Err()); err != nil {
-			action.End()
-			return nil, status.Error(codes.Unavailable, err.Error())
-		}
+	var unsaved error
+	if carriedByCommand(req) {
+		_ = audit.Share()
+	} else {
+		unsaved = audit.Secure()
+	}
+	if err := cmp.Or(unsaved, ctx.Err()); err != nil {
+		action.End()
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	resp, err := handler(ctx, req)
 	if err == nil || status.Code(err) == begun {
@@ -79,7 +83,7 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 }
 
 // carriedByCommand reports whether "seam node remove" takes a step to several nodes itself, each of which makes an entry.
-// One that is cut off from the others must record it too.
+// One that is cut off from the others must record it too, so it goes ahead whoever has saved that.
 func carriedByCommand(req proto.Message) bool {
 	step, _ := req.(*seampb.RemoveRequest)
 	return step.GetWriteOff() || len(step.GetKnown()) > 0

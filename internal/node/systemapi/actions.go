@@ -77,8 +77,8 @@ func (a *Action) End() {
 	signal(a.u.added)
 }
 
-// Secure returns once the entries of actions can outlast this node's disk. If it fails, an action that has yet to begin must be refused.
-// A first range that serves without the others can take their place, so that a cluster can be rid of nodes that were lost before they voted.
+// Secure returns once the node's entries can outlast a crash, or its disk. If it fails, a request that has yet to begin must be refused.
+// A first range that serves can stand in for the files. So full disks stop no delete, and a cluster can be rid of nodes that were lost before they voted.
 func (s *Service) Secure() error {
 	err := s.Share()
 	if err != nil && s.WriteActions(context.Background()) == nil {
@@ -87,17 +87,19 @@ func (s *Service) Secure() error {
 	return err
 }
 
-// WriteActions puts their entries in the trail at once, with those of the actions that are under way.
+// WriteActions puts the entries in the trail at once, with those of all that is under way.
 func (s *Service) WriteActions(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, shareWithin)
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
-	if _, err := s.ask(ctx, nil, system.UsedKey); err != nil { // a leader with no majority would log the write, to commit it after the refusal
+	briefly, cancel := context.WithTimeout(ctx, shareWithin)
+	defer cancel()
+	if _, err := s.ask(briefly, nil, system.UsedKey); err != nil { // a leader with no majority would log the write, to commit it after the refusal
 		return err
 	}
 	u, update := &s.unwritten, &seampb.SystemUpdate{Trims: trims}
 	u.mu.Lock()
-	for a := range u.actions {
-		update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: a.unsure.Key, Value: a.unsure.Value, IfAbsent: true})
+	for _, r := range u.unanswered(nil) {
+		update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})
 	}
 	u.mu.Unlock()
 	if _, err := s.ask(ctx, update); err != nil {

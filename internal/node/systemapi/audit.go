@@ -53,7 +53,7 @@ type unwritten struct {
 	actions       map[*Action]bool
 	settled       bool
 	added, toSave chan struct{}
-	saved         chan struct{}
+	nextSave      *save
 	dropped       atomic.Uint64
 	// version rises after each change that other nodes must save, and kept has their entries, by process.
 	version atomic.Uint64
@@ -65,7 +65,7 @@ type unwritten struct {
 func (u *unwritten) init() {
 	u.byTrail, u.underWay, u.kept = map[Trail]system.Records{}, map[*deletions]bool{}, map[uint64]*kept{}
 	u.occasions, u.actions = map[string]uint64{}, map[*Action]bool{}
-	u.added, u.toSave, u.saved = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
+	u.added, u.toSave, u.nextSave = make(chan struct{}, 1), make(chan struct{}, 1), &save{done: make(chan struct{})}
 }
 
 func (s *Service) entry(by *seampb.Actor, action, detail string) *seampb.AuditEntry {
@@ -111,7 +111,7 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 	u.underWay[&list] = true
 	u.version.Add(1)
 	u.mu.Unlock()
-	err := s.Share()
+	err := s.Secure()
 	return func(done Deletes) {
 		found := s.deletionsOf(by, done)
 		u.mu.Lock()
@@ -127,17 +127,22 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 	}, err
 }
 
-// Share returns once the node and enough others have saved all that it holds now.
+// Share returns once the node and enough others have saved all that it holds now. Their disks may stand in for its own.
 func (s *Service) Share() error {
 	u := &s.unwritten
 	u.mu.Lock()
-	saved, late := u.saveSoon(), time.After(spoolWithin)
+	own := u.saveSoon()
 	u.mu.Unlock()
-	err := s.copyToKeepers()
-	select {
-	case <-saved:
-	case <-late:
+	addrs, needed := s.chooseKeepers()
+	if needed == 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), aloneWithin)
+		defer cancel()
+		return own.wait(ctx)
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), spoolWithin)
+	defer cancel()
+	err := s.copyToKeepers(addrs, needed)
+	_ = own.wait(ctx)
 	return err
 }
 

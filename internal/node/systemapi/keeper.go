@@ -36,7 +36,7 @@ type kept struct {
 	at      time.Time
 }
 
-// Keep takes another node's entries.
+// Keep takes another node's entries, and succeeds once they are on this one's disk.
 func (s *Service) Keep(ctx context.Context, req *KeepRequest) (*KeepResponse, error) {
 	if err := s.requireCluster(req.Cluster); err != nil {
 		return nil, err
@@ -50,9 +50,8 @@ func (s *Service) Keep(ctx context.Context, req *KeepRequest) (*KeepResponse, er
 	}
 	saved := u.saveSoon()
 	u.mu.Unlock()
-	select {
-	case <-saved:
-	case <-time.After(spoolWithin):
+	if err := saved.wait(ctx); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return &KeepResponse{}, nil
 }
@@ -91,11 +90,10 @@ type keeper struct {
 }
 
 // copyToKeepers returns once enough other nodes have saved all that this one holds now.
-func (s *Service) copyToKeepers() error {
-	addrs, needed := s.chooseKeepers()
+func (s *Service) copyToKeepers(addrs []string, needed int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), shareWithin)
 	defer cancel()
-	version, answers := s.unwritten.version.Load(), make(chan error, len(addrs))
+	version, answers, spare := s.unwritten.version.Load(), make(chan error, len(addrs)), len(addrs)-needed
 	askNext := func() {
 		if len(addrs) > 0 {
 			go func(addr string) { answers <- s.send(ctx, addr, version) }(addrs[0])
@@ -111,6 +109,8 @@ func (s *Service) copyToKeepers() error {
 			if err == nil {
 				needed--
 				continue
+			} else if spare--; spare < 0 {
+				return errNotShared
 			}
 		case <-time.After(askNextAfter):
 		case <-ctx.Done():

@@ -3,6 +3,7 @@ package systemapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -19,16 +20,33 @@ import (
 // its data folder. A span delete is there, with an unknown outcome, before it can apply. So no crash loses one.
 const spoolFile = "AUDIT"
 
-// spoolWithin is how long a span delete waits for the file. A full or hung disk must not keep the cluster from deleting.
-const spoolWithin = time.Second
+// A request waits for its own node's file for spoolWithin, or for aloneWithin if there is no other.
+const spoolWithin, aloneWithin = time.Second, 30 * time.Second
 
-// saveSoon returns what is closed once the file has all that the node holds now. It runs under mu.
-func (u *unwritten) saveSoon() <-chan struct{} {
-	signal(u.toSave)
-	return u.saved
+var errNotSaved = errors.New("the node cannot save the entry for the audit trail")
+
+// A save is one writing of the file. err is set before done is closed.
+type save struct {
+	done chan struct{}
+	err  error
 }
 
-// toSpool and own run under mu.
+func (s *save) wait(ctx context.Context) error {
+	select {
+	case <-s.done:
+		return s.err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: its disk does not answer", errNotSaved)
+	}
+}
+
+// saveSoon returns the save after which the file has all that the node holds now. It runs under mu.
+func (u *unwritten) saveSoon() *save {
+	signal(u.toSave)
+	return u.nextSave
+}
+
+// toSpool, own and unanswered run under mu.
 func (u *unwritten) toSpool() system.Records {
 	records := u.own()
 	for _, k := range u.kept {
@@ -41,10 +59,14 @@ func (u *unwritten) own() (records system.Records) {
 	for _, t := range trims {
 		records = append(records, u.byTrail[Trail(t.Prefix)]...)
 	}
+	return append(records, u.unanswered(slices.Clone(u.deletes))...)
+}
+
+// unanswered returns the records of all that is under way, and of some other deletes.
+func (u *unwritten) unanswered(list deletions) (records system.Records) {
 	for a := range u.actions {
 		records = append(records, a.unsure)
 	}
-	list := slices.Clone(u.deletes)
 	for asked := range u.underWay {
 		for _, d := range *asked {
 			list.add(d)
@@ -65,11 +87,14 @@ func (s *Service) keepSpool(ctx context.Context) {
 		case <-u.toSave:
 		}
 		u.mu.Lock()
-		records, done := u.toSpool(), u.saved
-		u.saved = make(chan struct{})
+		records, this := u.toSpool(), u.nextSave
+		u.nextSave = &save{done: make(chan struct{})}
 		u.mu.Unlock()
 		err := s.saveSpool(records)
-		if close(done); err != nil && !failed {
+		if err != nil {
+			this.err = fmt.Errorf("%w: %w", errNotSaved, err)
+		}
+		if close(this.done); err != nil && !failed {
 			s.cfg.Logger.Warn("cannot save the audit trail's latest entries, which a crash would now lose", "err", err)
 		}
 		failed = err != nil
