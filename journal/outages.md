@@ -12,7 +12,7 @@ The manual and this journal admitted outages that were neither in [the index of 
 
 ## No fix is possible
 
-[A second reader](changed-fault-tests.md#the-showings-that-no-fix-is-possible) found the last two of these too wide, and that of backups. So the known issues list those outages as open.
+[A second reader](changed-fault-tests.md#the-showings-that-no-fix-is-possible) found the last two of these too wide. So the known issues list those outages as open.
 
 | outage | why |
 | --- | --- |
@@ -21,7 +21,7 @@ The manual and this journal admitted outages that were neither in [the index of 
 | A cluster's only node waits on a copy of its folder after a reboot (`lone-node-moved-waits`). | In one history the node stops, its folder is copied, and the machine reboots. In the other the original runs again after the copy is made, and acknowledges a write, before the same reboot. The copy then starts with the same files, memory and command line, and has no peer to ask. To serve in the first history is to lose that write unreported in the second. A mark made at the stop would be in both copies, and the original may be on another machine. Only the operator knows, and a salvage is that word. `TestLoneNodeServesAfterARebootAndWaitsAfterARestore` holds the refusal. |
 | A disputed range waits for an operator. | Two replicas differ, and no independent third agrees with either. The disks are the same whichever went wrong, so any choice gives wrong answers in one of the two histories. |
 | A batch's keys stay locked while its home has no majority. | The other ranges see the same whether or not the Commit was logged there. To apply or to drop their parts would halve a transaction in one of those cases. A decision that is kept in more places survives more faults, but blocks in the same way once those are lost. |
-| A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes. |
+| A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes, and a backup of the other ranges alone would restore halves of transactions. `seam export` and `seam watch` still save those ranges' writes, since they promise only their own spans. |
 | A survivor refuses reads at the last writes. | [Its file](bugs/bug-survivor-behind.md) |
 | An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
 | A slow voter falls behind a range that keeps splitting. | [It does so](review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) only while ranges are made faster than it can install them. Only holding the majority to its speed would prevent that. |

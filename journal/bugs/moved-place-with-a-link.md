@@ -6,7 +6,7 @@
 
 **The cause.** The old name's job took the new name. The stopped job's manifest was later than any of its own, and so looked like that of a copy of a running owner.
 
-**The fix.** That rule leaves out manifests from before the name's latest stop, which the audit trail has. The cluster must still know their author.
+**The fix.** At first that rule left out manifests from before the name's latest stop, which the audit trail could drop. It now goes by [the author's own times](own-manifest-after-a-race.md), and by no job's.
 
 **The cost.** None: a new job accepts the same manifests.
 

@@ -14,5 +14,5 @@
 
 **The test.** `TestStopDoesNotHideACopyOfAnEarlierRelease`.
 
-**Leads from a second reader,** none reproduced. Moving a folder of ef3e152a's later backups to the name of a stopped job may record a false fork. So may the loss of a backup's audit entry in a salvage of the first range.
-A restore or a prune now reads distant manifests, so one that cannot be read may fail it.
+**A second reader's leads.** A folder that was moved to a stopped job's name [did give a false fork](upgrade-link-moved-on.md), and [a distant manifest did fail a restore](distant-manifest-fails-a-restore.md).
+A salvage that loses an audit entry gives no fork: its new cluster has another ID, and is refused the old place before any round begins.
