@@ -58,6 +58,7 @@ With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [retu
 | | the question |
 | --- | --- |
 | [backups](backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
+| [copies and their backups](copies-and-their-backups.md) | How does a cluster tell its own backups from those of a copy of its folders? |
 | [trusting a place](trusting-a-place.md) | How do the nodes know that a backup is in the right place, and whole? |
 | [feed](feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
 | [lost-majority](lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
