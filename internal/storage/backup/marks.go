@@ -18,8 +18,6 @@ const forkPrefix, holdPrefix = "fork-", "restoring-"
 // holdLasts is how long a restore that never ends keeps files from a prune.
 const holdLasts = 24 * time.Hour
 
-const withdrawWithin = 10 * time.Second
-
 func writeMark(ctx context.Context, b Bucket, file string) error {
 	if err := b.Create(ctx, file, func(io.Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {
 		return err
@@ -93,9 +91,7 @@ func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
 		return err
 	}
 	// The restore has gone on without this write, and may have released its hold already.
-	later, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
-	defer cancel()
-	_ = b.Delete(later, file) // or it lapses
+	_ = b.Delete(context.WithoutCancel(ctx), file) // or it lapses
 	return ctx.Err()
 }
 
