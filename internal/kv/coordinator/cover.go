@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -31,4 +32,18 @@ func (c cover) union(o cover) cover {
 		c = c[1:]
 	}
 	return all
+}
+
+// A pile is a cover that grows, at a logarithmic cost for each span. Each of its covers is over twice as long as the next.
+type pile []cover
+
+func (p pile) meets(e steps.Extent) bool {
+	return slices.ContainsFunc(p, func(c cover) bool { return c.meets(e) })
+}
+
+func (p pile) with(c cover) pile {
+	for last := len(p) - 1; last >= 0 && len(p[last]) <= 2*len(c); last-- {
+		c, p = c.union(p[last]), p[:last]
+	}
+	return append(p, c)
 }

@@ -19,7 +19,7 @@ func extentOf(l *txn.Leg) steps.Extent { return steps.Extent{Key: l.Key, End: l.
 
 // claims are those of the transactions that a pass has come to so far.
 type claims struct {
-	spans cover
+	spans pile
 	// shares has an entry for each claim.
 	shares []uint16
 }
@@ -29,7 +29,9 @@ func (c *claims) holdBack(t *Transaction) bool {
 	return t.hasSpans && !c.haveRoom(t.Share) || c.meet(t)
 }
 
-func (c *claims) meet(t *Transaction) bool { return len(c.spans) > 0 && c.spans.meetsLegOf(t) }
+func (c *claims) meet(t *Transaction) bool {
+	return slices.ContainsFunc(c.spans, func(some cover) bool { return some.meetsLegOf(t) })
+}
 
 func (c cover) meetsLegOf(t *Transaction) bool {
 	for i := range t.plan.Legs {
@@ -56,7 +58,7 @@ func (c *claims) add(members []*Transaction) {
 		return
 	}
 	for _, t := range members {
-		c.spans = c.spans.union(t.spans)
+		c.spans = c.spans.with(t.spans)
 	}
 	c.shares = append(c.shares, members[0].Share)
 }
@@ -82,15 +84,15 @@ func (s *session) alternate() {
 		last--
 	}
 	var later []*Transaction
-	var theirs cover
+	var theirs pile
 	first := slices.DeleteFunc(s.active[:last], func(t *Transaction) bool {
 		// A younger claim that could hold one of them back stays behind it, or a stream of those would starve it.
 		yields := t.hasSpans && (t.behind || slices.ContainsFunc(t.spans, theirs.meets))
 		if yields {
-			later = append(later, t)
-			for i := range t.plan.Legs {
-				if e := extentOf(&t.plan.Legs[i]); e.IsSpan() || len(later) <= mostClaims { // only the oldest ones' keys, which keeps it short
-					theirs = theirs.union(cover{steps.Over(e.Span())})
+			later, theirs = append(later, t), theirs.with(t.spans)
+			for i := 0; i < len(t.plan.Legs) && len(later) <= mostClaims; i++ { // only the oldest ones' keys, which keeps it short
+				if e := extentOf(&t.plan.Legs[i]); !e.IsSpan() {
+					theirs = theirs.with(cover{steps.Over(e.Span())})
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -69,4 +70,22 @@ func TestRangeBearsOutOnlyTheEffectsThatItHas(t *testing.T) {
 	first = nil // which is in doubt too
 	expect(t, ask(deleted, true, nil), unknown)
 	expect(t, ask(latest, false, nil), applied)
+}
+
+// The worker would otherwise step over every key of an archived span, for each question.
+func TestProofOfASpanDeleteLooksAtOnlySoManyKeys(t *testing.T) {
+	r := newReplica(t)
+	for i := range searchedKeys {
+		r.do(fmt.Sprint("b", i), put("old"))
+	}
+	r.do("k", put("kept"))
+	deleted := r.do("a", deleteUpTo("c")).Timestamp
+	later := r.do("z", put("later")).Timestamp
+	ask := func(at int64, end string) *seampb.Response {
+		e := steps.Effect{Extent: steps.Extent{Key: []byte("a"), End: []byte(end)}, Did: steps.Deleted}
+		return r.apply(about("a", &seampb.Subject{Timestamp: at, Effects: steps.AppendEffect(nil, e)}))
+	}
+	expect(t, ask(deleted, "c"), `request {state: APPLIED}`)
+	expect(t, ask(deleted, "m"), `request {state: UNKNOWN}`) // it leaps over the tombstone
+	expect(t, ask(later, "m"), `request {state: APPLIED}`)   // it has none to leap over, and stops short of k
 }

@@ -58,7 +58,7 @@ func (a *attempt) shows(c steps.Change) (bool, error) {
 		record, found, err := a.b.Record(c.Key, recordIDOf(c.Kind), c.Timestamp-1)
 		return found && bytes.Equal(record, c.Value), err
 	case c.IsSpan():
-		return a.isEmptyAt(c.Extent, c.Timestamp)
+		return a.seemsEmptyAt(c.Extent, c.Timestamp)
 	}
 	v, err := a.b.Get(c.Key, c.Timestamp, a.s.Tombstones)
 	if c.Kind == steps.Delete {
@@ -67,20 +67,16 @@ func (a *attempt) shows(c steps.Change) (bool, error) {
 	return v.Live() && v.Timestamp == c.Timestamp && bytes.Equal(v.Value, c.Value), err
 }
 
-func (a *attempt) isEmptyAt(e steps.Extent, ts int64) (empty bool, err error) {
+// Spans are searched on the worker, so one write looks at searchedKeys in all, and then at leastSearched of each further span.
+const searchedKeys, leastSearched = 2048, 8
+
+// seemsEmptyAt may miss a key behind many dead ones. It is only a second guard, for a loss that the range does not know of.
+func (a *attempt) seemsEmptyAt(e steps.Extent, ts int64) (bool, error) {
 	e, within := e.Clip(a.bounds)
 	if !within {
 		return true, nil
 	}
-	v, err := a.b.Pin(e.Span(), a.s.Tombstones)
-	if err != nil {
-		return false, err
-	}
-	defer v.Close()
-	empty = true
-	err = v.Scan(ts, func(*seampb.Item) bool {
-		empty = false
-		return false
-	})
-	return empty, err
+	a.searches++
+	found, err := a.b.FindsLive(e.Span(), a.s.Tombstones, ts, max(searchedKeys>>a.searches, leastSearched))
+	return !found, err
 }
