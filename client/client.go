@@ -138,7 +138,7 @@ var ErrAbsent = impl.ErrAbsent
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] or [Txn.LimitReads], or one over HTTP or gRPC, would read more than can be
 	// kept for its repeats: 2 MiB, counting both branches and 256 bytes for each key. It is also an ErrInvalid.
-	// It changes no key. Like any decline, it is what every repeat of its request ID gets, so a narrower transaction needs a new ID.
+	// It changes no key. With a request ID it is a decline, which every repeat gets, and comes in a [LegError] of the first leg that reads.
 	ErrReadsTooLarge = impl.ErrReadsTooLarge
 	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
 	// which it read could not be fetched. The message says when, and which branch ran. It is also an
@@ -153,8 +153,8 @@ var (
 //		// Leg is the leg's number, and Key its key or the start of its span.
 //		Leg int
 //		Key []byte
-//		// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow or ErrNotCounter. Only after
-//		// the first have the legs of [Txn.Else] happened.
+//		// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+//		// Only after the first have the legs of [Txn.Else] happened.
 //		Err error
 //		// Total is the counter as the leg found it, with ErrBelowFloor and ErrOverflow.
 //		Total int64

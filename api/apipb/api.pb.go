@@ -157,6 +157,8 @@ const (
 	Error_OVERFLOW         Error_Reason = 7
 	Error_NOT_A_COUNTER    Error_Reason = 8
 	Error_KEY_ABSENT       Error_Reason = 15
+	// Without a request ID, a transaction that reads too much is INVALID.
+	Error_READS_TOO_LARGE Error_Reason = 16
 	// The request is wrong, and changed nothing.
 	Error_INVALID             Error_Reason = 9
 	Error_REQUEST_ID_REUSED   Error_Reason = 10
@@ -179,6 +181,7 @@ var (
 		7:  "OVERFLOW",
 		8:  "NOT_A_COUNTER",
 		15: "KEY_ABSENT",
+		16: "READS_TOO_LARGE",
 		9:  "INVALID",
 		10: "REQUEST_ID_REUSED",
 		11: "PERMISSION_DENIED",
@@ -197,6 +200,7 @@ var (
 		"OVERFLOW":             7,
 		"NOT_A_COUNTER":        8,
 		"KEY_ABSENT":           15,
+		"READS_TOO_LARGE":      16,
 		"INVALID":              9,
 		"REQUEST_ID_REUSED":    10,
 		"PERMISSION_DENIED":    11,
@@ -3125,14 +3129,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\f\n" +
 	"\bDECLINED\x10\x03\x12\v\n" +
-	"\aPARTIAL\x10\x04\"\xb5\x04\n" +
+	"\aPARTIAL\x10\x04\"\xca\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
 	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
-	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xb5\x02\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xca\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -3145,7 +3149,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\bOVERFLOW\x10\a\x12\x11\n" +
 	"\rNOT_A_COUNTER\x10\b\x12\x0e\n" +
 	"\n" +
-	"KEY_ABSENT\x10\x0f\x12\v\n" +
+	"KEY_ABSENT\x10\x0f\x12\x13\n" +
+	"\x0fREADS_TOO_LARGE\x10\x10\x12\v\n" +
 	"\aINVALID\x10\t\x12\x15\n" +
 	"\x11REQUEST_ID_REUSED\x10\n" +
 	"\x12\x15\n" +

@@ -22,7 +22,7 @@ var ErrAbsent = fmt.Errorf("%w: the key does not exist", ErrConditionFailed)
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] or [Txn.LimitReads], or one over HTTP or gRPC, would read more than can be
 	// kept for its repeats: 2 MiB, counting both branches and 256 bytes for each key. It is also an ErrInvalid.
-	// It changes no key. Like any decline, it is what every repeat of its request ID gets, so a narrower transaction needs a new ID.
+	// It changes no key. With a request ID it is a decline, which every repeat gets, and comes in a [LegError] of the first leg that reads.
 	ErrReadsTooLarge = fmt.Errorf("%w: the transaction reads too much to be kept with its request ID", ErrInvalid)
 	// ErrReadsLost means that a transaction with no request ID was decided, but that the spans or large values
 	// which it read could not be fetched. The message says when, and which branch ran. It is also an
@@ -36,8 +36,8 @@ type LegError struct {
 	// Leg is the leg's number, and Key its key or the start of its span.
 	Leg int
 	Key []byte
-	// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow or ErrNotCounter. Only after
-	// the first have the legs of [Txn.Else] happened.
+	// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+	// Only after the first have the legs of [Txn.Else] happened.
 	Err error
 	// Total is the counter as the leg found it, with ErrBelowFloor and ErrOverflow.
 	Total int64
@@ -103,6 +103,9 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 			return
 		}
 		result, unread, failure := txn.resultOf(answer)
+		if failure == ErrReadsTooLarge && o.requestID != "" {
+			failure = txn.declineForReads()
+		}
 		if len(unread) == 0 {
 			done(result, failure)
 			return
@@ -151,6 +154,16 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 		}
 	}
 	return r, unread, failure
+}
+
+// declineForReads names the first leg that reads, since it is all of them together that are too large.
+func (t *Txn) declineForReads() error {
+	for i, s := range t.steps {
+		if s.Kind == seampb.Step_READ || s.Kind == seampb.Step_TOUCH || s.WantValue {
+			return &LegError{Leg: t.stepLegs[i], Key: s.Key, Err: ErrReadsTooLarge}
+		}
+	}
+	return ErrReadsTooLarge
 }
 
 // fetch completes a result from the history. No other write to the transaction's keys has

@@ -188,6 +188,8 @@ func TestLimitsAreCheckedBeforeTheChange(t *testing.T) {
 	}
 	c.play(
 		`commit {"operations":[{"scan":{"prefix":"q/"}},{"delete_span":{"prefix":"q/"}}]}`, `400 reads too much`,
+		`commit {"request_id":"all","operations":[{"add":{"key":"n","amount":1}},{"scan":{"prefix":"q/"}}]}`, `422 "reason":"READS_TOO_LARGE"`,
+		`commit {"request_id":"all","operations":[{"add":{"key":"n","amount":1}},{"scan":{"prefix":"q/"}}]}`, `422 "index":1,"replayed":true`,
 		`scan?prefix=q/&reverse=true&limit=1&keys_only=true`, `200 "items":[{"key":"q/8"`,
 		`batch-get {"keys":["q/0","q/1","q/2","q/3","q/4","q/5","q/6","q/7","q/8"]}`, `400 ask for fewer keys`,
 	)

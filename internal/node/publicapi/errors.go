@@ -32,6 +32,7 @@ var codesOf = map[apipb.Error_Reason]struct {
 	apipb.Error_OVERFLOW:             {codes.FailedPrecondition, http.StatusUnprocessableEntity},
 	apipb.Error_NOT_A_COUNTER:        {codes.FailedPrecondition, http.StatusUnprocessableEntity},
 	apipb.Error_KEY_ABSENT:           {codes.FailedPrecondition, http.StatusUnprocessableEntity},
+	apipb.Error_READS_TOO_LARGE:      {codes.FailedPrecondition, http.StatusUnprocessableEntity},
 	apipb.Error_INVALID:              {codes.InvalidArgument, http.StatusBadRequest},
 	apipb.Error_REQUEST_ID_REUSED:    {codes.InvalidArgument, http.StatusBadRequest},
 	apipb.Error_PERMISSION_DENIED:    {codes.PermissionDenied, http.StatusForbidden},
@@ -98,7 +99,9 @@ func failureOf(err error) failure {
 
 // failureAt is failureOf for what happened at a key, whose counter was total at a timestamp.
 func failureAt(key []byte, total, timestamp int64, err error) failure {
-	if !errors.Is(err, client.ErrBelowFloor) {
+	if errors.Is(err, client.ErrReadsTooLarge) {
+		return fail(apipb.Error_READS_TOO_LARGE, "%v", err)
+	} else if !errors.Is(err, client.ErrBelowFloor) {
 		return failureOf(fmt.Errorf("key %q: %w", key, err))
 	}
 	f := fail(apipb.Error_BELOW_MIN, "key %q holds %d, and would be left below the minimum", key, total)

@@ -289,3 +289,19 @@ func TestMissingConditionIsInvalid(t *testing.T) {
 		}
 	}
 }
+
+// Its ID is used up, or a late copy could apply after the caller was told that it had failed.
+func TestNamedTransactionThatReadsTooMuchIsDeclined(t *testing.T) {
+	c, key := books(t)
+	ctx, id := t.Context(), client.RequestID(string(key("id")))
+	for _, name := range []string{"b", "c"} {
+		must(c.Put(ctx, key(name), make([]byte, client.MaxValueSize)))
+	}
+	for range 2 {
+		_, err := c.Commit(ctx, client.NewTxn().Add(key("a"), 1).Scan(key("b"), key("d")), id)
+		if leg, ok := errors.AsType[*client.LegError](err); !ok || leg.Leg != 1 || leg.Err != client.ErrReadsTooLarge {
+			t.Errorf("got %v", err)
+		}
+		must(c.Put(ctx, key("b"), nil))
+	}
+}

@@ -107,11 +107,11 @@ func sendCommit(ctx context.Context, via *client.Client, o *op) answer {
 	switch leg, named := errors.AsType[*client.LegError](err); {
 	case named && leg.Err == client.ErrConditionFailed:
 		a.text, steps, firstLeg = o.otherwise(leg.Leg, row{}), o.txn.Otherwise, firstLeg+len(o.txn.Then)
-	case named:
-		a.text = declined(leg.Key, leg.Err != client.ErrNotCounter, leg.Total)
-		return a
 	case errors.Is(err, client.ErrReadsTooLarge):
 		a.text = readsTooLarge
+		return a
+	case named:
+		a.text = declined(leg.Key, leg.Err != client.ErrNotCounter, leg.Total)
 		return a
 	case err != nil:
 		a.err = err
