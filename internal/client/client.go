@@ -84,6 +84,8 @@ type Host struct {
 	Limited func(context.Context) bool
 	// Actor names that caller, for the audit trail.
 	Actor func(context.Context) *seampb.Actor
+	// Hindered is told of a call that must be attempted again, for another reason than overload. It must not block.
+	Hindered func(context.Context)
 }
 
 type setup struct {

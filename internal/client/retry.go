@@ -103,6 +103,7 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 	if e.Code == seampb.Error_OVERLOADED {
 		return false, k.pauseForOverload()
 	}
+	k.noteHindered()
 	if k.c.routes.Lookup(k.req.Key()) != k.route {
 		if scout {
 			k.c.stalls.release(k.route)
@@ -128,6 +129,12 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 		time.AfterFunc(backoff(k.failures), k.attempt)
 	}
 	return false, nil
+}
+
+func (k *call) noteHindered() {
+	if hindered := k.c.config.Hindered; hindered != nil {
+		hindered(k.ctx)
+	}
 }
 
 // pauseForOverload passes the call on to a timer, or returns the error that ends it.

@@ -587,3 +587,19 @@ func TestStepNamesTheIncarnationThatWasHeardBeforeItsSession(t *testing.T) {
 		}
 	})
 }
+
+func TestHostIsToldOfFaultsButNotOfOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var told atomic.Bool
+		f := newFake(t, 1)
+		c := f.inside(Host{Hindered: func(context.Context) { told.Store(true) }}, Config{})
+		c.Put(t.Context(), key, value)
+		for code, want := range map[seampb.Error_Code]bool{seampb.Error_OVERLOADED: false, seampb.Error_UNAVAILABLE: true} {
+			told.Store(false)
+			f.failWith(code)
+			if _, err := c.Put(t.Context(), key, value); err != nil || told.Load() != want {
+				t.Errorf("after %v, told is %v (%v)", code, told.Load(), err)
+			}
+		}
+	})
+}

@@ -139,6 +139,9 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	k.failures++
 	pause, left := backoff(k.failures), k.deadline()-now
 	timedOut := now-k.sent >= time.Duration(req.Timeout)
+	if busy := e.Code == seampb.Error_OVERLOADED || timedOut && len(e.WaitsFor) == 0; !busy {
+		k.noteHindered()
+	}
 	switch {
 	case e == errNoCoordinator:
 		k.c.awaitCoordinator(k)

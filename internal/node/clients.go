@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/node/etcdapi"
 	"github.com/seamkv/seam/internal/node/publicapi"
@@ -75,7 +76,7 @@ func (n *Node) addressOf(store uint64) string {
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.NewInside(client.Host{
-		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn,
+		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse,
 	}, client.Config{Dial: n.dial, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second})
 	if err != nil {
 		return err

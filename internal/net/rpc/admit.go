@@ -115,11 +115,22 @@ func (s *Shedder) Shedding(now time.Time) bool {
 	return now.Before(s.until)
 }
 
-// begin counts a call whose request is whole, until end.
+// begin counts a call whose request is whole, until end or Excuse.
 func (s *Shedder) begin() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open++
+}
+
+// Excuse says that the call of a context, if any, is held up by a fault and not by a queue. So
+// no other call waits behind it, and if it ends late, that is no proof of overload.
+func Excuse(ctx context.Context) {
+	if call, ok := ctx.Value(callKey{}).(*Call); ok && call.counted.Swap(false) {
+		s := call.c.shedder
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.open--
+	}
 }
 
 func (s *Shedder) end(now time.Time, left, timeout time.Duration, succeeded bool) {

@@ -67,6 +67,32 @@ func TestOpenCallsKeepSheddingUpOnlyWhileOthersAreSlow(t *testing.T) {
 	}
 }
 
+// A failover has begun the shedding. The calls that are open wait for a lost range, and the node is idle.
+func TestCallsThatWaitForALostRangeHaveNoOthersRefused(t *testing.T) {
+	f := newFixture(t)
+	f.shedder.until, f.shedder.since, f.shedder.open = time.Now().Add(time.Hour), time.Now().Add(time.Hour), minOpen-1
+	p := f.peer()
+	call := func(id uint32, method string) {
+		p.open(id, method, "grpc-timeout", "1H")
+		p.WriteData(id, true, message(""))
+	}
+	call(1, "Hold")
+	waiting := <-f.held
+	call(3, "Inline")
+	p.skipTo("3 status 8")
+	Excuse(waiting)
+	Excuse(waiting)
+	call(5, "Inline")
+	p.skipTo("5 status 0")
+	waiting.Reply([]byte{}, nil)
+	p.skipTo("1 status 0")
+	f.shedder.mu.Lock()
+	defer f.shedder.mu.Unlock()
+	if f.shedder.open != minOpen-1 {
+		t.Errorf("%d calls count as open", f.shedder.open)
+	}
+}
+
 func TestLongQueueIsProofOnceItsPaceIsKnown(t *testing.T) {
 	for waited, want := range map[time.Duration]bool{time.Second / paceShare: false, time.Second / 3: true} {
 		var s Shedder

@@ -40,6 +40,8 @@ type Call struct {
 	timeout  time.Duration
 	deadline time.Time   // zero if there is none
 	closed   atomic.Bool // the stream; set under c.mu
+	// counted is set while the call is among its shedder's open ones.
+	counted atomic.Bool
 
 	// The rest is guarded by c.mu.
 	in     []byte // received, and not yet taken
@@ -54,11 +56,12 @@ type Call struct {
 	changes           bool          // it has called Reserve
 	draft             *memory.Draft // what Compose has charged; only its handler uses it
 
-	answering bool // the response's headers are sent
-	window    int64
-	backlog   []byte // the part of a message that waits for a window
-	queued    bool   // in c.blocked
-	status    *status.Status
+	answering  bool // the response's headers are sent
+	unfinished bool // a message lacks parts
+	window     int64
+	backlog    []byte // the part of a message that waits for a window
+	queued     bool   // in c.blocked
+	status     *status.Status
 
 	ctx     context.Context // made when first needed
 	cancel  context.CancelFunc
@@ -229,7 +232,7 @@ func (call *Call) sendBuffer(buf *[]byte) {
 // goroutine, and never waits for the client.
 func (call *Call) Reply(response any, err error) {
 	c := call.c
-	if now := time.Now(); call.timeout > 0 {
+	if now := time.Now(); call.counted.Swap(false) {
 		c.shedder.end(now, call.deadline.Sub(now), call.timeout, err == nil)
 	}
 	var buf *[]byte

@@ -358,6 +358,7 @@ func (r *reader) takeData(f *http2.DataFrame) (whole *Call, body []byte, err err
 	}
 	if call.timeout > 0 {
 		r.shedder.begin()
+		call.counted.Store(true)
 	}
 	r.running++
 	call.holdWhileRunning(inlineBytes + len(body) + (inlineWeight-1)*min(len(body), frameSize))

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 var (
 	errEnded      = status.Error(codes.Canceled, "the call has ended")
+	errWrongParts = status.Error(codes.Internal, "the parts do not make up the message")
 	errNoMetadata = errors.New("rpc: metadata is not supported")
 )
 
@@ -57,16 +59,42 @@ func (call *Call) await(ready func() bool) error {
 
 // SendMsg waits until the message before it has left the call.
 func (s stream) SendMsg(message any) error {
-	call, c := s.call, s.call.c
-	buf, err := c.s.encode(message)
+	buf, err := s.call.c.s.encode(message)
 	if err != nil {
 		return err
 	}
+	return s.call.sendNext(buf, false)
+}
+
+// SendInParts sends one message on the stream of a context, without holding all of it. write sends messages that
+// merge into it, and whose sizes add up to size. After an error the stream must send nothing more.
+func SendInParts(ctx context.Context, size int, write func(send func(part any) error) error) error {
+	call := ctx.Value(callKey{}).(*Call)
+	if err := call.sendNext(new(binary.BigEndian.AppendUint32([]byte{0}, uint32(size))), size > 0); err != nil {
+		return err
+	}
+	err := write(func(part any) error {
+		data, err := call.c.s.codec.Append(nil, part)
+		if size -= len(data); err != nil || size < 0 {
+			return errWrongParts
+		}
+		return call.sendNext(&data, size > 0)
+	})
+	if err == nil && size != 0 {
+		return errWrongParts
+	}
+	return err
+}
+
+// sendNext takes over a buffer, after which a message may be unfinished.
+func (call *Call) sendNext(buf *[]byte, unfinished bool) error {
+	c := call.c
 	c.mu.Lock()
 	defer c.unlock()
 	if err := call.await(func() bool { return len(call.backlog) == 0 }); err != nil {
 		return err
 	}
+	call.unfinished = unfinished
 	call.sendBuffer(buf)
 	return nil
 }

@@ -145,6 +145,9 @@ func (c *conn) pump() {
 func (call *Call) finish(st *status.Status) {
 	if call.closed.Load() || call.status != nil {
 		return
+	} else if call.unfinished {
+		call.reset(http2.ErrCodeInternal) // trailers cannot follow half a message, and clients take Cancel for their own
+		return
 	}
 	if st.Code() == codes.ResourceExhausted && !strings.Contains(st.Message(), "larger than") { // gRPC has that code for a fixed limit too
 		call.c.ledger.account.NoteShed()

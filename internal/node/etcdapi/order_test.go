@@ -3,10 +3,12 @@ package etcdapi_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -97,4 +99,32 @@ func TestTxnPutsAKeyAfterDeletingToTheEnd(t *testing.T) {
 	if want := []string{`DELETE k 0 false "old"`, `DELETE z 0 false "old"`, `PUT n 1 true ""`, `PUT k 1 true ""`}; !slices.Equal(got, want) {
 		t.Errorf("the events are %q (%v)", got, resp.Err())
 	}
+}
+
+func TestRevisionThatTheNodeCannotHoldComesWholeAndInOrder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMemory = 256 << 20 }})
+	c, ctx, value := dial(t, cluster.Endpoints()...), patient(t), strings.Repeat("v", 512<<10)
+	var ops []clientv3.Op
+	var want, got []string
+	for _, prefix := range []string{"y", "x"} {
+		ops, want = append(ops, clientv3.OpPut(prefix+"z", ""), clientv3.OpDelete(prefix+"/", clientv3.WithPrefix())), append(want, prefix+"z 0")
+		for i := range 20 {
+			key := fmt.Sprintf("%s/%02d", prefix, i)
+			put(t, c, key, value)
+			want = append(want, fmt.Sprint(key, " ", len(value)))
+		}
+	}
+	txn, err := c.Txn(ctx).Then(ops...).Commit()
+	check(t, err)
+	next := put(t, c, "x", "1")
+	watch := c.Watch(ctx, "x", clientv3.WithFromKey(), clientv3.WithRev(txn.Header.Revision), clientv3.WithPrevKV())
+	resp := <-watch
+	for _, e := range resp.Events {
+		got = append(got, fmt.Sprintf("%s %d", e.Kv.Key, len(e.PrevKv.GetValue())))
+	}
+	if !slices.Equal(got, want) || resp.Header.Revision != txn.Header.Revision {
+		t.Fatalf("the events are %q (%v)", got, resp.Err())
+	}
+	expectEvents(t, watch, next, "PUT x=1 v1")
 }

@@ -17,7 +17,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -107,6 +106,8 @@ type watch struct {
 	apart keys.Span
 	// reader is nil while it is paused.
 	reader *reader
+	// abandoned is set once a revision could not be sent, so that no later one is. Only the stream's sender uses it.
+	abandoned bool
 }
 
 func (w *watch) footprint() int64 { return int64(watchBytes + len(w.span.Start) + len(w.span.End)) }
@@ -124,18 +125,20 @@ func (s *Watches) Watch(call pb.Watch_WatchServer) error {
 	}()
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for {
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
 		case <-s.node.Stopping:
-			return status.Error(codes.Unavailable, "seam: the node is stopping")
+			st.dismiss("the node is stopping")
 		case <-ticker.C:
 			if err := s.node.CutOff(); err != nil {
-				return status.Error(codes.Unavailable, "seam: "+status.Convert(err).Message())
+				st.dismiss(status.Convert(err).Message())
+			} else if why := st.unserved.Load(); why != nil {
+				st.dismiss(*why)
 			}
 		}
 	}
+	return context.Cause(ctx)
 }
 
 // receive takes requests one at a time, since clients know which watch was created only by the order of the responses.
@@ -155,7 +158,7 @@ func (st *watchStream) receive() error {
 		case *pb.WatchRequest_ProgressRequest:
 			st.askProgress()
 		}
-		if err := st.flush(); err != nil { // or a client that never reads could fill the outbox with answers
+		if err := st.flush(st.ctx); err != nil { // or a client that never reads could fill the outbox with answers
 			return err
 		}
 	}

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -118,8 +116,8 @@ func (s *Watches) read(ctx context.Context, r *reader) {
 		switch {
 		case err == nil:
 			continue
-		case time.Since(admitted) > overloadPatience: // any other code would end the client's watches for good
-			payer.stream.end(status.Error(codes.Unavailable, "seam: "+err.Error()))
+		case time.Since(admitted) > overloadPatience:
+			payer.stream.dismiss(err.Error())
 		case client.IsRetryable(err), errors.Is(err, client.ErrFuture), ctx.Err() != nil:
 		case errors.Is(err, client.ErrTooOld): // history goes all the time, so the revision to name is well inside it
 			if now := s.node.SureTime(); now != 0 {
@@ -213,7 +211,7 @@ func (s *Watches) follow(ctx context.Context, r *reader, payer *watch, turn *tim
 			s.unfinished.Add(-held)
 			events, held = nil, 0
 		case held > most:
-			s.giveUp(r, events[len(events)-1].Kv.ModRevision+1)
+			s.passLarge(r, events)
 			return nil
 		case all > most/4 && turn == nil:
 			r.large = r.cursor + 1

@@ -7,18 +7,18 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 )
 
-// A reader is looked into once it has stood still for stallAfter. Its clients may be sent elsewhere after leaveAfter.
-const stallAfter, leaveAfter = 2 * time.Second, 2 * askWithin
-
-var errOutnumbered = status.Error(codes.Unavailable, "seam: the node reaches neither a watched range nor most other nodes")
+const (
+	// A reader is looked into once it has stood still for stallAfter.
+	stallAfter = 2 * time.Second
+	// If its ranges are silent, its clients are sent elsewhere after leaveAfter. A node
+	// that reaches most others waits longer, since the range is then more likely lost than served out of its reach.
+	leaveAfter, leaveMajorityAfter = 2 * askWithin, 6 * askWithin
+)
 
 // oversee runs for as long as a reader does.
 func (s *Watches) oversee(ctx context.Context, r *reader) {
@@ -30,7 +30,7 @@ func (s *Watches) oversee(ctx context.Context, r *reader) {
 		s.mu.Unlock()
 		if moved || s.passLocks(ctx, r) {
 			answered = time.Now()
-		} else if time.Since(answered) >= leaveAfter && s.node.Outnumbered() {
+		} else if silent := time.Since(answered); silent >= leaveMajorityAfter || silent >= leaveAfter && s.node.Outnumbered() {
 			s.sendElsewhere(r)
 		}
 	}
@@ -74,6 +74,6 @@ func (s *Watches) sendElsewhere(r *reader) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for w := range r.watches {
-		w.stream.end(errOutnumbered)
+		w.stream.unserved.Store(new("the node does not reach a watched range"))
 	}
 }

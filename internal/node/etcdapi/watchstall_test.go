@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -69,7 +71,7 @@ func TestLockHoldsUpNoWatchOfOtherKeysThatSharesItsFeed(t *testing.T) {
 	})
 }
 
-func TestWatchOfASilentRangeLeavesOnlyANodeThatIsOutnumbered(t *testing.T) {
+func TestWatchOfASilentRangeSoonLeavesOnlyANodeThatIsOutnumbered(t *testing.T) {
 	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
 		f.dial().create(watchOf("a", "", 0))
 		f.dial().create(watchOf("z", "", 0))
@@ -82,4 +84,42 @@ func TestWatchOfASilentRangeLeavesOnlyANodeThatIsOutnumbered(t *testing.T) {
 			f.outnumbered.Store(true)
 		}
 	})
+}
+
+// The node reaches most others, but not one watched range. The stream's other watch has been idle for longer than the history.
+func TestWatchOfARangeOnTheSmallSideLeavesTheLargerSide(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s := f.dial()
+		s.create(watchOf("a", "", 0))
+		time.Sleep(allHistory{}.Kept())
+		s.create(watchOf("z", "", 0))
+		f.stuck.Store("z")
+		f.lost.Store("z")
+		s.expectDismissal(f.Now())
+	})
+}
+
+func TestIdleWatchIsToldWhereToResume(t *testing.T) {
+	for _, end := range []func(*fakeFeed){func(f *fakeFeed) { close(f.stop) }, func(f *fakeFeed) { f.cutOff.Store(true) }} {
+		withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+			s := f.dial()
+			s.create(watchOf("a", "", 0))
+			if resp := s.within(allHistory{}.Kept()); resp != nil {
+				t.Fatalf("it got %v unasked", resp)
+			}
+			end(f)
+			s.expectDismissal(f.Now() - int64(time.Second))
+		})
+	}
+}
+
+// expectDismissal takes progress for the first watch alone, and then the stream's end.
+func (s *fakeStream) expectDismissal(atLeast int64) {
+	s.t.Helper()
+	if resp := s.next(); resp.WatchId != 0 || resp.Canceled || resp.Header.Revision < atLeast {
+		s.t.Errorf("got %v, want progress to %d", resp, atLeast)
+	}
+	if synctest.Wait(); len(s.ended) == 0 || status.Code(<-s.ended) != codes.Unavailable {
+		s.t.Error("the stream has not ended with Unavailable")
+	}
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/memory"
 )
@@ -23,6 +26,8 @@ const (
 	notifyEvery = 5 * time.Second
 	// tendEvery is how often a stream looks at its paused watches, and at requests for progress.
 	tendEvery = 10 * time.Millisecond
+	// dismissWithin is how long a stream that must end waits for its client to read.
+	dismissWithin = time.Second
 )
 
 // A watchStream is one call of Watch.
@@ -33,6 +38,8 @@ type watchStream struct {
 	end     context.CancelCauseFunc
 	account *memory.Account
 	wake    chan struct{}
+	// unserved, once set, says why the stream is to be dismissed.
+	unserved atomic.Pointer[string]
 
 	watches map[int64]*watch
 	nextID  int64
@@ -58,6 +65,7 @@ type outgoing struct {
 	response *pb.WatchResponse
 	watch    *watch
 	events   []*mvccpb.Event
+	large    int64 // a revision whose events are yet to be read
 	bytes    int64
 	mark     chan struct{}
 }
@@ -232,10 +240,15 @@ func (st *watchStream) send() error {
 }
 
 func (st *watchStream) sendOne(o outgoing) error {
-	if o.mark != nil {
+	switch {
+	case o.mark != nil:
 		close(o.mark)
-	} else if o.response != nil {
+	case o.response != nil:
 		return st.call.Send(o.response)
+	case o.watch.abandoned:
+		return nil
+	case o.large != 0:
+		return o.watch.sendLarge(o.large)
 	}
 	for events := o.events; len(events) > 0; {
 		n := 1
@@ -254,7 +267,7 @@ func (st *watchStream) sendOne(o outgoing) error {
 }
 
 // flush waits until what is in the outbox has been sent.
-func (st *watchStream) flush() error {
+func (st *watchStream) flush(ctx context.Context) error {
 	mark := make(chan struct{})
 	st.s.mu.Lock()
 	st.enqueue(outgoing{mark: mark})
@@ -262,9 +275,29 @@ func (st *watchStream) flush() error {
 	select {
 	case <-mark:
 		return nil
-	case <-st.ctx.Done():
-		return st.ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
+}
+
+// dismiss ends the stream so that its client resumes elsewhere. A watch that has long been idle first
+// gets progress, even unasked: it would resume from a revision that may be compacted by then.
+func (st *watchStream) dismiss(why string) {
+	history, told := st.s.node.History, false
+	st.s.mu.Lock()
+	for _, w := range st.watches {
+		if w.proven && (w.cursor-w.told > int64(history.Kept()/4) || w.told < min(w.cursor, history.Compacted())) {
+			w.tellProgress()
+			told = true
+		}
+	}
+	st.s.mu.Unlock()
+	if told {
+		ctx, cancel := context.WithTimeout(st.ctx, dismissWithin)
+		defer cancel()
+		st.flush(ctx)
+	}
+	st.end(status.Error(codes.Unavailable, "seam: "+why))
 }
 
 // count and release run under mu.

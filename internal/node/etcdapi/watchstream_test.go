@@ -355,19 +355,17 @@ func TestRevisionIsOneResponseOrItsFragments(t *testing.T) {
 	})
 }
 
-func TestRevisionThatNoResponseCanHoldCompactsOnlyItsWatches(t *testing.T) {
+func TestRevisionThatNoResponseCanHoldDelaysOnlyItsWatches(t *testing.T) {
 	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
 		f.watches.node.MaxResponse = 8 << 20
 		wide, narrow := f.dial(), f.dial()
 		for i := range exactTopics {
 			wide.create(watchOf(fmt.Sprint(i), "", 0))
 		}
-		wide.create(watchOf("a", "z", 0))
+		wide.create(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("z"), Fragment: true})
 		narrow.create(watchOf("c", "", 0))
 		revision := f.write(1<<20, strings.Split("abcdefghijk", "")...)
-		if resp := wide.next(); !resp.Canceled || resp.CompactRevision <= revision || len(resp.Events) > 0 {
-			t.Errorf("got %d events, and a compaction at %d", len(resp.Events), resp.CompactRevision)
-		}
+		wide.expect(exactTopics, revision, 1)
 		narrow.expect(0, revision, 1)
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/client"
 )
@@ -25,14 +27,23 @@ func TestWatchIsConfirmedJustBeforeItsStartWhateverTheClockSays(t *testing.T) {
 func TestProgressWaitsForTheWatchedRangesAndNoOthers(t *testing.T) {
 	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
 		s, other := f.dial(), f.dial()
-		s.create(watchOf("a", "", 0))
+		start := s.create(watchOf("a", "", 0)).Header.Revision + 1
 		other.create(watchOf("b", "", 0))
 		f.stuck.Store("a")
 		f.lost.Store("a")
 		written := f.write(1, "a")
 		s.askProgress()
-		if resp := s.within(time.Minute); resp != nil {
-			t.Fatalf("got %v ahead of the write at %d", resp, written)
+		for range 60 {
+			if resp := s.within(time.Second); resp != nil {
+				t.Fatalf("got %v ahead of the write at %d", resp, written)
+			} else if len(s.ended) == 0 {
+				continue
+			} else if err := <-s.ended; status.Code(err) != codes.Unavailable {
+				t.Fatalf("no client resumes after %v", err)
+			}
+			s = f.dial()
+			s.create(watchOf("a", "", start))
+			s.askProgress()
 		}
 		other.askProgress()
 		if resp := other.next(); resp.WatchId != noWatch || resp.Header.Revision < written {

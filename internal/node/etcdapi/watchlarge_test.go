@@ -1,0 +1,61 @@
+package etcdapi
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const largeKeys = "abcdefghijklmnopqrstuvwxy"
+
+// beginLarge returns a stream that has had the first fragment of a revision, which its node cannot hold.
+func (f *fakeFeed) beginLarge() *fakeStream {
+	f.watches.node.MaxResponse = 8 << 20
+	s, r := f.dial(), watchOf("a", "z", 0)
+	r.Fragment = true
+	s.create(r)
+	before, large := f.write(1, "k"), f.write(1<<20, strings.Split(largeKeys, "")...)
+	s.expect(0, before, 1)
+	s.expect(0, large, 1)
+	return s
+}
+
+func TestWatchGetsPastARevisionOfAnySize(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s, got := f.beginLarge(), "a"
+		after := f.write(1, "k")
+		f.overloaded.Store(true)
+		time.AfterFunc(leaveAfter/2, func() { f.overloaded.Store(false) })
+		for more := true; more; {
+			resp := s.next()
+			if got, more = got+string(resp.Events[0].Kv.Key), resp.Fragment; f.pool.Used() > 2*largeBytes {
+				t.Fatalf("it holds %d bytes", f.pool.Used())
+			} else if len(got) == len(largeKeys)/2 {
+				time.Sleep(2 * leaveAfter) // a slow client is no silent feed
+			}
+		}
+		if s.expect(0, after, 1); got != largeKeys {
+			t.Errorf("it got %q", got)
+		}
+	})
+}
+
+func TestLargeRevisionThatCannotBeFinishedEndsItsStream(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s := f.beginLarge()
+		f.write(1, "k")
+		time.Sleep(time.Second)
+		f.stuck.Store("y")
+		for resp := s.within(2 * leaveAfter); resp != nil; resp = s.within(2 * leaveAfter) {
+			if !resp.Fragment {
+				t.Fatal("the revision was called whole")
+			}
+		}
+		if len(s.ended) == 0 || status.Code(<-s.ended) != codes.Unavailable {
+			t.Error("the stream has not ended with Unavailable, after which etcd's client resumes")
+		}
+	})
+}
