@@ -154,6 +154,7 @@ type Client struct {
 	marks      markRounds
 	candidates candidates
 	gathering  gathering
+	pieces     knownPieces
 	spareCalls sync.Pool
 	// feeds has each open one's follower as a key.
 	feeds sync.Map

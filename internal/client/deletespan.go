@@ -96,6 +96,7 @@ type spanDelete struct {
 	options   WriteOption
 	whole     *seampb.SpanDelete
 	timestamp int64
+	caughtUp  bool         // with the pieces that earlier calls have deleted
 	effective atomic.Int64 // pieces started and not known to have changed nothing
 	// A piece may outlast a walk that has failed. Each holds running shared, and none starts once it has ended.
 	running sync.RWMutex
@@ -111,8 +112,8 @@ func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
 			return ErrRequestIDReused
 		}
 	}
-	for more := true; more; {
-		resp, err := d.deletePiece(ctx, rest)
+	for next, more := d.deletePiece, true; more; next = d.laterPiece {
+		resp, err := next(ctx, rest)
 		if err != nil {
 			return err
 		}
@@ -123,6 +124,23 @@ func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
 		}
 	}
 	return nil
+}
+
+// laterPiece is deletePiece for those after the first. While they turn out to be done, it only asks, which needs no entry in the audit trail.
+func (d *spanDelete) laterPiece(ctx context.Context, span keys.Span) (*seampb.Response, error) {
+	if !d.caughtUp {
+		piece, err := d.c.askLaterPiece(ctx, span.Start, d.options)
+		if err != nil {
+			return nil, err
+		} else if d.caughtUp = piece.State != RequestPartial; !d.caughtUp {
+			return d.report(span, &seampb.Response{Timestamp: piece.Timestamp, Resume: piece.Resume})
+		}
+	}
+	resp, err := d.deletePiece(ctx, span)
+	if err == nil {
+		d.c.pieces.add(d.options.requestID, resp.Timestamp, resp.Resume)
+	}
+	return resp, err
 }
 
 // nextPieceID names the piece that follows one which was deleted. The caller's request ID belongs to
@@ -153,8 +171,15 @@ func (d *spanDelete) deletePiece(ctx context.Context, span keys.Span) (*seampb.R
 	if err != nil && !errors.Is(err, ErrUnknownOutcome) {
 		d.effective.Add(-1)
 	}
-	if err != nil || d.options.eachPiece == nil {
+	if err != nil {
 		return resp, err
+	}
+	return d.report(span, resp)
+}
+
+func (d *spanDelete) report(span keys.Span, resp *seampb.Response) (*seampb.Response, error) {
+	if d.options.eachPiece == nil {
+		return resp, nil
 	}
 	span = span.Intersect(keys.Span{End: resp.Resume})
 	return resp, d.options.eachPiece(Piece{Start: span.Start, End: span.End, Timestamp: resp.Timestamp})

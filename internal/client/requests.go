@@ -96,8 +96,8 @@ func (o *WriteOption) checkQuestion() error {
 // follow goes through the pieces of a span delete. Any other request has one.
 func (c *Client) follow(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
 	var deleted int64
-	for {
-		piece, err := c.askStatus(ctx, key, id)
+	for ask := c.askStatus; ; ask = c.askLaterPiece {
+		piece, err := ask(ctx, key, id)
 		switch {
 		case err != nil, piece.State == RequestUnknown:
 			return RequestStatus{State: RequestUnknown}, err

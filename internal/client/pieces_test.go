@@ -1,0 +1,62 @@
+package client
+
+import (
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// keepPieces has a fake keep the records of a span delete, whose pieces take longer than questions do, even if they are repeats.
+func (f *fake) keepPieces(records map[string]*seampb.Response) {
+	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+		w := req.Write
+		id := string(w.Key) + string(w.RequestId)
+		if time.Sleep(2 * time.Millisecond); !w.Asks {
+			if time.Sleep(8 * time.Millisecond); records[id] == nil {
+				f.clock++
+				records[id] = f.write(f.ranges[f.find(w.Key)], w)
+			}
+			return records[id].CloneVT()
+		}
+		status := &seampb.RequestStatus{Timestamp: records[id].GetTimestamp(), Resume: records[id].GetResume()}
+		if status.Resume != nil {
+			status.State = RequestPartial
+		} else if records[id] != nil {
+			status.State = RequestApplied
+		}
+		return &seampb.Response{Request: status}
+	})
+}
+
+func TestEachRepeatOfANamedSpanDeleteGetsFurther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, records, id := filled(t, 1), map[string]*seampb.Response{}, RequestID("archive")
+		f.keepPieces(records)
+		try := func(c *Client, within time.Duration) (pieces []Piece, err error) {
+			_, err = c.DeleteSpan(briefly(t, within), []byte("a"), []byte("z"), id, EachPiece(func(p Piece) error {
+				pieces = append(pieces, p)
+				return nil
+			}))
+			return pieces, err
+		}
+		last, err := try(f.client(Config{}), 100*time.Millisecond)
+		c := f.client(Config{})
+		for err != nil {
+			var pieces []Piece
+			if pieces, err = try(c, 100*time.Millisecond); len(pieces) <= len(last) || !reflect.DeepEqual(pieces[:len(last)], last) {
+				t.Fatalf("after %d pieces, a repeat had %d, or others: %v", len(last), len(pieces), err)
+			}
+			last = pieces
+		}
+		if s, err := c.RequestStatus(briefly(t, 100*time.Millisecond), []byte("a"), id); s.State != RequestApplied || s.Timestamp != last[fakeKeys-1].Timestamp {
+			t.Errorf("its status is %v (%v)", s, err)
+		}
+		f.locked(func() { clear(records) })
+		if pieces, err := try(c, time.Minute); err != nil || pieces[1].Timestamp <= last[fakeKeys-1].Timestamp {
+			t.Errorf("once its ID was forgotten, a piece was left out (%v)", err)
+		}
+	})
+}
