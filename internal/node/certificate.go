@@ -25,6 +25,9 @@ func (n *Node) watchCertificate() {
 		}
 	}
 	for running := true; running; running = sleep.For(n.ctx, certificateEvery) {
+		if now := n.sureTime(); now != 0 {
+			n.certs.NoteTime(time.Unix(0, now))
+		}
 		expiry, err := n.certs.Check()
 		if err != nil {
 			remind(slog.LevelWarn, "cannot load the certificate's files, so the last good ones stay in use", "err", err)

@@ -304,6 +304,32 @@ func TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight(t *testing.T) {
 	}
 }
 
+func TestClockThatJumpsPastExpiryYieldsToTheClustersTime(t *testing.T) {
+	dir, _ := generated(t)
+	node, err := Load(dir, Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf := node.cert.Leaf
+	peer := tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
+	server, _ := node.Server(tls.RequireAndVerifyClientCert).GetConfigForClient(nil)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(leaf.NotAfter) + 30*year)
+		expect := func(when string, good bool) {
+			kept := true
+			node.Watch(&peer, func() { kept = false })()
+			if out, in := node.Peer().VerifyConnection(peer), server.VerifyConnection(peer); (out == nil) != good || (in == nil) != good || kept != good {
+				t.Errorf("%s it dials with %v, accepts with %v, and kept is %v", when, out, in, kept)
+			}
+		}
+		node.NoteTime(leaf.NotAfter.Add(-time.Hour))
+		time.Sleep(time.Hour)
+		expect("just before the expiry", true)
+		time.Sleep(time.Second)
+		expect("after it", false)
+	})
+}
+
 func TestLatestReplacedCertificateHasTheHighestNumber(t *testing.T) {
 	dir := t.TempDir()
 	for i := range 4 {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ import (
 type Source struct {
 	dir  string
 	role Role
+	// agreed is nil until NoteTime.
+	agreed atomic.Pointer[agreedTime]
 
 	mu       sync.Mutex
 	files    [4]pemFile // as they were last read
@@ -132,7 +135,7 @@ func (s *Source) Server(auth tls.ClientAuthType, protocols ...string) *tls.Confi
 				if len(state.PeerCertificates) == 0 {
 					return nil
 				}
-				if err := t.verify(state.PeerCertificates, timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageClientAuth); err != nil {
+				if err := t.verify(state.PeerCertificates, s.timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageClientAuth); err != nil {
 					return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 				}
 				return nil
@@ -154,7 +157,7 @@ func (s *Source) Peer() *tls.Config {
 				return s.checkNotRevoked(state)
 			}
 			cert, t := s.current()
-			if err := t.verify(state.PeerCertificates, timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageAny); err != nil {
+			if err := t.verify(state.PeerCertificates, s.timeFor(state.PeerCertificates, cert), x509.ExtKeyUsageAny); err != nil {
 				return err
 			}
 			if RoleOf(&state) != Node {

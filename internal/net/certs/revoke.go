@@ -139,10 +139,25 @@ func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.E
 	return err
 }
 
+// An agreedTime is the cluster's, as of a reading of the machine's clocks.
+type agreedTime struct{ was, noted time.Time }
+
+// now goes by whichever clock has run further, since a suspend stops the monotonic one, and the other can be set back.
+func (a *agreedTime) now() time.Time {
+	return a.was.Add(max(time.Since(a.noted), time.Since(a.noted.Round(0))))
+}
+
+// NoteTime takes the time on which the cluster agrees. That has the last word on a certificate which the machine's clock calls expired.
+func (s *Source) NoteTime(agreed time.Time) { s.agreed.Store(&agreedTime{agreed, time.Now()}) }
+
 // timeFor is when a peer's chain must be valid. A clock that is earlier than our own certificate is wrong, and must
 // not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
-func timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
-	switch now, issued := time.Now(), own.Leaf.NotBefore; {
+func (s *Source) timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
+	now := time.Now()
+	if agreed := s.agreed.Load(); agreed != nil && now.After(presented[0].NotAfter) {
+		return agreed.now()
+	}
+	switch issued := own.Leaf.NotBefore; {
 	case !now.Before(issued):
 		return now
 	case presented[0].NotBefore.After(issued):
@@ -183,7 +198,7 @@ func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
 	defer s.mu.Unlock()
 	if state != nil {
 		if w.presented = state.PeerCertificates; len(w.presented) > 0 {
-			w.since = timeFor(w.presented, s.cert)
+			w.since = s.timeFor(w.presented, s.cert)
 		}
 		// The files may have changed since the handshake.
 		if !s.trust.keeps(w) {
