@@ -196,3 +196,18 @@ func TestNodeThatIsUnsureOfTheTimeSaysSo(t *testing.T) {
 		t.Errorf("a compaction gives %v, %v", resp, err)
 	}
 }
+
+func TestWatchIsNotCompactedWithTheReaderThatItHasJoined(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s, kept := f.dial(), f.Now()
+		f.collected.Store(kept)
+		f.unsure.Store(true) // so the reader cannot yet give up
+		s.create(watchOf("a", "", kept-near/2))
+		s.create(watchOf("a", "", kept+1))
+		f.unsure.Store(false)
+		if resp := s.next(); resp.WatchId != 0 || resp.CompactRevision == 0 {
+			t.Fatalf("got %v", resp)
+		}
+		s.expect(1, f.write(1, "a"), 1)
+	})
+}
