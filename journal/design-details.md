@@ -505,7 +505,7 @@ A span delete gives an event for each key. `prev_kv`, filters, `fragment`, watch
 - **When a node fails,** stops, is cut off or has had no room for a watch for 30 s, its streams end with `Unavailable`. etcd's clients resume on any node, and miss nothing. A watch waits while one of its ranges has no majority.
 - **Ask for `progress_notify`.** It comes every 5 s. Without it, a watch that has been idle for `history.keep` may be "compacted" when it resumes.
 - **A slow reader** has up to 16 MiB of events kept for its connection, and beyond that 1 MiB or one revision for each stream. It is then served from the history, until it falls behind that.
-- **Only "compacted" cancels a watch.** Read the keys again, and watch from that revision plus one. A revision of over 3/64 of `node.memory` (192 MiB by default), such as a huge span delete, has the same effect.
+- **Only "compacted" cancels a watch.** Read the keys again, and watch from that revision plus one. A revision of over 2 GiB has the same effect, unless the watch takes fragments.
 - The `header.revision` of a confirmation is just before the watch's start, where etcd gives its latest.
 - A progress request is answered once every watch of the stream has the writes that were acknowledged before it. On a busy stream each watch may get its own answer.
 

@@ -25,7 +25,9 @@ The manual and this journal admitted outages that were neither in [the index of 
 | A survivor refuses reads at the last writes. | [Its file](bugs/bug-survivor-behind.md) |
 | An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
 | A slow voter falls behind a range that keeps splitting. | [It does so](review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) only while ranges are made faster than it can install them. Only holding the majority to its speed would prevent that. |
-| A node whose clock is past its certificates' expiry is shut out. | It sees the same as if they had expired. Only the holders of those certificates could tell it otherwise. |
+| A node is shut out if its clock jumps past its certificates' expiry while it hears no peer. | [Its file](bugs/bug-clock-past-the-certificates.md) |
+| An etcd client stays with a slow node. | [Its file](bugs/bug-etcd-client-stays-with-slow-node.md) |
+| An idle etcd watch can be compacted if its node dies. | [Its file](bugs/bug-watch-falsely-compacted.md#an-idle-watch) |
 
 ## Open
 
@@ -38,8 +40,6 @@ Each has an expected failure, and a row in the known issues. No fix for any of t
 | `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
 | `halted-replica-stays` | A way to tell a damaged entry from one that [its replacement would not understand either](halting.md). |
 | `senseless-data-exits` | A way to fence off keys whose owner is not known. |
-| `watch-falsely-compacted` | Sending one revision in parts, without holding all of it. |
 
 These are open too, and each has a file and a row in the known issues:
 
-- [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md).

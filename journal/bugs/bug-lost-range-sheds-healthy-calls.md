@@ -8,6 +8,6 @@
 
 **The fix.** A refusal for the number of open calls prolongs it only if some call also succeeds after over a tenth of its time. A real queue of that length makes calls take a fifth.
 
-**The cost.** Calls can still be refused for about 2 s after a failover.
+**The cost.** Calls could still be refused for about 2 s after a failover, until [a later fix](bug-refusals-after-a-lost-range.md).
 
 **The test** is `TestOpenCallsKeepSheddingUpOnlyWhileOthersAreSlow`.

@@ -25,6 +25,9 @@ A second reader confirmed that this has no fix. Both releases define a question 
 One program asks about its transfer x, whose fee the add was, and must be told "absent". Another means the add, and has left out its key. They send the same bytes to the same state, so they get the same answer.
 To answer "unknown" to both would take "absent" from every program that asks as the guide says. To do so only if some key has the ID would mean searching all the records of every range.
 
+A later look found that even that search would break the last release's contract. Its own test of the HTTP API asks about a single write's ID with no key, and requires "absent". A new state is ruled out likewise.
+A further field that names what was searched would break nothing, but a program that trusts the state would not read it. A caller who repeats an absent request under its ID, as both guides say, does not pay twice.
+
 ## What it cost
 
 An absent ID takes a second question, and needs the range in which a key spelled like the ID would lie. `KeyRequestStatus` does not. A transaction's record takes four more bytes for each key.

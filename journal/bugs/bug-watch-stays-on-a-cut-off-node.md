@@ -8,8 +8,8 @@
 
 **The fix.** A node that hears from no more than half of the stores ends a stream with `Unavailable` once one of its watches' ranges has not answered for 10 s. etcd's clients then resume at another endpoint.
 
-A node of the larger side keeps its streams. It cannot tell a range that is served out of its reach from one that is lost, and to end streams for every lost range would have their idle watches compacted as they resumed.
+The larger side [came later](bug-watch-waits-on-the-larger-side.md).
 
 **The cost.** If most nodes are really down, the streams that watch a lost range end about every 10 s, and resume.
 
-**The test** is `TestWatchOfASilentRangeLeavesOnlyANodeThatIsOutnumbered`.
+**The test** is `TestWatchOfASilentRangeSoonLeavesOnlyANodeThatIsOutnumbered`.
