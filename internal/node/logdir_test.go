@@ -146,6 +146,7 @@ func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 			must(t, os.Rename(wrong, log))
 			if strings.HasSuffix(name, "without parity") {
 				must(t, os.RemoveAll(filepath.Join(configs[2].Dir, "store", "parity")))
+				must(t, os.Truncate(filepath.Join(configs[2].Dir, "store", "SYNCED"), 8<<10)) // the rest is parity too
 			}
 			cluster.Restart(2)
 			if name == "stale" { // parity may rebuild the one page that it lacks, and the store then drains first

@@ -76,6 +76,8 @@ type Node struct {
 	halted     []*store.ReplicaError
 	lostSector *store.ReadError
 	badPage    error
+	// retried is the damage for which the only node has opened its store again.
+	retried []string
 	// takingOver is set while an ousted store is opened in a new incarnation.
 	takingOver bool
 	// supervised is set once Start is over.

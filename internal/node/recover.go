@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -213,9 +214,9 @@ func (n *Node) replace(old *instance, cause error) error {
 	if store.StoppedEarly(cause) && (n.badPage == nil || old.needed(n.ctx, old.id, spans) != nil) {
 		n.badPage, cause = cause, nil
 	}
-	// So is the only node's, whose parity may have mended it. After that it is held for a salvage.
-	if errors.Is(cause, store.ErrCorrupt) && n.reopened.Load() == 0 && len(old.cluster().IDs()) == 1 {
-		cause = nil
+	// So is the only node's, whose parity may have mended it. It is held for a salvage once the same damage outlasts that.
+	if errors.Is(cause, store.ErrCorrupt) && len(old.cluster().IDs()) == 1 && !slices.Contains(n.retried, cause.Error()) {
+		n.retried, cause = append(n.retried, cause.Error()), nil
 	}
 	n.takingOver = errors.Is(cause, errTakesOver)
 	if errors.Is(cause, store.ErrUndecodable) {

@@ -1,16 +1,43 @@
-# A bad last page of every log passes for a torn write
+# A bad last page of every log passed for a torn write
 
 This bug is open.
 
+What is left (`tail-lost-with-its-mark`) [cannot be detected](#what-no-store-can-detect).
+
 **Who found it.** The independent test of the fixes to stores.
 
-**How it shows.** All three nodes are killed and lose their sync counters, as in a power cut, and the last page of each one's Raft log is damaged.
-The cluster then serves without 1 to 4 confirmed writes, and reports no loss. That happened in 4 runs of 6, and in 2 of 3 with two bad disks and a third node that lagged. The controls passed.
-It takes damage to most of a range's disks. With two such disks and the third gone, a salvage says that nothing is missing, although writes are.
+**How it showed.** All three nodes were killed and lost their sync counters, as in a power cut, and the last page of each one's Raft log was damaged.
+The cluster then served without 1 to 4 confirmed writes, and reported no loss. That happened in 4 runs of 6, and in 2 of 3 with two bad disks and a third node that lagged.
+With two such disks and the third gone, a salvage said that nothing was missing.
 
-**The cause.** Without the sync counter, a node takes a bad last page for a write that the power cut tore, and that was therefore never confirmed. No other replica has the entries either.
-Only a log that votes alone writes the mark that tells the two apart, and parity is up to 5 s late. This cause was found by reading the code.
+**The cause.** Without the sync counter, a node took a bad last page for a write that the power cut had torn, and that was therefore never confirmed.
+Only a log that voted alone wrote [the mark](bug-lone-node-gave-up-its-tail.md) that tells the two apart. The rest relied on their peers, which the same power cut had reached. Parity was up to 5 s late.
 
-**The fix.** None has been built, for lack of time. A mark on every node should detect it, at the cost of a second sync.
+**The fix.** Every log is marked: nothing is acknowledged until its frame is synced, and then its mark in `store/SYNCED`. A torn frame has no mark, so a plain power cut needs no operator.
 
-**The test.** There is none yet.
+- The mark also holds the XOR of the last segment's pages, so one bad page is rebuilt and nothing is lost. Without that, the fix would have turned one bad page and a power cut into a salvage, since rebooted nodes wait for all their peers.
+- A log that has lost more does not open. Its ranges wait, and a salvage names their spans.
+- A mark holds the checksum of the other mark's parity. That tells a destroyed newer mark from a destroyed older one, so no two bad pages hide a loss.
+- A start marks a last frame that a crash left unmarked, since it may now be acknowledged. It does so only once the log is known to be the store's own, or a wrong disk could raise the mark for good.
+
+| other option | why not |
+| --- | --- |
+| Doubt a log that ends badly, until a whole peer vouches | Under load a power cut can tear all three logs, and then nobody vouches. And a page of zeros looks like a clean end. |
+| Write the mark without a sync | It passes a test that only kills processes. A real power cut takes it. |
+| Mark after the acknowledgement | The last confirmed writes are the ones at stake. |
+| Write a copy of the frame in the same sync | It doubles the bytes, and damage to the end of the file takes both, in silence. |
+
+**The cost.** Every write waits for two syncs on each voter, one after the other, where it waited for one. Each sync of the log writes 8 KiB more, and each logged byte takes one more XOR.
+With `--log-dir` the second sync goes to the data disk, behind its compactions. The mark stays there since it then also shows a log's disk that was put back alone.
+A copy of a running node's folder that is not atomic is more often refused. The first 12 bytes of a mark are as before, so ef3e152a reads them.
+
+**The tests** are `TestBadLastPageOfEveryLogLosesNoWrite`, `TestAnyOneBadPageIsMendedAndNoTwoHideALoss` and `TestAdoptedFrameIsMarked`. Every seed of `TestCrashAtEveryFileOperation` now marks every frame, and no power cut is taken for damage.
+The first case lost writes in 3 runs of 3 before the fix, and in none of 3 after it.
+
+**Changed tests.** The cases of `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole` and `TestStaleOrSwappedLogIsNeverServedFrom` that lose their parity now lose the mark's too, or the stores would open. `TestFailedMarkAcknowledgesNothing` fails its sync only once the log is open, since opening now syncs that file.
+The test that only a sole voter has a mark now demands one of every store.
+
+## What no store can detect
+
+Let most of a range's disks lose the log's last frame, and also its mark, by giving back what each place held before. Compare a history in which the power failed just before that frame was written.
+Every byte of every disk is the same, and the second cluster must come back by itself. A third record would only add one more place to the same argument. `TestLogThatIsLostWithItsMarkHidesNoLoss` is expected to fail.

@@ -23,7 +23,7 @@ A marked frame is also filled out to the end of its page, and is not written aga
 | --- | --- |
 | Refuse every bad tail | Every power cut would need an operator. |
 | Write each frame twice in one sync | The two copies can be damaged together, and it doubles the bytes. |
-| Mark and fill out every store's frames | It doubles every cluster's wait for the disk, to guard against what the other voters already do. |
+| Mark and fill out every store's frames | It doubles every cluster's wait for the disk, to guard against what the other voters already do. That was wrong: [every frame is now marked](bug-bad-last-page.md). |
 
 ## The tests
 

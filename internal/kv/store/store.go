@@ -200,6 +200,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err := s.checkHalves(identity.Store); err != nil {
 		return err
 	}
+	if err := s.env.Log.Adopt(); err != nil {
+		return err
+	}
 	if err := s.raiseFormat(identity, cfg.Affiliation.Lineage); err != nil {
 		return err
 	}

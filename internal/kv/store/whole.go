@@ -23,7 +23,7 @@ const (
 	LogFolder = "log"
 	// StateFolder is the engine's.
 	StateFolder = "state"
-	// markFile says how far the log was synced while some range had no other voter.
+	// markFile says how far the log was synced.
 	markFile = "SYNCED"
 )
 

@@ -128,7 +128,7 @@ func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
 	}
 }
 
-func TestLogIsMarkedOnlyWhileARangeHasNoOtherVoter(t *testing.T) {
+func TestEveryLogIsMarkedThoughItsRangesHaveOtherVoters(t *testing.T) {
 	c := bootstrapStepped(t)
 	if !c.stores[0].env.VotesAlone() {
 		t.Error("the founder does not vote alone")
@@ -136,7 +136,7 @@ func TestLogIsMarkedOnlyWhileARangeHasNoOtherVoter(t *testing.T) {
 	c.replicate()
 	c.run(time.Second)
 	for i, s := range c.stores {
-		if _, err := s.fs.Stat("store/" + markFile); s.env.VotesAlone() || (err == nil) != (i == 0) {
+		if _, err := s.fs.Stat("store/" + markFile); s.env.VotesAlone() || err != nil {
 			t.Errorf("store %d votes alone: %v; and of its mark: %v", i, s.env.VotesAlone(), err)
 		}
 	}

@@ -104,9 +104,8 @@ func (l *Log) flushOnce() error {
 		l.enqueueLocked(appendUvarints(buf[:0], kindStamp, stamp.Store, stamp.Step))
 	}
 	var s *segment
-	alone := l.opts.Alone != nil && l.opts.Alone()
 	if len(l.queued.bytes) > 0 {
-		if s = l.segmentFor(l.queued); alone {
+		if s = l.segmentFor(l.queued); l.opts.Alone != nil && l.opts.Alone() {
 			l.fillPageLocked(s)
 		}
 	}
@@ -121,7 +120,8 @@ func (l *Log) flushOnce() error {
 		offset := int64(f.position - s.start)
 		f.bytes = padToPage(f.bytes, offset)
 		err := s.write(f.bytes, offset)
-		if err == nil && alone {
+		if err == nil {
+			l.mark.tail.add(s.number, unpadded)
 			err = l.writeMark(sequence)
 		}
 		if err != nil {

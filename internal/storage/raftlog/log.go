@@ -61,8 +61,9 @@ type Options struct {
 	// must be quick, and not use the log.
 	Stamp func() Stamp
 	// Alone is called like Stamp, and reports whether this log may be the only one that an
-	// acknowledgement waits for. The frame is then marked in the file at MarkPath (mark.go).
-	Alone    func() bool
+	// acknowledgement waits for. The frame then has its last page to itself.
+	Alone func() bool
+	// MarkPath, if it is set, is the file in which each frame is marked as durable (mark.go).
 	MarkPath string
 	Logger   *slog.Logger
 	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).

@@ -3,11 +3,14 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
 var markEveryFrame = Options{Alone: func() bool { return true }, MarkPath: "mark", SegmentBytes: 64 << 10}
@@ -83,8 +86,9 @@ func TestFailedWriteSpoilsNoMarkedFrame(t *testing.T) {
 }
 
 func TestFailedMarkAcknowledgesNothing(t *testing.T) {
+	var l *Log
 	l, err := Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData && op.Path == "mark" {
+		if l != nil && op.Kind == errorfs.OpFileSyncData && op.Path == "mark" {
 			return errorfs.ErrInjected
 		}
 		return nil
@@ -117,5 +121,54 @@ func TestLogThatHasFilledItsFileOpensOnAFullDisk(t *testing.T) {
 	})), 0)
 	if last := l.Range(1).LastIndex(); last != uint64(size/pageBytes) {
 		t.Errorf("it ends at %d", last)
+	}
+}
+
+// openAmongOthers opens a log as a store does whose ranges have other voters.
+func openAmongOthers(disk vfs.FS) (*Log, error) {
+	return Open(disk, "log", Options{MarkPath: "mark", SegmentBytes: 32 << 10, Parity: logparity.NewFolder(disk, "parity"), Mended: func(error) {}})
+}
+
+// No record of parity has been saved, as in the last seconds before a power cut.
+func TestAnyOneBadPageIsMendedAndNoTwoHideALoss(t *testing.T) {
+	for _, sizes := range [][]int{{100}, {5000, 100, 100}, {100, 3000, 100, 13000}} {
+		whole := vfs.NewCrashableMem()
+		written, err := openAmongOthers(whole)
+		must(t, err)
+		for _, size := range sizes {
+			add(t, written, 1, size)
+		}
+		count := int(pageEnd(int64(written.end.Load()))+markBytes) / pageBytes
+		for pair := range 2 * count * count {
+			disk, a, b := whole.CrashClone(vfs.CrashCloneCfg{}), pair/2/count, pair/2%count
+			marks, err := disk.UnsafeGetFileDataBuffer("mark")
+			must(t, err)
+			pages := slices.AppendSeq(slices.Collect(slices.Chunk(marks, pageBytes)), slices.Chunk(content(t, written, disk, 0), pageBytes))
+			for _, bad := range []int{a, b} {
+				copy(pages[bad], bytes.Repeat([]byte{byte(pair % 2 * 0xa5)}, pageBytes))
+			}
+			for range 2 {
+				l, err := openAmongOthers(disk)
+				if a != b && errors.Is(err, ErrCorrupt) {
+					continue
+				} else if err != nil || l.Range(1).LastIndex() != uint64(len(sizes)) {
+					t.Fatalf("frames of %v bytes are lost with pages %d and %d: %v", sizes, a, b, err)
+				}
+				must(t, errors.Join(verify(l.Range(1)), l.Adopt(), l.Close()))
+			}
+		}
+	}
+}
+
+// The frame was synced, and the process died before its mark. The next one finds it, and may acknowledge it.
+func TestAdoptedFrameIsMarked(t *testing.T) {
+	disk := vfs.NewMem()
+	add(t, open(t, disk, "log", 0), 1, 100)
+	l, err := openAmongOthers(disk)
+	must(t, err)
+	must(t, l.Adopt())
+	content(t, l, disk, 0)[150] ^= 1
+	if l, err = openAmongOthers(disk); err != nil || l.Range(1).LastIndex() != 1 {
+		t.Errorf("the frame is lost: %v", err)
 	}
 }

@@ -2,19 +2,19 @@ package raftlog
 
 import (
 	"bytes"
+	"crypto/subtle"
 
 	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
 // mend rebuilds the bad page that stops a segment's frames short of what its parity covers, and reports whether there was one.
-// The first sound bytes of content are whole frames, and no record may overrule those.
+// The first sound bytes of content are whole frames, and no parity may overrule those.
 func (l *Log) mend(s *segment, content []byte, sound int) (bool, error) {
-	record := l.opts.Parity.Load(l.segmentPath(s.number))
-	if record.Size() <= int64(sound) {
-		return false, nil
+	patch, err := patchByRecord(l.opts.Parity.Load(l.segmentPath(s.number)), content, sound)
+	if patch == nil && l.opts.Parity != nil && l.mark.tail.segment == s.number {
+		patch = l.mark.tail.patch(content, sound)
 	}
-	patch, err := record.Check(bytes.NewReader(content))
-	if patch == nil || !bytes.HasPrefix(patch.Bytes, content[min(int(patch.Offset), sound):sound]) {
+	if patch == nil {
 		return false, err
 	}
 	copy(content[patch.Offset:], patch.Bytes)
@@ -23,6 +23,55 @@ func (l *Log) mend(s *segment, content []byte, sound int) (bool, error) {
 	}
 	l.opts.Mended(corrupt("segment %016x had a bad page at %d, which its parity has made up for", s.number, patch.Offset))
 	return true, s.write(patch.Bytes, patch.Offset)
+}
+
+func patchByRecord(record *logparity.Record, content []byte, sound int) (*logparity.Patch, error) {
+	if record.Size() <= int64(sound) {
+		return nil, nil
+	}
+	patch, err := record.Check(bytes.NewReader(content))
+	if patch == nil || overrules(patch, content, sound) {
+		return nil, err
+	}
+	return patch, nil
+}
+
+func overrules(patch *logparity.Patch, content []byte, sound int) bool {
+	return !bytes.HasPrefix(patch.Bytes, content[min(int(patch.Offset), sound):sound])
+}
+
+// patch is for the last seconds, which no record covers yet. Nothing says which page of the first bad frame is to blame,
+// so each is tried, and counts only if every frame that the tail covers is then sound.
+func (t *tail) patch(content []byte, sound int) *logparity.Patch {
+	if t.size <= sound || t.size > len(content) {
+		return nil
+	}
+	trial, difference := bytes.Clone(content[:t.size]), tail{segment: t.segment, parity: t.parity}
+	difference.add(t.segment, trial)
+	h, _ := parseHeader(trial[sound:], t.segment)
+	for at := sound / pageBytes * pageBytes; at < min(sound+headerBytes+int(h.length), t.size); at += pageBytes {
+		page := trial[at:min(at+pageBytes, t.size)]
+		subtle.XORBytes(page, page, difference.parity[:])
+		if patch := (&logparity.Patch{Offset: int64(at), Bytes: page}); !overrules(patch, content, sound) && wholeFrames(trial[sound:], t.segment) {
+			return patch
+		}
+		copy(page, content[at:])
+	}
+	return nil
+}
+
+func wholeFrames(b []byte, segment uint64) bool {
+	for len(b) > 0 {
+		h, ok := parseHeader(b, segment)
+		if ok {
+			_, ok = h.payload(b)
+		}
+		if !ok {
+			return false
+		}
+		b = b[headerBytes+h.length:]
+	}
+	return true
 }
 
 // cover adds frames that are durable to their segment's parity. The caller holds flushMu.

@@ -20,6 +20,7 @@ type recovery struct {
 	// end and sequence follow the last sound frame, which is kept in last.
 	end, sequence uint64
 	last          []byte
+	tail          tail
 	// damaged is a segment, since that frame, in which a bad frame is followed
 	// by a sound header.
 	damaged *segment
@@ -46,7 +47,11 @@ func (l *Log) recover() error {
 	l.end.Store(rec.end)
 	l.demand.seen = rec.end
 	l.nextNumber = numbers[len(numbers)-1] + 1
-	return l.settle(rec)
+	l.mark.tail = rec.tail
+	if err := l.settle(rec); err != nil {
+		return err
+	}
+	return l.openMark()
 }
 
 // Prove returns ErrCorrupt unless the log in dir is whole, and otherwise what Sequence and
@@ -62,6 +67,9 @@ func Prove(fs vfs.FS, dir, markPath string, parity *logparity.Folder) (sequence 
 
 // readSegments fills the log's memory from its files, and leaves them open and unchanged.
 func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
+	if err := l.readMark(); err != nil {
+		return nil, err
+	}
 	rec := &recovery{log: l}
 	for _, number := range numbers {
 		file, err := l.fs.OpenReadWrite(l.segmentPath(number), writeCategory)
@@ -74,9 +82,6 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 			return nil, fmt.Errorf("segment %016x: %w", number, err)
 		}
 	}
-	if err := l.readMark(); err != nil {
-		return nil, err
-	}
 	switch {
 	case rec.damaged != nil:
 		return nil, corrupt("segment %016x is damaged before its tail", rec.damaged.number)
@@ -84,8 +89,8 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 		return nil, corrupt("no segment has a sound frame")
 	case rec.chain[0].start > rec.replay.start:
 		return nil, corrupt("frames before segment %016x are damaged or missing", rec.chain[0].number)
-	case rec.sequence < l.mark.sequence:
-		return nil, corrupt("it ends at sync %d, though %s shows that it had reached %d", rec.sequence, l.opts.MarkPath, l.mark.sequence)
+	case rec.sequence < l.mark.reached():
+		return nil, corrupt("it ends at sync %d, though %s shows that it had reached %d", rec.sequence, l.opts.MarkPath, l.mark.reached())
 	}
 	l.sequence.Store(rec.sequence)
 	return rec, rec.replay.install(l)
@@ -156,7 +161,9 @@ func (rec *recovery) read(s *segment) error {
 	if last != nil {
 		rec.last = append(rec.last[:0], last...)
 		s.parity = rec.log.follow(s)
-		s.parity.Add(rec.buf[:len(rec.buf)-len(rest)])
+		frames := rec.buf[:len(rec.buf)-len(rest)]
+		s.parity.Add(frames)
+		rec.tail.add(s.number, frames)
 	}
 	if laterHeader(rest, s.number) != nil {
 		rec.damaged = s
