@@ -283,7 +283,7 @@ const (
 	RangeOp_LOCKS RangeOp_Kind = 4
 	// Ends a dispute in favor of the given store's replica. Those that may differ from it are rebuilt.
 	RangeOp_KEEP RangeOp_Kind = 5
-	// Has the range compare its replicas now, unless it is doing so or has found that they differ.
+	// Says that the given store's replica differs from the leader's. It is answered once the log has that, so that any leader owes a verdict.
 	RangeOp_CHECK RangeOp_Kind = 6
 )
 

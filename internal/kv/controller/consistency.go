@@ -157,16 +157,17 @@ func (ctl *Controller) beginCheck() bool {
 	return ctl.proposeCheck(false, checkTimeout)
 }
 
-// CheckNow begins a check out of turn, with whichever voters are well. It reports whether one is under way, or the log has a verdict.
-func (ctl *Controller) CheckNow() bool {
-	switch s, c := ctl.state(), ctl.openCheck(); {
-	case s.UnderVerdict(), ctl.sawDifference(), c != nil && c.urgent:
+// TakeDifference is told that a voter answers otherwise than the leader. It reports whether the log
+// has a difference or a verdict yet, since nothing less would outlast this leader.
+func (ctl *Controller) TakeDifference(other *seampb.Member) (logged bool) {
+	if s := ctl.state(); s.UnderVerdict() || len(s.Differing) > 0 {
 		return true
-	case !s.Checkable() || s.Range.Joint() || ctl.changing():
-		return false
 	}
-	ctl.ReconcileIn(retrySoon)
-	return ctl.proposeCheck(true, checkTimeout)
+	if !ctl.sawDifference() {
+		ctl.differing, ctl.check = rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other), nil
+		ctl.ReconcileIn(0)
+	}
+	return false
 }
 
 // proposeCheck replaces any open check, and reports whether it could.

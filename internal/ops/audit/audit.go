@@ -32,7 +32,7 @@ type Cluster interface {
 	Survey(ctx context.Context) (*admin.Survey, error)
 	Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error)
 	Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error)
-	CheckRange(ctx context.Context, addr string, key []byte) error
+	CheckRange(ctx context.Context, addr string, key []byte, store uint64) error
 }
 
 // Options tune an audit.

@@ -30,10 +30,10 @@ type model struct {
 	checked []string
 }
 
-func (m *model) CheckRange(_ context.Context, addr string, key []byte) error {
+func (m *model) CheckRange(_ context.Context, addr string, key []byte, store uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.checked = append(m.checked, addr+" "+string(key))
+	m.checked = append(m.checked, fmt.Sprintf("%s %s %d", addr, key, store))
 	return nil
 }
 
@@ -196,7 +196,7 @@ func TestRangeIsToldThatItsReplicasDiffer(t *testing.T) {
 		}
 		return nil
 	}}
-	if _, err := Run(t.Context(), m.tile(1, "f", "m"), Options{StallTimeout: time.Minute}); err != nil || !slices.Equal(m.checked, []string{"a f"}) {
+	if _, err := Run(t.Context(), m.tile(1, "f", "m"), Options{StallTimeout: time.Minute}); err != nil || !slices.Equal(m.checked, []string{"a f 3"}) {
 		t.Errorf("it told %q: %v", m.checked, err)
 	}
 }

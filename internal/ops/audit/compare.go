@@ -149,7 +149,7 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 		}
 		if got.Count != want.Count || got.Digest != want.Digest {
 			a.problem(fmt.Sprintf("replicas disagree on %v at %d: %s has %d keys with digest %016x, and %s has %d with %016x; %s",
-				t.Span, now.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest, a.alert(ctx, leader, t.Start)))
+				t.Span, now.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest, a.alert(ctx, leader, t.Start, m.Store)))
 		}
 		compared++
 	}
@@ -168,17 +168,17 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
 }
 
 // alert tells a range that its replicas differ, or the wrong one would serve until its next check. It says how that went.
-func (a *audit) alert(ctx context.Context, leader string, key []byte) string {
+func (a *audit) alert(ctx context.Context, leader string, key []byte, store uint64) string {
 	const tries = 5
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	err := a.cluster.CheckRange(ctx, leader, key)
+	err := a.cluster.CheckRange(ctx, leader, key, store)
 	for try := 1; err != nil && try < tries; try++ {
 		time.Sleep(roundPause)
-		err = a.cluster.CheckRange(ctx, leader, key)
+		err = a.cluster.CheckRange(ctx, leader, key, store)
 	}
 	if err != nil {
-		return fmt.Sprintf("the range could not be told, so the wrong replica still serves: %v", err)
+		return fmt.Sprintf("the range could not be told, so the wrong replica still serves, and the check must be run again: %v", err)
 	}
 	return "the range is now comparing them itself, and will stop whichever is wrong"
 }

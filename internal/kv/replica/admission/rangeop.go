@@ -32,11 +32,14 @@ func (q *Queue) handleRangeOp(c Call) {
 			q.park(c, "it is in the middle of a change")
 		}
 	case seampb.RangeOp_CHECK:
-		if q.leading.CheckNow() {
+		switch m := q.machine.Desc().OnStore(op.Store); {
+		case m == nil || m.Learner || m.Replica == q.raft.ID():
+			q.refuse(c, seampb.Error_REFUSED, "the store is not one of the leader's fellow voters")
+		case q.leading.TakeDifference(m):
 			q.describe(c)
-			return
+		default:
+			q.park(c, "the difference is not in its log yet")
 		}
-		q.park(c, "it is in the middle of a change")
 	case seampb.RangeOp_LOCKS:
 		q.listLocks(c, op)
 	case seampb.RangeOp_MERGE:

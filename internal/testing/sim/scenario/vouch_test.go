@@ -83,13 +83,27 @@ func TestNewLeaderComparesACopyThatTheLastDidNot(t *testing.T) {
 	expectUndecided(t, s)
 }
 
-func TestRangeThatIsAskedForACheckFindsItsWrongReplicaAtOnce(t *testing.T) {
-	t.Parallel()
-	s := startWithAWrongLeader(t)
-	check := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_CHECK}}
+// tellOfDifference does as "seam check" does once B has answered otherwise than the leader.
+func tellOfDifference(t *testing.T, s *Script) {
+	check := &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_CHECK, Store: s.Nodes[1].Store().ID()}}
 	if e := s.Do(check, time.Minute, nil).Wait().Error; e != nil {
 		t.Fatal(e)
 	}
+}
+
+func TestCheckThatWasAskedForOutlastsItsLeader(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t)
+	do(t, s, "drop digests digest_answer")
+	tellOfDifference(t, s)
+	do(t, s, "crash A kill", "start A", "release digests", "transfer a A", "run 30s")
+	expectRightEverywhere(t, s)
+}
+
+func TestRangeThatIsAskedForACheckFindsItsWrongReplicaAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t)
+	tellOfDifference(t, s)
 	if got := do(t, s, "run 1s", "get a"); got != "a=1\n" {
 		t.Errorf("a read gives %s%s", got, s.Status())
 	}
