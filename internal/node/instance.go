@@ -48,6 +48,8 @@ type instance struct {
 	lag atomic.Pointer[error]
 	// sparedAt is when the ranges last confirmed that they can do without the store, which is damaged (spare.go).
 	sparedAt atomic.Pointer[time.Time]
+	// haltedSince belongs to giveUpIfHalted.
+	haltedSince time.Time
 	// doubt and oldDisks are the last that were logged. They belong to facts.
 	doubt    string
 	oldDisks []uint64
@@ -146,6 +148,7 @@ func (in *instance) startUpkeep() {
 	in.every(retireEvery, in.retire)
 	in.every(disownEvery, in.disown)
 	in.every(spareEvery, in.askToBeSpared)
+	in.every(haltedEvery, in.giveUpIfHalted)
 	in.wg.Go(in.watchCatchUp)
 }
 

@@ -24,7 +24,8 @@ import (
 //     first waits until its ranges can spare it (spare.go, remains.go).
 //   - If one replica's data is to blame, the store is opened again with that replica halted or paused.
 //   - If anything else that it holds is intact but makes no sense, its peers may hold the
-//     same and be failing alike. The node gives up, and touches nothing.
+//     same and be failing alike. It waits likewise, and goes only if they are well. If
+//     the next store fares no better, the node gives up, and touches nothing.
 //   - If the disk merely refused (it is full, or an fsync failed), the store is
 //     opened again from what is really on disk, as after a crash.
 const (
@@ -43,11 +44,14 @@ func (n *Node) folder() quarantine.Folder {
 
 // condemn returns nil unless an error shows that the store must never run again.
 func (n *Node) condemn(err error) *quarantine.Verdict {
-	if membership.Fences(err) {
+	if membership.Fences(err) || errors.Is(err, store.ErrUndecodable) && n.mayRebuildForNonsense() {
 		return quarantine.Disowned(err)
 	}
 	return n.folder().Diagnose(err)
 }
+
+// mayRebuildForNonsense holds for a process's first store. Bad memory or a bug would spoil one after another.
+func (n *Node) mayRebuildForNonsense() bool { return n.rebuilds.Load() == 0 }
 
 // refused reports whether the disk turned down what it may accept later.
 func refused(err error) bool {
@@ -76,7 +80,7 @@ func (n *Node) open() error {
 			in, err = n.startInstance()
 		}
 	}
-	if errors.Is(err, store.ErrUndecodable) {
+	if errors.Is(err, store.ErrUndecodable) && !errors.Is(err, errHeld) {
 		err = fmt.Errorf("%w; %w", err, errLeft)
 	}
 	if err != nil {
@@ -219,7 +223,7 @@ func (n *Node) replace(old *instance, cause error) error {
 		n.retried, cause = append(n.retried, cause.Error()), nil
 	}
 	n.takingOver = errors.Is(cause, errTakesOver)
-	if errors.Is(cause, store.ErrUndecodable) {
+	if errors.Is(cause, store.ErrUndecodable) && !n.mayRebuildForNonsense() {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
 	if errors.Is(cause, membership.ErrCopy) || errors.Is(cause, membership.ErrWrongFolder) || errors.Is(cause, membership.ErrVersion) || errors.Is(cause, membership.ErrLeftBehind) {

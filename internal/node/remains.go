@@ -89,13 +89,13 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
 func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause error) error {
 	peers := slices.DeleteFunc(slices.Concat(saved.Peers(), n.company()), func(addr string) bool { return addr == n.addr })
 	pending := []keys.Span{{}}
-	for warned := false; len(pending) > 0 && n.ctx.Err() == nil; {
+	for warned := map[string]bool{}; len(pending) > 0 && n.ctx.Err() == nil; {
 		var why error
 		if pending, why = n.unspared(peers, cluster, saved.Store(), pending); why == nil || !sleep.For(n.ctx, spareEvery) {
 			break
-		} else if !warned {
+		} else if !warned[why.Error()] {
 			n.cfg.Logger.Error(heldWarning, "cause", cause, "why", why)
-			warned = true
+			warned[why.Error()] = true
 		}
 		peers = append(peers[1:], peers[0]) // the first may know of no range
 	}
@@ -117,10 +117,16 @@ func (n *Node) unspared(peers []string, cluster string, store uint64, spans []ke
 	if err != nil {
 		return spans, err
 	}
+	var spared []keys.Span
 	for _, piece := range tiling.Pieces(spans...) {
 		if err := inquiry.MayGiveUp(store, []keys.Span{piece}, tiling, func(uint64) bool { return false }); err != nil {
 			pending, why = append(pending, piece), cmp.Or(why, err)
+		} else {
+			spared = append(spared, piece)
 		}
+	}
+	if err := ranges.Readable(n.ctx, store, spared, tiling); err != nil {
+		return spans, cmp.Or(why, err)
 	}
 	return pending, why
 }

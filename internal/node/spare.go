@@ -22,7 +22,8 @@ import (
 // where a salvage reads it. And an ousted one whose successor has stopped takes over again, as it would after a reboot.
 
 const (
-	spareEvery = 500 * time.Millisecond
+	spareEvery  = 500 * time.Millisecond
+	haltedEvery = 2 * time.Second
 	// sparedFor is how long the ranges' word counts. It outlasts the time between two of a store's looks at itself.
 	sparedFor = 2 * time.Second
 )
@@ -42,7 +43,10 @@ func (in *instance) needed(ctx context.Context, store uint64, spans []keys.Span)
 	// Of two damaged stores, which say that they drain, the lower goes first. A barred one hears no news, and gives its ranges nothing anyway.
 	stores, votes := in.cluster(), !in.members().Barred()
 	goesFirst := func(id uint64) bool { s, _ := stores.Store(id); return votes && s.Draining && id < in.id }
-	return inquiry.MayGiveUp(store, spans, tiling, goesFirst)
+	if err := inquiry.MayGiveUp(store, spans, tiling, goesFirst); err != nil {
+		return err
+	}
+	return cluster.Readable(ctx, store, spans, tiling)
 }
 
 // peersClient returns an operator's client that asks the other nodes of this cluster, since this one may be unable to say.
@@ -74,6 +78,19 @@ func (in *instance) spansOf(match func(*seampb.ReplicaInfo) bool) (spans []keys.
 // nothing, and a range with no other member has no way to do without the store.
 func (in *instance) sharedSpans() []keys.Span {
 	return in.spansOf(func(r *seampb.ReplicaInfo) bool { return r.Halted == "" && len(r.Route.Range.Members) > 1 })
+}
+
+// giveUpIfHalted has a store replaced like a damaged one once a replica has been halted for as long as a node may
+// be silent. Every range must be doing without the store, that one too, so its peers have not met the same.
+func (in *instance) giveUpIfHalted() {
+	switch {
+	case in.store.Damaged() || !in.n.mayRebuildForNonsense() || in.store.Stats().Halted == 0:
+		in.haltedSince = time.Time{}
+	case in.haltedSince.IsZero():
+		in.haltedSince = time.Now()
+	case time.Since(in.haltedSince) >= in.store.Settings().NodeDeadAfter && in.needed(in.ctx, in.id, []keys.Span{{}}) == nil:
+		in.store.GiveUpHalted()
+	}
 }
 
 // askToBeSpared renews the ranges' word that they can do without a damaged store, for as long as they give it.

@@ -94,6 +94,11 @@ func (s *Store) noteDamage(err error) {
 	}
 }
 
+// GiveUpHalted has the store replaced as a damaged one is, for the sake of a replica that has halted.
+func (s *Store) GiveUpHalted() {
+	s.noteDamage(fmt.Errorf("%w: a replica has halted, and its range has gone on", ErrUndecodable))
+}
+
 // Damaged reports whether the store only waits to be replaced. Its node must then say that
 // it is draining, so that it leads nothing and gets no new replicas.
 func (s *Store) Damaged() bool { return s.damage.Load() != nil }

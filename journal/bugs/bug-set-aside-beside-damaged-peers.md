@@ -1,0 +1,16 @@
+# A store was set aside though its damaged peers could not read its keys
+
+**Who found it.** The independent test of the fixes to stores saw it once, with no loss. A test of three nodes then repeated it with one.
+
+**How it showed.** Two stores had each lost the same value from a table, and the third had other damage. The third was set aside. Nothing could refill it, and a salvage lost three keys that only `store.aside` had.
+
+**The cause.** [The gate](../giving-up-a-store.md) asked only for a majority of voters that are up to date. A damaged store votes, whatever it can read.
+
+**The fix.** If all of a range's other voters that are up to date say that they drain, as a damaged one does, one of them must also read the whole range. Otherwise the store stays, and serves or is salvaged.
+To wait for a voter that is not damaged would have been simpler, but three stores with a mended page each would then never be replaced.
+
+**The cost.** When every store is damaged, the first is replaced only after its peers have read its ranges, several times. If the lowest must stay, the others stay behind it until an operator acts.
+
+Damage that neither peer has met yet is not looked for. The folder is then never deleted, since its ranges cannot be refilled, and a salvage names it.
+
+**The test** is `TestStoreStaysWhileItsDamagedPeersCannotReadItsKeys`.
