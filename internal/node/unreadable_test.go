@@ -186,7 +186,10 @@ func TestUnreadableSectorsThatAreNeededAreNotWrittenOver(t *testing.T) {
 
 func TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver(t *testing.T) {
 	t.Parallel()
-	checkUnreadableEndIsKept(t, func(cfg *node.Config) { must(t, os.Remove(filepath.Join(cfg.Dir, "store", "SYNCED"))) })
+	checkUnreadableEndIsKept(t, func(cfg *node.Config) {
+		const firstMark = "\x00\x00\x00\x00\x00\x00\x00\x00\x8a\xb2\x28\x8c" // sequence 0, and its checksum
+		must(t, os.WriteFile(filepath.Join(cfg.Dir, "store", "SYNCED"), []byte(firstMark), 0o600))
+	})
 }
 
 func TestLoneNodeGivesUpNoAcknowledgedFrameAfterAReboot(t *testing.T) {

@@ -18,6 +18,7 @@ Only a log that voted alone wrote [the mark](bug-lone-node-gave-up-its-tail.md) 
 - The mark also holds the XOR of the last segment's pages, so one bad page is rebuilt and nothing is lost. Without that, the fix would have turned one bad page and a power cut into a salvage, since rebooted nodes wait for all their peers.
 - A log that has lost more does not open. Its ranges wait, and a salvage names their spans.
 - A mark holds the checksum of the other mark's parity. That tells a destroyed newer mark from a destroyed older one, so no two bad pages hide a loss.
+- Each frame says that its log has marks, so a store that has lost their whole file does not open either.
 - A start marks a last frame that a crash left unmarked, since it may now be acknowledged. It does so only once the log is known to be the store's own, or a wrong disk could raise the mark for good.
 
 | other option | why not |
@@ -29,13 +30,14 @@ Only a log that voted alone wrote [the mark](bug-lone-node-gave-up-its-tail.md) 
 
 **The cost.** Every write waits for two syncs on each voter, one after the other, where it waited for one. Each sync of the log writes 8 KiB more, and each logged byte takes one more XOR.
 With `--log-dir` the second sync goes to the data disk, behind its compactions. The mark stays there since it then also shows a log's disk that was put back alone.
-A copy of a running node's folder that is not atomic is more often refused. The first 12 bytes of a mark are as before, so ef3e152a reads them.
+A copy of a running node's folder that is not atomic is more often refused, and a store without `SYNCED` always is. The first 12 bytes of a mark are as before, so ef3e152a reads them.
 
 **The tests** are `TestBadLastPageOfEveryLogLosesNoWrite`, `TestAnyOneBadPageIsMendedAndNoTwoHideALoss` and `TestAdoptedFrameIsMarked`. Every seed of `TestCrashAtEveryFileOperation` now marks every frame, and no power cut is taken for damage.
 The first case lost writes in 3 runs of 3 before the fix, and in none of 3 after it.
 
 **Changed tests.** The cases of `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole` and `TestStaleOrSwappedLogIsNeverServedFrom` that lose their parity now lose the mark's too, or the stores would open. `TestFailedMarkAcknowledgesNothing` fails its sync only once the log is open, since opening now syncs that file.
-The test that only a sole voter has a mark now demands one of every store.
+The test that only a sole voter has a mark now demands one of every store. `TestHalvesOfAStoreVouchForEachOther` copies the mark with its log.
+`TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver` puts back the first mark where it deleted the file, so that still only the sync counter can refuse.
 
 ## What no store can detect
 

@@ -66,7 +66,7 @@ func TestHalvesOfAStoreVouchForEachOther(t *testing.T) {
 		"no state":     {own, none, ErrCorrupt},
 		"no log":       {none, own, ErrCorrupt},
 	} {
-		disk := copyOf(t, test.log, "store/log")
+		disk := copyOf(t, test.log, "store/log", "store/"+markFile)
 		graft(t, disk, test.state, "store/state")
 		for try := range 3 { // one that is refused must not erase the proof
 			if err := c.tryToOpen(disk); !errors.Is(err, test.want) {
@@ -74,7 +74,7 @@ func TestHalvesOfAStoreVouchForEachOther(t *testing.T) {
 			}
 		}
 	}
-	disk := copyOf(t, old, "store/log")
+	disk := copyOf(t, old, "store/log", "store/"+markFile)
 	graft(t, disk, other, "store/state")
 	if err := c.tryToOpen(disk); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "its log is store") {
 		t.Errorf("another store's state: got %v", err)

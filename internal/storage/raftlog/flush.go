@@ -105,6 +105,9 @@ func (l *Log) flushOnce() error {
 	}
 	var s *segment
 	if len(l.queued.bytes) > 0 {
+		if l.mark.file != nil {
+			l.enqueueLocked(markedFiller)
+		}
 		if s = l.segmentFor(l.queued); l.opts.Alone != nil && l.opts.Alone() {
 			l.fillPageLocked(s)
 		}

@@ -31,15 +31,18 @@ const (
 	markBytes = 2 * markPages * pageBytes
 )
 
+// markedFiller ends each frame of a log that has marks, so that the loss of their file shows. Earlier releases pass over it.
+var markedFiller = []byte{kindFiller, 'm'}
+
 type mark struct {
 	file vfs.File
 	// sequence is the highest that was found or written, page is where, and sum is the checksum of that one's parity.
 	sequence uint64
 	page     int
 	sum      uint32
-	// overtaken is set if the other mark was found destroyed, and so may have been the next.
-	overtaken bool
-	tail      tail
+	// found is set if either head was sound, and overtaken if the other mark was destroyed, and so may have been the next.
+	found, overtaken bool
+	tail             tail
 }
 
 // tail is the XOR of the pages of a segment's first bytes.
@@ -95,6 +98,7 @@ func (m *mark) decode(content []byte) {
 			m.sequence, m.page = sequence, i
 		}
 	}
+	m.found = sound(0, 8) || sound(1, 8)
 	head, parity, other := page(m.page), page(markPages+m.page), 1-m.page
 	if m.sum = checksum(parity); !sound(m.page, 36) {
 		return
@@ -116,15 +120,20 @@ func (l *Log) openMark() (err error) {
 	}
 	l.mark.file = file
 	info, err := file.Stat()
-	if err == nil && info.Size() < markBytes {
-		blank := make([]byte, markBytes)
-		for page := range markPages { // sound heads, of sequence 0
-			binary.LittleEndian.PutUint32(blank[page*pageBytes+8:], checksum(blank[:8]))
-		}
-		_, err = file.WriteAt(blank[info.Size():], info.Size())
-	}
 	if err != nil {
 		return err
+	}
+	blank, kept := make([]byte, markBytes), int64(0)
+	for page := range markPages { // sound heads, of sequence 0
+		binary.LittleEndian.PutUint32(blank[page*pageBytes+8:], checksum(blank[:8]))
+	}
+	if l.mark.found {
+		kept = info.Size()
+	}
+	if kept < markBytes {
+		if _, err := file.WriteAt(blank[kept:], kept); err != nil {
+			return err
+		}
 	}
 	return errors.Join(file.SyncData(), syncDir(l.fs, l.fs.PathDir(l.opts.MarkPath)))
 }

@@ -172,3 +172,16 @@ func TestAdoptedFrameIsMarked(t *testing.T) {
 		t.Errorf("the frame is lost: %v", err)
 	}
 }
+
+func TestLogWhoseMarksAreLostIsCorrupt(t *testing.T) {
+	disk := vfs.NewMem()
+	l, err := openAmongOthers(disk)
+	must(t, err)
+	add(t, l, 1, 100)
+	must(t, errors.Join(l.Close(), disk.Remove("mark")))
+	for range 2 {
+		if _, err := openAmongOthers(disk); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("Open returned %v", err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -14,6 +15,8 @@ type replay struct {
 	ranges map[uint64]*history
 	start  uint64
 	stamp  Stamp
+	// marked is set if the last frame was written beside a file of marks.
+	marked bool
 	// forgetting, if it is set, is called before a reset or a drop takes a range's entries.
 	forgetting func(id uint64)
 }
@@ -39,7 +42,7 @@ func newReplay() *replay { return &replay{ranges: map[uint64]*history{}} }
 func (p *replay) apply(records []byte, position uint64) error {
 	d := decoder{rest: records}
 	end := position + uint64(len(records))
-	for len(d.rest) > 0 {
+	for p.marked = false; len(d.rest) > 0; {
 		at := end - uint64(len(d.rest))
 		switch kind := d.uvarint(); kind {
 		case kindState, kindReset:
@@ -61,7 +64,7 @@ func (p *replay) apply(records []byte, position uint64) error {
 		case kindStamp:
 			p.stamp = Stamp{d.uvarint(), d.uvarint()}
 		case kindFiller:
-			d.rest = nil
+			p.marked, d.rest = bytes.HasPrefix(d.rest, markedFiller[1:]), nil
 		default:
 			d.bad = true
 		}
