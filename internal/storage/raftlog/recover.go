@@ -89,7 +89,7 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 		return nil, corrupt("no segment has a sound frame")
 	case rec.chain[0].start > rec.replay.start:
 		return nil, corrupt("frames before segment %016x are damaged or missing", rec.chain[0].number)
-	case rec.replay.marked && !l.mark.found:
+	case rec.replay.marked && l.opts.MarkPath != "" && !l.mark.found:
 		return nil, corrupt("nothing shows where it should end, as %s is damaged or missing", l.opts.MarkPath)
 	case rec.sequence < l.mark.reached():
 		return nil, corrupt("it ends at sync %d, though %s shows that it had reached %d", rec.sequence, l.opts.MarkPath, l.mark.reached())
