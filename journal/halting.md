@@ -31,5 +31,5 @@ A halted leader's followers elect another as soon as a client asks them the way,
 ## What remains
 
 - A stored version that makes no sense is found halfway through an entry, and [halts the replica by way of reopening the store](bugs/f41-senseless-version.md).
-- A halted replica is not replaced by itself, since its replacement may run the same version. An operator decides.
+- A halted replica is [replaced with its whole store](bugs/bug-nonsense-needed-an-operator.md), and only once.
 - The random storms do not plant such entries.
