@@ -360,8 +360,10 @@ type StepReply struct {
 	Decision []byte `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"`
 	// EXCHANGE: parts that found no lock, less their changes. Those in lost have never applied, and never will.
 	// Those in unproven are older than the range's history. Any other that found no lock has applied before.
-	Lost          []byte `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	Unproven      []byte `protobuf:"bytes,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Lost     []byte `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Unproven []byte `protobuf:"bytes,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// EXCHANGE: the range's writes are rationed, so the answers that waited for these parts should wait so many nanoseconds more.
+	Pause         int64 `protobuf:"varint,10,opt,name=pause,proto3" json:"pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *StepReply) GetUnproven() []byte {
 		return x.Unproven
 	}
 	return nil
+}
+
+func (x *StepReply) GetPause() int64 {
+	if x != nil {
+		return x.Pause
+	}
+	return 0
 }
 
 // RequestMemory is how far a range's records of request IDs can be relied on.
@@ -735,7 +744,7 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x02\x12\a\n" +
 	"\x03END\x10\x03\x12\n" +
 	"\n" +
-	"\x06FORGET\x10\x04\"\xbd\x02\n" +
+	"\x06FORGET\x10\x04\"\xd3\x02\n" +
 	"\tStepReply\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.seam.v1.StepReply.StatusR\x06status\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12\x14\n" +
@@ -745,7 +754,9 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06memory\x18\x06 \x01(\v2\x16.seam.v1.RequestMemoryR\x06memory\x12\x1a\n" +
 	"\bdecision\x18\a \x01(\fR\bdecision\x12\x12\n" +
 	"\x04lost\x18\b \x01(\fR\x04lost\x12\x1a\n" +
-	"\bunproven\x18\t \x01(\fR\bunproven\"+\n" +
+	"\bunproven\x18\t \x01(\fR\bunproven\x12\x14\n" +
+	"\x05pause\x18\n" +
+	" \x01(\x03R\x05pause\"+\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\t\n" +
 	"\x05ENDED\x10\x01\x12\f\n" +

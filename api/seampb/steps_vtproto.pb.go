@@ -98,6 +98,7 @@ func (m *StepReply) CloneVT() *StepReply {
 	r := new(StepReply)
 	r.Status = m.Status
 	r.Memory = m.Memory.CloneVT()
+	r.Pause = m.Pause
 	if rhs := m.Grants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -333,6 +334,9 @@ func (this *StepReply) EqualVT(that *StepReply) bool {
 		return false
 	}
 	if string(this.Unproven) != string(that.Unproven) {
+		return false
+	}
+	if this.Pause != that.Pause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -645,6 +649,11 @@ func (m *StepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pause))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Unproven) > 0 {
 		i -= len(m.Unproven)
@@ -1039,6 +1048,9 @@ func (m *StepReply) SizeVT() (n int) {
 	l = len(m.Unproven)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Pause != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1965,6 +1977,25 @@ func (m *StepReply) UnmarshalVT(dAtA []byte) error {
 				m.Unproven = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
+			}
+			m.Pause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3258,6 +3289,25 @@ func (m *StepReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unproven = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
+			}
+			m.Pause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

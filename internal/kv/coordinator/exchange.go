@@ -214,7 +214,7 @@ func (s *session) exchanged(f *flight, resp *seampb.Response) {
 		case l.IsSpan() && keys.CompareEnds(bounds.End, l.End) < 0:
 			l.from = bounds.End
 		default:
-			s.applied(l)
+			s.applied(l, time.Duration(reply.Pause))
 		}
 	}
 	m := &memory{reply.Memory, resp.Timestamp - int64(s.now)}
@@ -256,10 +256,10 @@ func isFinal(e *seampb.Error) bool {
 }
 
 // applied takes the word that a slot's part has applied, and answers those who waited only for that.
-func (s *session) applied(l *slot) {
+func (s *session) applied(l *slot, pause time.Duration) {
 	for u := l.waiting; u != nil; {
 		t := u.by
-		u = u.next
+		u, t.pause = u.next, max(t.pause, pause)
 		t.confirm()
 	}
 	if b := l.batch; b != nil {

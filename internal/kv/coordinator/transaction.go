@@ -52,6 +52,8 @@ type state struct {
 
 	// owed counts the parts that must apply before it is answered.
 	owed int
+	// pause is the longest that any of their ranges has asked for.
+	pause time.Duration
 	// doubt is set once it may have changed something, in a Commit where its timestamp was ranAt.
 	doubt bool
 	ranAt int64
@@ -114,6 +116,9 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 
 // Outcome is what the transaction's last run decided. It counts only if its batch commits.
 func (t *Transaction) Outcome() *seampb.Outcome { return &t.run.Outcome }
+
+// Pause is how long the answer of a transaction that is done should be kept back, to slow its caller (R17).
+func (t *Transaction) Pause() time.Duration { return t.pause }
 
 // Response returns the answer of a transaction that is done.
 func (t *Transaction) Response() *seampb.Response {

@@ -4,7 +4,7 @@ import "time"
 
 // A leader holds its log for a snapshot in flight, and until the follower has replayed what was written
 // meanwhile (R17). The logs must stay within log.max-bytes, so when room runs out the range's writes wait.
-// One slow follower must not stop them for long, so the hold is soon given up.
+// One slow follower must not stop them for long, so the hold is soon given up. The next snapshot gets a ration (ration.go).
 
 const (
 	// Beyond holdInFlight, or holdAfter without progress, the log is held only while there is plenty of room.
@@ -22,10 +22,16 @@ type logHold struct {
 	holdUntil, holdLimit time.Duration
 	// waited is set once writes have waited for this snapshot.
 	waited bool
+	// The snapshot was taken at heldAt. took is 0 until it is installed.
+	heldAt, took time.Duration
 }
 
-func (h *logHold) beginHold(index uint64, now time.Duration) {
-	*h = logHold{hold: index, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight}
+func (g *Group) beginHold(f *follower) {
+	now := g.clock.Now()
+	if f.beforeSnapshot(f.took, now, g.env.Settings().LogMaxBytes/4); f.took != 0 && f.ration != 0 {
+		g.logger().Warn("slowing the range's writes, so that a replica can catch up within log.max-bytes", "store", f.store, "bytes_per_second", f.ration)
+	}
+	f.logHold = logHold{hold: g.applied.Index, heldAt: now, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight}
 }
 
 // heldAfter returns the index after which the log is held for a follower, if it is.
@@ -49,6 +55,7 @@ func (g *Group) renewHold(f *follower) {
 		f.holdUntil = 0
 	case f.match+uint64(g.env.Settings().LogMaxEntries)/2 >= g.applied.Index && (f.match >= g.durable || !g.gettingShort()):
 		f.logHold = logHold{}
+		f.endSpell(g.clock.Now())
 	default:
 		f.holdUntil = min(g.clock.Now()+holdAfter, f.holdLimit)
 	}

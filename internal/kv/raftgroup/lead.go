@@ -131,7 +131,11 @@ func (g *Group) followerChanged(c peers.Change) {
 	if f == nil {
 		return
 	}
+	if c.Restarted {
+		f.rationing = rationing{} // if it is behind now, that is not for being slow
+	}
 	if c.Health == peers.Silent || c.Restarted {
+		f.endSpell(g.clock.Now())
 		if f.interrupt(); !f.offered {
 			f.holdUntil = 0
 		}

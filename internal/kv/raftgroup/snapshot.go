@@ -36,6 +36,7 @@ type catchUp struct {
 	// cramped is set once its disk has had no room for one, until it has caught up.
 	cramped bool
 	logHold
+	rationing
 }
 
 // needsSnapshotSince returns 0 for a follower that the log can serve.
@@ -109,7 +110,7 @@ func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
 	if f == nil || !f.offered || g.needsSnapshotSince(f) == 0 {
 		return nil
 	}
-	f.beginHold(g.applied.Index, g.clock.Now())
+	g.beginHold(f)
 	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.meta.Term, Pressing: f.pressed, Needed: g.Needs(store)}
 }
 
@@ -168,6 +169,7 @@ func (g *Group) SnapshotEnded(store uint64, installed bool) {
 	f.offered, f.neededAt, f.stuckSince, f.holdUntil = false, 0, now, 0
 	if f.failures++; installed {
 		f.holdUntil, f.advancedAt, f.failures, f.cramped = now+holdAfter, now, 0, false
+		f.took = max(now-f.heldAt, time.Millisecond)
 		g.heartbeat(f.replica)
 	}
 	if installed || f.failures >= maxSnapshotFailures {

@@ -207,7 +207,11 @@ func (s *Service) answer() {
 		s.done = nil
 		go func() {
 			for _, k := range done {
-				k.respond(k.Response())
+				if k.Pause() > 0 {
+					time.AfterFunc(k.Pause(), func() { k.respond(k.Response()) })
+				} else {
+					k.respond(k.Response())
+				}
 			}
 		}()
 	}

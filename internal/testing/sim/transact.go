@@ -402,7 +402,7 @@ func (t *txnCall) Done(own *coordinator.Transaction) {
 	}
 	t.Result, response.Result = response.Result, nil
 	t.Response = response // its caller may submit another, which must wait until the logic has returned
-	c.After(0, func() { t.finish(response) })
+	c.After(own.Pause(), func() { t.finish(response) })
 }
 
 // observeStep learns a batch's fate from its home's answer. One that has committed is kept there until its parts have been passed on.

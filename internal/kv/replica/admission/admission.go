@@ -47,6 +47,7 @@ type Group interface {
 	LoggedChanges() iter.Seq[*wire.Change]
 	MajoritySync() time.Duration
 	Paused() bool
+	Ration() (bytesPerSecond int64)
 	Running() bool
 	Serving() bool
 	SlowestSync() (slowest time.Duration)

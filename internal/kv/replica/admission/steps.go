@@ -129,6 +129,9 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 	if len(w.Step.Locks) > 0 {
 		q.noteRivals(w.Step, response.Step)
 	}
+	if len(w.Step.Parts) > 0 && q.raft.Ration() != 0 {
+		response.Step.Pause = int64(max(q.rate.nextRation()-q.host.Now(), 0))
+	}
 	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.
 	if w.Step.Kind == seampb.SessionStep_EXCHANGE && !steps.Within(w.Step, q.machine.Span()) {
 		response.Replica = &seampb.ReplicaInfo{Route: q.gate.View().Route()}

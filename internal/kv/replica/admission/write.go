@@ -71,6 +71,8 @@ func (q *Queue) ProposeWaiting() {
 		return
 	} else if q.anyFenceable() && q.fencedOff() {
 		q.proposeSteps()
+	} else if ration := q.raft.Ration(); ration != 0 {
+		q.proposeRationed(ration)
 	} else {
 		q.proposeWaitingWrites(false)
 	}

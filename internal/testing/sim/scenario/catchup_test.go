@@ -205,13 +205,17 @@ func TestSnapshotIsUrgentOnlyIfItsRangeCannotCommitWithoutIt(t *testing.T) {
 // outrun has C return to a range that fills its logs in about 2 s, and take so long over each step of a snapshot.
 // It returns the longest time for which the range applied nothing.
 func outrun(t *testing.T, step, lasting time.Duration) (s *Script, stopped time.Duration) {
+	return outrunBy(t, step, lasting, func(s *Script) { writeInTurn(s, []string{"a"}, 50*time.Millisecond, 8<<10) })
+}
+
+func outrunBy(t *testing.T, step, lasting time.Duration, write func(*Script)) (s *Script, stopped time.Duration) {
 	t.Parallel()
 	config := Config()
 	config.Settings.LogMaxBytes, config.Settings.HistoryKeep, config.Settings.NodeMemory = 512<<10, time.Second, 64<<20
 	config.Settings.SnapshotBudget = 64 << 20
 	s = start(t, config)
 	do(t, s, "transfer a A", "crash C kill")
-	writeInTurn(s, []string{"a"}, 50*time.Millisecond, 8<<10)
+	write(s)
 	paceSnapshots(s, s.Nodes[2], step)
 	do(t, s, "run 3s", "start C")
 	const tick = 100 * time.Millisecond
@@ -237,6 +241,10 @@ func TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile(t *testing.T) {
 
 func expectToCatchUp(t *testing.T, step time.Duration) {
 	s, _ := outrun(t, step, 2*time.Minute)
+	expectToStayLevel(t, s)
+}
+
+func expectToStayLevel(t *testing.T, s *Script) {
 	c := s.Nodes[2]
 	installed := c.Store().Stats().SnapshotsApplied
 	if do(t, s, "run 30s"); c.Store().Stats().SnapshotsApplied > installed || levelRanges(s, c) != 1 {
@@ -253,5 +261,49 @@ func TestSnapshotsThatKeepComingTooLateStopWritesOnlyBriefly(t *testing.T) {
 func TestFirstSlowSnapshotStopsWritesOnlyBriefly(t *testing.T) {
 	if _, stopped := outrun(t, 30*time.Second, 20*time.Second); stopped > 6*time.Second {
 		t.Errorf("writes stopped for %v", stopped)
+	}
+}
+
+func TestWritesAreRationedUntilASlowSnapshotIsOfUse(t *testing.T) {
+	expectRationing(t, func(s *Script) writer {
+		return func(value []byte, then func(*seampb.Response)) {
+			put := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: value}
+			s.Do(&seampb.Request{Write: &seampb.Write{Key: []byte("a"), Mutation: put}}, time.Minute, then)
+		}
+	})
+}
+
+func TestTransactionsAreRationedUntilASlowSnapshotIsOfUse(t *testing.T) {
+	expectRationing(t, func(s *Script) writer {
+		coordinator := s.NewCoordinator("X")
+		return func(value []byte, then func(*seampb.Response)) {
+			put := &seampb.Step{Kind: seampb.Step_PUT, Key: []byte("a"), Value: value}
+			coordinator.Transact(&seampb.Txn{RequestId: append([]byte("a"), value[len(value)-8:]...), Then: []*seampb.Step{put}}, time.Minute, then)
+		}
+	})
+}
+
+type writer func(value []byte, then func(*seampb.Response))
+
+// expectRationing has three callers, each of which waits for its answer before it writes again.
+func expectRationing(t *testing.T, connect func(*Script) writer) {
+	var longest time.Duration
+	s, _ := outrunBy(t, 4*time.Second, 90*time.Second, func(s *Script) {
+		send, turn := connect(s), 0
+		var write func()
+		write = func() {
+			began := s.TrueTime()
+			turn++
+			send(fmt.Appendf(nil, "%0*d", 8<<10, turn), func(*seampb.Response) {
+				longest = max(longest, time.Duration(s.TrueTime()-began))
+				s.After(150*time.Millisecond, write)
+			})
+		}
+		for range 3 {
+			write()
+		}
+	})
+	if expectToStayLevel(t, s); longest > 20*time.Second {
+		t.Errorf("a write took %v", longest)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
+// Its callers never wait for their answers, so no ration slows them.
 func TestSlowSnapshotIsOfUseThoughWritesWouldFillTheLogsMeanwhile(t *testing.T) {
 	if knownbug.Shows(t, "writes-outrun-a-snapshot") {
 		return
@@ -46,5 +47,37 @@ func TestLeftHalfServesThoughAVoterMissedTheSplitOfALostRightHalf(t *testing.T) 
 	do(t, s, "drop right >D (r2|snapshot.*r2)", "leave B", "run 20s", "crash A,B kill", "release away right", "run 20s")
 	if got := do(t, s, "put a 1"); strings.Contains(got, "a: ") {
 		t.Errorf("%s%s", got, s.Status())
+	}
+}
+
+func TestSurvivorAnswersARecentReadAfterFiveSeconds(t *testing.T) {
+	if knownbug.Shows(t, "survivor-refuses-recent-reads") {
+		return
+	}
+	if got := do(t, startWithASurvivor(t), "run 5s", "on C get a recent"); got != "a=1\n" {
+		t.Errorf("it answered %s", got)
+	}
+}
+
+// C installs a snapshot in each second, and the last range, which is busy, splits four times as often.
+func TestSlowVoterKeepsUpWithARangeThatKeepsSplitting(t *testing.T) {
+	if knownbug.Shows(t, "splits-outrun-a-slow-voter") {
+		return
+	}
+	config := Config()
+	config.Settings.LogMaxEntries = 4
+	s := start(t, config)
+	do(t, s, "transfer a A", "crash C kill", "fill a c 10", "run 5s")
+	c, keys := s.Nodes[2], config.Keys[1:101]
+	writeInTurn(s, []string{"z9"}, 10*time.Millisecond, 10)
+	paceSnapshots(s, c, 500*time.Millisecond)
+	for i, key := range keys {
+		if i == 4 {
+			do(t, s, "start C")
+		}
+		do(t, s, "split "+key, "run 250ms")
+	}
+	if lacks := len(keys) + 1 - levelRanges(s, c); lacks > 20 {
+		t.Errorf("C lacks %d ranges", lacks)
 	}
 }
