@@ -24,7 +24,6 @@ The manual and this journal admitted outages that were neither in [the index of 
 | A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes, and a backup of the other ranges alone would restore halves of transactions. `seam export` and `seam watch` still save those ranges' writes, since they promise only their own spans. |
 | A survivor refuses reads at the last writes. | [Its file](bugs/bug-survivor-behind.md) |
 | An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
-| A slow voter falls behind a range that keeps splitting. | [It does so](review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) only while ranges are made faster than it can install them. Only holding the majority to its speed would prevent that. |
 | A node is shut out if its clock jumps past its certificates' expiry while it hears no peer. | [Its file](bugs/bug-clock-past-the-certificates.md) |
 | An etcd client stays with a slow node. | [Its file](bugs/bug-etcd-client-stays-with-slow-node.md) |
 | An idle etcd watch can be compacted if its node dies. | [Its file](bugs/bug-watch-falsely-compacted.md#an-idle-watch) |

@@ -1,7 +1,5 @@
 # The survivors of a range refuse recent reads after a second
 
-This bug is open.
-
 **Found by** [the second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) of [an earlier showing](bug-survivor-behind.md). Its name is `survivor-refuses-recent-reads`.
 
 **How it shows.** A second after a range loses its majority, its other replicas refuse recent reads, though R4 allows an answer that is a minute old. After that minute they must refuse anyway.
@@ -14,4 +12,4 @@ The attempt was taken out, since it bought half a minute of reads with answers t
 
 It also did nothing for the last node of three, which has nobody to tell it the time, or for an idle range, whose closed timestamp is old already.
 
-**The expected failure** is `TestSurvivorAnswersARecentReadAfterFiveSeconds`. It differs from the test above only in the stopped clocks, of which the nodes see nothing. So no change can pass both.
+**No safe fix is possible.** The expected failure is `TestSurvivorAnswersARecentReadAfterFiveSeconds`. It differs from the test above only in the stopped clocks, of which the nodes see nothing. So no change can pass both.
