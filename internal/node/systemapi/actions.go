@@ -17,7 +17,11 @@ import (
 )
 
 func actionRecord(trail Trail, e *seampb.AuditEntry, occasion uint64) *seampb.SystemRecord {
-	key := fmt.Sprintf("%s%016x", trail, xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, e.Action, e.Detail, occasion)))
+	key := string(trail)
+	if trail == RangeOps { // these come in thousands, and must push out only their like
+		key += fmt.Sprintf("%08x/", uint32(xxhash.Sum64(fmt.Appendln(nil, e.By, e.Action))))
+	}
+	key += fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, e.Action, e.Detail, occasion)))
 	return &seampb.SystemRecord{Key: key, Value: wire.Encode(e)}
 }
 
@@ -27,15 +31,15 @@ func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string, oc
 	s.unwritten.add(trail, actionRecord(trail, s.entry(by, action, detail), occasion))
 }
 
+// add never drops the new entry. It makes room as the trail would.
 func (u *unwritten) add(trail Trail, r *seampb.SystemRecord) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	switch held := u.byTrail[trail]; {
-	case held.Get(r.Key) != nil:
-	case held.Bytes() >= maxUnwritten:
-		u.dropped.Add(1)
-	default:
-		u.byTrail[trail] = append(held, r)
+	before := u.byTrail[trail]
+	held, added := before.Apply(&seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{{Key: r.Key, Value: r.Value, IfAbsent: true}}, Trims: trims})
+	if added {
+		u.byTrail[trail] = held
+		u.dropped.Add(uint64(len(before) + 1 - len(held)))
 		u.version.Add(1)
 		u.saveSoon()
 		signal(u.added)

@@ -3,7 +3,10 @@ package systemapi
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -50,4 +53,35 @@ func TestSoleVoterCanRemoveLostNodesOnceTheTrailHasThat(t *testing.T) {
 			t.Errorf("it ends in %v, and the trail has %q", err, voter.written)
 		}
 	})
+}
+
+// A keyspace is a first range that applies what it is sent.
+type keyspace struct {
+	Cluster
+	records   system.Records
+	meanwhile func()
+}
+
+func (k *keyspace) System(_ context.Context, op *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
+	k.records, _ = k.records.Apply(op.Update)
+	k.meanwhile()
+	return k.records.Under(op.Prefixes...), nil
+}
+
+func TestFloodOfSplitsPushesOutOnlyItsOldest(t *testing.T) {
+	first := new(keyspace)
+	cfg := Config{FS: vfs.NewMem(), Cluster: first, Store: func() (Store, error) { return new(soleVoter), nil }}
+	a, b, admin := New(cfg), New(cfg), &seampb.Actor{Name: "admin"}
+	for i := range 3000 {
+		[]*Service{a, b}[i%2].Audit(RangeOps, admin, "range split", fmt.Sprint(i), 0)
+	}
+	a.Audit(RangeOps, admin, "range merge", "merged", 0)
+	first.meanwhile = sync.OnceFunc(func() { a.Audit(RangeOps, &seampb.Actor{Name: "other"}, "range split", "another's", 0) })
+	err := errors.Join(a.Flush(t.Context()), a.Flush(t.Context()), b.Flush(t.Context()))
+	entries, _ := entriesIn(first.records)
+	for detail, want := range map[string]bool{"merged": true, "another's": true, "2999": true, "1": false} {
+		if slices.ContainsFunc(entries, func(e *seampb.AuditEntry) bool { return e.Detail == detail }) != want || err != nil {
+			t.Errorf("the trail has %q: %t, %v", detail, !want, err)
+		}
+	}
 }

@@ -27,17 +27,23 @@ const (
 	SpanDeletes Trail = "audit/delete/"
 )
 
-var trims = []*seampb.SystemUpdate_Trim{
-	{Prefix: string(Admin), MaxBytes: 48 << 10}, {Prefix: string(RangeOps), MaxBytes: 16 << 10}, {Prefix: string(SpanDeletes), MaxBytes: 128 << 10},
+var rooms = map[Trail]uint32{Admin: 48 << 10, RangeOps: 16 << 10, SpanDeletes: 128 << 10}
+
+var trims = []*seampb.SystemUpdate_Trim{Admin.trim(), RangeOps.trim(), SpanDeletes.trim()}
+
+func (t Trail) trim() *seampb.SystemUpdate_Trim {
+	return &seampb.SystemUpdate_Trim{Prefix: string(t), MaxBytes: rooms[t]}
 }
 
 const (
 	maxDetail = 400
-	// maxUnwritten is about how many bytes of each trail's entries a node holds.
+	// maxUnwritten is about how many bytes of span deletes a node holds.
 	maxUnwritten = 32 << 10
 	// Each write saves the whole keyspace. So after a burst a node writes once in flushEvery, or so that
 	// the cluster makes flushesPerSecond.
 	flushBurst, flushEvery, flushesPerSecond = 8, 5 * time.Second, 5
+	// The trail drops entries in the order of their writing. So more than rangeBacklog bytes do not wait, or they would push out later ones.
+	rangeBacklog = 2 << 10
 	// Anyone who may write can delete spans, and must not fill the disk with lines about that.
 	deletesLoggedPerSecond, deletesLoggedAtOnce = 10, 1000
 )
@@ -159,7 +165,7 @@ func (s *Service) writeTrail(ctx context.Context) {
 		}
 		for written := false; !written && sleep.For(ctx, 100*time.Millisecond); {
 			u.mu.Lock()
-			unlogged, settled := u.unlogged, u.settled
+			unlogged, settled, urgent := u.unlogged, u.settled, u.byTrail[RangeOps].Bytes() > rangeBacklog
 			u.unlogged, u.settled = nil, false
 			u.mu.Unlock()
 			if settled {
@@ -174,7 +180,7 @@ func (s *Service) writeTrail(ctx context.Context) {
 			}
 			if st, err := s.cfg.Store(); err == nil {
 				flushes.SetLimit(min(rate.Every(flushEvery), flushesPerSecond/rate.Limit(st.Nodes())))
-				written = flushes.Allow() && s.Flush(ctx) == nil
+				written = (urgent || flushes.Allow()) && s.Flush(ctx) == nil
 			}
 		}
 	}
@@ -207,6 +213,7 @@ func (s *Service) Flush(ctx context.Context) error {
 }
 
 // flush writes a trail's records, so few at a time that the system keyspace has room for them.
+// A trim spares those of its own update, so more would also push out the entries of other callers.
 func (s *Service) flush(ctx context.Context, trail Trail) error {
 	u := &s.unwritten
 	u.mu.Lock()
@@ -214,7 +221,9 @@ func (s *Service) flush(ctx context.Context, trail Trail) error {
 	u.mu.Unlock()
 	for len(held) > 0 {
 		update := &seampb.SystemUpdate{Trims: trims}
-		for size := 0; len(held) > 0 && size < maxUnwritten; held = held[1:] {
+		written := map[string]bool{}
+		for size := 0; len(held) > 0 && size < int(rooms[trail])/4; held = held[1:] {
+			written[held[0].Key] = true
 			update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: held[0].Key, Value: held[0].Value, IfAbsent: true})
 			size += held[:1].Bytes()
 		}
@@ -222,7 +231,7 @@ func (s *Service) flush(ctx context.Context, trail Trail) error {
 			return err
 		}
 		u.mu.Lock()
-		u.byTrail[trail] = slices.Clone(u.byTrail[trail][len(update.Puts):])
+		u.byTrail[trail] = slices.DeleteFunc(slices.Clone(u.byTrail[trail]), func(r *seampb.SystemRecord) bool { return written[r.Key] })
 		u.mu.Unlock()
 	}
 	return nil
