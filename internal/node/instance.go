@@ -122,7 +122,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 			Past: in.store.Past(), RewoundAt: in.store.RewoundAt(), PastFounding: in.store.PastFounding(),
 			Seeds: cfg.Join, Company: n.company(), Cluster: cfg.Cluster, Versions: cfg.versions(),
 		},
-		DeadAfter: in.store.Settings().NodeDeadAfter, Facts: in.facts, Store: in.store, Logger: cfg.Logger,
+		DeadAfter: in.store.Settings().NodeDeadAfter, Facts: in.facts, Store: founder{in.store, n}, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, err

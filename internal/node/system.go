@@ -32,6 +32,17 @@ func (n *Node) serveSystem() {
 
 func (n *Node) audit() *systemapi.Service { return n.system }
 
+// founder is a store as package membership sees it. No other node can keep the entry for "seam init" beforehand, so the first range begins with it.
+type founder struct {
+	*store.Running
+	n *Node
+}
+
+func (f founder) Bootstrap() error {
+	saved, _ := systemapi.ReadSpool(f.n.cfg.FS, f.n.cfg.Dir) // the service warns if it is damaged
+	return f.BootstrapWith(saved.Under(string(systemapi.Admin)))
+}
+
 // flushAudit gives the entries that the node holds a moment to be written.
 func (n *Node) flushAudit(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)

@@ -15,8 +15,7 @@ No mending is lost by this:
 - Any other action can be asked of a node that is not cut off, or has no effect on the rest until the cut heals.
 - If there is no such node, the first range has no majority. `seam node remove`, `node drain` and `upgrade` refuse then anyway, and none of them brings a majority back. The cures are to start a node or to salvage, and neither needs an entry.
 
-No node is in the cluster before `seam init`, so none can keep its entry beforehand. The founder saves it on its own disk, and writes it to the first range as soon as it has offered the others the cluster. The range then carries it to them.
-By reasoning, an `init` that is never answered could still lose its entry, if the range gained its other voters before that write and the founder's disk was lost just then. That has not been reproduced.
+No node is in the cluster before `seam init`, so none can keep its entry beforehand. The founder saves it on its own disk, and [the first range begins with it](bug-unanswered-init-loses-its-entry.md).
 
 The same reading found that an `init` that timed out, or an `upgrade` that had only begun, left no entry. Both now do.
 

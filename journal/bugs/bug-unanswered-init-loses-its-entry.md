@@ -1,13 +1,14 @@
-# An `init` that gets no answer might lose its audit entry
-
-This bug is open.
+# An `init` that got no answer could lose its audit entry
 
 **Found by** the fixer of [actions without entries](bug-action-without-its-entry.md), by reasoning.
 
-**How it shows.** It has not been reproduced. The first range would have to gain its other voters before the founder's first write, and the founder's disk be lost just then.
+**How it showed.** In a test, the founder stopped just after it had made the first range, and lost its file `AUDIT`. The cluster then served, and its trail had no `init`.
+Other nodes that get the range before the founder's first write, and outlive its disk, have the same. That race itself was not staged.
 
-**The cause.** No other node is in the cluster before `seam init`, so only the founder can save the entry beforehand.
+**The cause.** No other node is in the cluster before `seam init`, so only the founder can save the entry beforehand. It reached the range by a later write.
 
-**No fix** was built.
+**The fix.** The first range is made with the entry, which it takes from the founder's file. So no replica can lack it, and that write is gone.
 
-**No test** shows it yet.
+**The cost.** None.
+
+**The test.** `TestFirstRangeBeginsWithTheEntryForInit`.

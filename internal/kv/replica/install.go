@@ -25,8 +25,9 @@ type installation struct {
 //
 // The range records the store's first incarnation, in which every founding begins. A later one
 // that finishes it may run on a copy from before the cluster went on, so it counts as any restart does (R19).
-func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string) {
+func (r *Replica) Bootstrap(b *mvcc.Batch, cluster string, system ...*seampb.SystemRecord) {
 	state := rangestate.First(cluster, r.env.Store, r.env.Store) // its first incarnation, even if it has rebooted since
+	state.System = system
 	r.beginInstall(b, installation{state: state, data: eval.State{Closed: seampb.Round(r.env.Peers.Guess())}, at: rangestate.Origin})
 	r.host.Post(func() { r.host.AfterSync(func() { r.finishInstall(0) }) })
 }

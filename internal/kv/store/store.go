@@ -288,7 +288,10 @@ func (s *Store) fail(err error) {
 }
 
 // Bootstrap creates the first range, with this store as its only replica.
-func (s *Store) Bootstrap() error {
+func (s *Store) Bootstrap() error { return s.BootstrapWith(nil) }
+
+// BootstrapWith also gives it its first system records.
+func (s *Store) BootstrapWith(records []*seampb.SystemRecord) error {
 	s.world.Lock()
 	defer s.world.Unlock()
 	if s.index.len() > 0 {
@@ -305,7 +308,7 @@ func (s *Store) Bootstrap() error {
 	if err := putIdentity(w.batch, identity); err != nil {
 		return err
 	}
-	r.Bootstrap(w.batch, identity.Cluster)
+	r.Bootstrap(w.batch, identity.Cluster, records...)
 	s.index.add(r)
 	s.index.assign(nil, holding{Value: r})
 	if err := w.batch.Commit(); err != nil {

@@ -56,9 +56,6 @@ func (s *Server) Init(ctx context.Context, req *seampb.InitRequest) (*seampb.Ini
 
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	if s.cfg.Audit != nil { // no node could keep the entry beforehand, so the first range carries it to them
-		_ = s.cfg.Audit().WriteActions(ctx)
-	}
 	resp, founded := &seampb.InitResponse{Cluster: members.ClusterID(), Missing: founding.Missing}, time.Now()
 	err = await(ctx, func() bool {
 		first, view := s.cfg.Directory.Lookup(nil), members.View()

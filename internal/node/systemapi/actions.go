@@ -85,15 +85,15 @@ func (a *Action) End() {
 // A first range that serves can stand in for the files. So full disks stop no delete, and a cluster can be rid of nodes that were lost before they voted.
 func (s *Service) Secure() error {
 	err := s.Share()
-	if err != nil && s.WriteActions(context.Background()) == nil {
+	if err != nil && s.writeAtOnce() == nil {
 		return nil
 	}
 	return err
 }
 
-// WriteActions puts the entries in the trail at once, with those of all that is under way.
-func (s *Service) WriteActions(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callWithin)
+// writeAtOnce puts the entries in the trail, with those of all that is under way.
+func (s *Service) writeAtOnce() error {
+	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
 	defer cancel()
 	briefly, cancel := context.WithTimeout(ctx, shareWithin)
 	defer cancel()

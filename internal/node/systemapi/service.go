@@ -91,7 +91,8 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, process: rand.Uint64(), polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1)}
 	s.unwritten.init()
-	if err := s.loadSpool(); err != nil {
+	saved, err := ReadSpool(cfg.FS, cfg.Dir)
+	if s.unwritten.take(saved); err != nil {
 		cfg.Logger.Warn("the audit trail may lack this node's last entries, whose file cannot be read", "err", err)
 	}
 	return s

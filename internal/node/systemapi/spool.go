@@ -126,25 +126,24 @@ func (s *Service) saveSpool(records system.Records) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// loadSpool takes the entries that the node held when it last stopped.
-func (s *Service) loadSpool() error {
-	f, err := s.cfg.FS.Open(s.cfg.FS.PathJoin(s.cfg.Dir, spoolFile))
+// ReadSpool returns the entries that a node has saved in its data folder.
+func ReadSpool(disk vfs.FS, dir string) (system.Records, error) {
+	f, err := disk.Open(disk.PathJoin(dir, spoolFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer f.Close()
 	var saved seampb.ImportRequest
 	if content, err := io.ReadAll(f); err != nil {
-		return err
+		return nil, err
 	} else if err := saved.UnmarshalVT(content); err != nil {
-		return err
+		return nil, err
 	} else if _, err := entriesIn(saved.Records); err != nil { // one that is damaged would make the whole trail unreadable
-		return err
+		return nil, err
 	}
-	s.unwritten.take(saved.Records)
-	return nil
+	return saved.Records, nil
 }
 
 func signal(c chan struct{}) {

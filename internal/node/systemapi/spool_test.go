@@ -2,6 +2,7 @@ package systemapi_test
 
 import (
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -89,5 +90,29 @@ func TestWriteOffIsRecordedAfterItsEntry(t *testing.T) {
 	must(c.Admin(0).Remove(t.Context(), &seampb.RemoveRequest{Store: c.Node(2).StoreID(), WriteOff: true}))
 	if !saved.Load() {
 		t.Error("no other node had the entry when the write-off was recorded")
+	}
+}
+
+// The founder stops just after it has made the first range, whose other replicas would get nothing else from it.
+func TestFirstRangeBeginsWithTheEntryForInit(t *testing.T) {
+	t.Parallel()
+	var writes atomic.Int32
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, NoInit: true, Prepare: func(_ int, cfg *node.Config) {
+		cfg.FS = hookedDisk{vfs.Default, "CLUSTER", func() error {
+			if writes.Add(1) == 2 {
+				return syscall.EIO
+			}
+			return nil
+		}}
+	}})
+	eventually(t, "the founding fails at its last step", func() bool {
+		_, _ = c.Admin(0).Init(t.Context(), &seampb.InitRequest{})
+		return writes.Load() >= 2
+	})
+	c.Kill(0)
+	must(0, os.RemoveAll(c.Dir(0)+"/AUDIT"))
+	c.Restart(0)
+	if lines, _ := readTrail(t, c, 0); !strings.Contains(lines, "init") {
+		t.Errorf("the trail has:\n%s", lines)
 	}
 }
