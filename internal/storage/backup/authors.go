@@ -12,8 +12,12 @@ import (
 	"slices"
 )
 
-// maxAuthors keeps the cluster's record to about 10 KiB, with room for a place for each day of a year.
-const maxAuthors = 400
+const (
+	// maxAuthors keeps the cluster's record to about 10 KiB, with room for a place for each day of a year.
+	maxAuthors = 400
+	// A place needs its lastAuthors as much as any other place needs its one, since the latest may have written nothing yet.
+	lastAuthors = 16
+)
 
 // writesTo goes by the name that the author's job gave its place.
 func (w *Author) writesTo(place string) bool { return w.Place == uint32(hashOf([]byte(place))) }
@@ -30,7 +34,7 @@ func (all *Authors) For(place string, at int64) *Author {
 	return nil
 }
 
-// Note records an author's round. The place that has the most makes room for it, so that each keeps its latest for as long as can be.
+// Note records an author's round. The oldest makes room for it, unless some place has many.
 func (all *Authors) Note(id uint32, place string, at int64) {
 	noted := &Author{Id: id, Place: uint32(hashOf([]byte(place))), Through: at}
 	if i := slices.IndexFunc(all.Authors, func(w *Author) bool { return w.Id == id && w.writesTo(place) }); i >= 0 {
@@ -42,7 +46,9 @@ func (all *Authors) Note(id uint32, place string, at int64) {
 		for _, w := range all.Authors {
 			count[w.Place]++
 		}
-		oldest := slices.MaxFunc(all.Authors, func(a, b *Author) int { return cmp.Compare(count[a.Place], count[b.Place]) })
+		oldest := slices.MaxFunc(all.Authors, func(a, b *Author) int {
+			return cmp.Compare(max(count[a.Place], lastAuthors), max(count[b.Place], lastAuthors))
+		})
 		all.Authors, all.Forgotten = slices.DeleteFunc(all.Authors, func(w *Author) bool { return w == oldest }), max(all.Forgotten, oldest.Through)
 	}
 	all.Authors = append(all.Authors, noted)

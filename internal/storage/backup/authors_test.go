@@ -26,6 +26,20 @@ func TestBusyPlacePushesOutOnlyItsOwnAuthors(t *testing.T) {
 	}
 }
 
+func TestDatedPlacesLeaveANightlyOneItsLastManifestsAuthor(t *testing.T) {
+	var all Authors
+	for hour := int64(1); hour < 3*maxAuthors; hour++ {
+		place := fmt.Sprint(hour)
+		if hour%24 == 0 {
+			place = "nightly"
+		}
+		all.Note(uint32(hour), place, hour)
+		if last := hour - hour%24 - 7*24; last > 0 && all.Of(&Manifest{Author: uint32(last), Timestamp: last}) == nil {
+			t.Fatalf("at hour %d, a place whose backups have failed for a week would be forked", hour)
+		}
+	}
+}
+
 // Each copy was killed between its manifest and its second look.
 func TestRaceThatNoCopyRecordedIsFoundByReaders(t *testing.T) {
 	ctx, b, real := t.Context(), InMemory(), new(Authors)
