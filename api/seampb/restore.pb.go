@@ -426,9 +426,11 @@ type RestoreStatus struct {
 	InDoubt bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	Report  []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// The cluster's clock.
-	Now           int64 `protobuf:"fixed64,7,opt,name=now,proto3" json:"now,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Now int64 `protobuf:"fixed64,7,opt,name=now,proto3" json:"now,omitempty"`
+	// It has forgotten the request IDs up to this time, and would ignore their records.
+	RequestThreshold int64 `protobuf:"fixed64,8,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -510,6 +512,13 @@ func (x *RestoreStatus) GetNow() int64 {
 	return 0
 }
 
+func (x *RestoreStatus) GetRequestThreshold() int64 {
+	if x != nil {
+		return x.RequestThreshold
+	}
+	return 0
+}
+
 var File_api_seampb_restore_proto protoreflect.FileDescriptor
 
 const file_api_seampb_restore_proto_rawDesc = "" +
@@ -549,7 +558,7 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x05doubt\x18\a \x01(\x10R\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x17\n" +
 	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x16\n" +
-	"\x06report\x18\t \x01(\fR\x06report\"\xd0\x01\n" +
+	"\x06report\x18\t \x01(\fR\x06report\"\xfd\x01\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x126\n" +
@@ -557,7 +566,8 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\boccupied\x18\x04 \x01(\bR\boccupied\x12\x19\n" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x16\n" +
 	"\x06report\x18\x06 \x01(\fR\x06report\x12\x10\n" +
-	"\x03now\x18\a \x01(\x10R\x03nowB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x03now\x18\a \x01(\x10R\x03now\x12+\n" +
+	"\x11request_threshold\x18\b \x01(\x10R\x10requestThresholdB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_restore_proto_rawDescOnce sync.Once

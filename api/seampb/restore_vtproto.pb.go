@@ -142,6 +142,7 @@ func (m *RestoreStatus) CloneVT() *RestoreStatus {
 	r.Occupied = m.Occupied
 	r.InDoubt = m.InDoubt
 	r.Now = m.Now
+	r.RequestThreshold = m.RequestThreshold
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -348,6 +349,9 @@ func (this *RestoreStatus) EqualVT(that *RestoreStatus) bool {
 		return false
 	}
 	if this.Now != that.Now {
+		return false
+	}
+	if this.RequestThreshold != that.RequestThreshold {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +672,12 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestThreshold != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestThreshold))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.Now != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Now))
@@ -870,6 +880,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Now != 0 {
+		n += 9
+	}
+	if m.RequestThreshold != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1679,6 +1692,16 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Now = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestThreshold", wireType)
+			}
+			m.RequestThreshold = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2482,6 +2505,16 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Now = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestThreshold", wireType)
+			}
+			m.RequestThreshold = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestThreshold = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -36,6 +36,30 @@ func TestRestoreIntoAUsedClusterNeedsEveryNode(t *testing.T) {
 	}
 }
 
+func TestRestoreRefusesAClusterThatHasForgottenLaterRequestIDs(t *testing.T) {
+	t.Parallel()
+	backUpAPayment := func() string {
+		_, s := startCluster(t, local.Config{Nodes: 1})
+		dir := t.TempDir()
+		s.ok("add", "a", "5", "--request-id", "x")
+		s.backup(dir)
+		return dir
+	}
+	older := backUpAPayment()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("config", "set", "request.keep=1s", "history.keep=1s")
+	eventually(t, "the standby forgot a request ID", func() bool {
+		total, _, code := s.run("add", "smoke", "1", "--request-id", "s")
+		return code == 0 && total != "1\n"
+	})
+	s.ok("config", "reset", "request.keep")
+	s.ok("del", "smoke")
+	s.fails(1, "forgotten request IDs", "restore", "--from", older)
+	s.ok("del", "smoke")
+	s.restore(backUpAPayment())
+	s.prints("5\n", "add", "a", "5", "--request-id", "x")
+}
+
 func TestPruneSparesWhatAnUnfinishedRestoreNeeds(t *testing.T) {
 	t.Parallel()
 	const spans, each = 20, 2000

@@ -21,6 +21,7 @@ func (ctl *Controller) Restore(op *seampb.RangeOp) (*seampb.RestoreStatus, error
 	}
 	status := &seampb.RestoreStatus{
 		Start: state.Range.Start, End: state.Range.End, Restoration: state.Restoration, InDoubt: data.InDoubt(), Report: state.SalvageReport, Now: now,
+		RequestThreshold: data.RequestThreshold,
 	}
 	if state.Phase() < seampb.Restoration_LOADING {
 		var err error

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -89,6 +90,9 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 		return nil
 	}
 	if ctl.env.SystemStale() { // request.keep may have been raised
+		return nil
+	}
+	if phase := ctl.state().Phase(); phase.Closed() && phase != seampb.Restoration_REVIEW { // a restore has checked the threshold, and may raise request.keep
 		return nil
 	}
 	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)

@@ -7,9 +7,11 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -24,6 +26,7 @@ import (
 
 // These leave the cluster as it was.
 var (
+	ErrForgetful   = errors.New("the cluster has already forgotten request IDs as recent as the backup's, so a repeat could apply twice; restore into a new one")
 	ErrNotEmpty    = errors.New("the cluster is not empty, and a restore needs a new one")
 	ErrOtherBackup = errors.New("the cluster holds another backup, or part of one, and a restore needs a new cluster")
 	ErrRestored    = errors.New("the cluster is not empty: it has already been restored from these files, and is open")
@@ -104,6 +107,8 @@ type run struct {
 	id uint64
 	// announced is set if an earlier run got past that step.
 	announced bool
+	// recalls is the time of the backup's oldest request ID, or doubt about them.
+	recalls int64
 }
 
 // Run returns with the cluster open or, if the files are a salvage's, serving administrators. It counts what that holds.
@@ -122,6 +127,12 @@ func Run(ctx context.Context, cfg Config) (*backup.Count, error) {
 	count, err := r.verify(ctx)
 	if err != nil {
 		return nil, err
+	}
+	r.recalls = cmp.Or(count.RecordsSince, math.MaxInt64)
+	for _, s := range r.Manifest.Spans {
+		if s.Doubt > s.RequestThreshold {
+			r.recalls = min(r.recalls, s.Doubt)
+		}
 	}
 	r.announced = slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase() >= seampb.Restoration_LOADED })
 	if spans := unloaded(r.Manifest.Spans, ranges); len(spans) > 0 {
@@ -166,7 +177,7 @@ func (r run) judge(ctx context.Context, ranges []*seampb.RestoreStatus) error {
 		case s.Phase() >= seampb.Restoration_LOADING && s.Restoration.Backup != r.id:
 			return ErrOtherBackup
 		case s.Occupied:
-			return r.abandon(ctx, s)
+			return r.abandon(ctx, notEmpty(s))
 		}
 		open = open && s.Phase() == seampb.Restoration_OPEN
 	}
@@ -176,8 +187,11 @@ func (r run) judge(ctx context.Context, ranges []*seampb.RestoreStatus) error {
 	return nil
 }
 
-func (r run) abandon(ctx context.Context, occupied *seampb.RestoreStatus) error {
-	why := fmt.Errorf("%w: there are keys or transactions in %v", ErrNotEmpty, occupied.Span())
+func notEmpty(occupied *seampb.RestoreStatus) error {
+	return fmt.Errorf("%w: there are keys or transactions in %v", ErrNotEmpty, occupied.Span())
+}
+
+func (r run) abandon(ctx context.Context, why error) error {
 	ranges, err := r.Send.Look(ctx, keys.Span{})
 	for _, s := range ranges {
 		if err == nil && s.Phase() == seampb.Restoration_CLOSED {
@@ -214,7 +228,7 @@ func (r run) verify(ctx context.Context) (*backup.Count, error) {
 		n, err := r.Files.Verify(ctx, p.bounds())
 		mu.Lock()
 		defer mu.Unlock()
-		total.Keys, total.Records, total.Bytes = total.Keys+n.GetKeys(), total.Records+n.GetRecords(), total.Bytes+n.GetBytes()
+		total.Add(n)
 		return err
 	})
 }
@@ -233,17 +247,29 @@ func (r run) announce(ctx context.Context, _ []*backup.Span) error {
 	return r.Nodes.Announce(ctx)
 }
 
-// begin clears no range until all are closed and empty. The first range decides between two backups.
+// begin clears no range until all are closed and empty, and can hold the backup's request IDs. The first range decides between two backups.
 func (r run) begin(ctx context.Context, _ []*backup.Span) error {
-	for _, phase := range []seampb.Restoration_Phase{seampb.Restoration_CLOSED, seampb.Restoration_LOADING} {
-		err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.historyAfter()})
-		if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
-			return r.abandon(ctx, stuck.status)
-		} else if err != nil {
-			return err
+	if err := r.enterAll(ctx, seampb.Restoration_CLOSED); err != nil {
+		return err
+	}
+	ranges, err := r.Send.Look(ctx, keys.Span{})
+	if err != nil {
+		return err
+	}
+	for _, s := range ranges { // a closed one forgets no more, and none can take back what it has forgotten
+		if s.Phase() == seampb.Restoration_CLOSED && s.RequestThreshold >= r.recalls {
+			return r.abandon(ctx, ErrForgetful)
 		}
 	}
-	return nil
+	return r.enterAll(ctx, seampb.Restoration_LOADING)
+}
+
+func (r run) enterAll(ctx context.Context, phase seampb.Restoration_Phase) error {
+	err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.historyAfter()})
+	if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
+		return r.abandon(ctx, notEmpty(stuck.status))
+	}
+	return err
 }
 
 // split gives each span a range. It halves the keyspace again and again, so that many leaders share the work.

@@ -679,10 +679,12 @@ func (x *Index) GetSpans() []*Span {
 
 // Count is what a restore of some keys loads.
 type Count struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          uint64                 `protobuf:"varint,1,opt,name=keys,proto3" json:"keys,omitempty"`
-	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
-	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Keys    uint64                 `protobuf:"varint,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	Bytes   int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The time of the oldest record, or 0.
+	RecordsSince  int64 `protobuf:"fixed64,4,opt,name=records_since,json=recordsSince,proto3" json:"records_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *Count) GetRecords() uint64 {
 func (x *Count) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Count) GetRecordsSince() int64 {
+	if x != nil {
+		return x.RecordsSince
 	}
 	return 0
 }
@@ -792,11 +801,12 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\"3\n" +
 	"\x05Index\x12*\n" +
-	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"K\n" +
+	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"p\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\x04R\x04keys\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytesB0Z.github.com/seamkv/seam/internal/storage/backupb\x06proto3"
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12#\n" +
+	"\rrecords_since\x18\x04 \x01(\x10R\frecordsSinceB0Z.github.com/seamkv/seam/internal/storage/backupb\x06proto3"
 
 var (
 	file_internal_storage_backup_backup_proto_rawDescOnce sync.Once

@@ -289,6 +289,7 @@ func (m *Count) CloneVT() *Count {
 	r.Keys = m.Keys
 	r.Records = m.Records
 	r.Bytes = m.Bytes
+	r.RecordsSince = m.RecordsSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -690,6 +691,9 @@ func (this *Count) EqualVT(that *Count) bool {
 		return false
 	}
 	if this.Bytes != that.Bytes {
+		return false
+	}
+	if this.RecordsSince != that.RecordsSince {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1341,6 +1345,12 @@ func (m *Count) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordsSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordsSince))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
@@ -1631,6 +1641,9 @@ func (m *Count) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if m.RecordsSince != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3089,6 +3102,16 @@ func (m *Count) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsSince", wireType)
+			}
+			m.RecordsSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordsSince = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4557,6 +4580,16 @@ func (m *Count) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsSince", wireType)
+			}
+			m.RecordsSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordsSince = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -120,12 +120,22 @@ func (im *Image) Scan(ctx context.Context, span keys.Span, fn func(*Chunk) error
 	return im.scan(ctx, span, fn)
 }
 
+// Add counts some more keys.
+func (c *Count) Add(more *Count) {
+	c.Keys, c.Records, c.Bytes = c.Keys+more.GetKeys(), c.Records+more.GetRecords(), c.Bytes+more.GetBytes()
+	if since := more.GetRecordsSince(); since != 0 {
+		c.RecordsSince = min(since, cmp.Or(c.RecordsSince, since))
+	}
+}
+
 // Verify checks all that a Scan of a span reads, and counts what it gives.
 func (im *Image) Verify(ctx context.Context, span keys.Span) (*Count, error) {
 	count := new(Count)
 	err := im.scan(ctx, span, func(c *Chunk) error {
-		count.Keys, count.Records = count.Keys+uint64(len(c.Versions)), count.Records+uint64(len(c.Records))
-		count.Bytes += int64(c.SizeVT())
+		count.Add(&Count{Keys: uint64(len(c.Versions)), Bytes: int64(c.SizeVT())})
+		for _, r := range c.Records {
+			count.Add(&Count{Records: 1, RecordsSince: r.Timestamp})
+		}
 		return nil
 	})
 	if err == nil {
