@@ -30,6 +30,7 @@ func (m *ChangesQuery) CloneVT() *ChangesQuery {
 	r.Records = m.Records
 	r.Progress = m.Progress.CloneVT()
 	r.Previous = m.Previous
+	r.Fleeting = m.Fleeting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,6 +164,9 @@ func (this *ChangesQuery) EqualVT(that *ChangesQuery) bool {
 		return false
 	}
 	if this.Previous != that.Previous {
+		return false
+	}
+	if this.Fleeting != that.Fleeting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -360,6 +364,16 @@ func (m *ChangesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fleeting {
+		i--
+		if m.Fleeting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Previous {
 		i--
@@ -688,6 +702,9 @@ func (m *ChangesQuery) SizeVT() (n int) {
 	if m.Previous {
 		n += 2
 	}
+	if m.Fleeting {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -916,6 +933,26 @@ func (m *ChangesQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Previous = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fleeting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fleeting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1717,6 +1754,26 @@ func (m *ChangesQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Previous = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fleeting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fleeting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -232,6 +232,7 @@ type Txn struct {
 	Whole bool `protobuf:"varint,150,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Its changes keep the order of its steps: see Changes.places. It counts from cluster version 3 on.
 	// With no request ID, it may then put a key that an earlier step deletes by a span with no end. The key's versions begin anew.
+	// Such a delete may also follow the put.
 	Ordered       bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -76,10 +76,19 @@ type WatchOptions struct {
 // loop costs the cluster nothing. An error is the last thing yielded. It is [ErrTooOld] if the
 // feed has fallen behind the kept history: scan the span, and watch After the scan's timestamp.
 func (c *Client) Watch(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
+	return c.watch(ctx, start, end, options, false)
+}
+
+// WatchSteps is [Client.Watch], and also has the steps of ordered transactions that left no version.
+func WatchSteps(ctx context.Context, c *Client, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
+	return c.watch(ctx, start, end, options, true)
+}
+
+func (c *Client) watch(ctx context.Context, start, end []byte, options WatchOptions, fleeting bool) iter.Seq2[ChangeBatch, error] {
 	return func(yield func(ChangeBatch, error) bool) {
 		span, err := spanOf(start, end)
 		if err == nil {
-			f := &follower{c: c, span: span}
+			f := &follower{c: c, span: span, fleeting: fleeting}
 			err = f.run(ctx, options, func(batch ChangeBatch) bool { return yield(batch, nil) })
 		}
 		if err != nil {
@@ -90,9 +99,10 @@ func (c *Client) Watch(ctx context.Context, start, end []byte, options WatchOpti
 
 // A follower runs the rounds of one feed.
 type follower struct {
-	c      *Client
-	span   keys.Span
-	cursor *feed.Cursor
+	c        *Client
+	span     keys.Span
+	fleeting bool
+	cursor   *feed.Cursor
 	// through is the cursor's, for reports.
 	through atomic.Int64
 	// ranges is how many the last whole round has asked.
@@ -159,6 +169,7 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 		o.After = (max(page.Timestamp, f.c.estimate())/feed.Grain + 1) * feed.Grain
 	}
 	f.cursor = feed.After(o.After, f.span, o.Previous)
+	f.cursor.Fleeting = f.fleeting
 	return f.round(ctx, o.After, 0)
 }
 

@@ -9,7 +9,7 @@
 **The fix.** The two make one version, which begins the key's count anew. A version's nonce already had the place of its step, and now has that of the delete too. An etcd watch makes both events of it.
 Seam's own feed gives one change, whose version is 1. The responses and the events were compared with those of etcd 3.7.5.
 
-A put with `ignore_value` or `ignore_lease` is still refused after such a delete. The first of those made etcd 3.4.16 panic. [The other order](bug-etcd-put-and-wipe.md) is refused too.
+A put with `ignore_value` or `ignore_lease` is still refused after such a delete. The first of those made etcd 3.4.16 panic. [The other order](bug-etcd-put-and-wipe.md) was fixed later.
 
 **The cost.** It needs cluster version 3. A random nonce passes for such a pair once in 2^45 creations of a key, and a watch would then show a deletion of the absent key just before its put.
 

@@ -45,6 +45,9 @@ func (c Change) clone() Change { return Change{c.Item.CloneVT(), c.Previous.Clon
 
 // Cursor is how far a feed has got.
 type Cursor struct {
+	// Fleeting is as in seampb.ChangesQuery. A key can then have several changes at a timestamp, which come in one round.
+	Fleeting bool
+
 	span     keys.Span
 	previous bool
 	// It has given out all changes through since. Unless next is nil, so it has those at since+1 of the keys before that.
@@ -96,7 +99,7 @@ func (c *Cursor) Begin(latest int64, fits func(bytes int64) bool) *Round {
 func (r *Round) Read(piece keys.Span) *seampb.Read {
 	return r.bound(&seampb.Read{
 		Key: piece.Start, End: piece.End, Shape: seampb.Read_CHANGES, Mode: seampb.Read_AT, Confirmed: true,
-		Changes: &seampb.ChangesQuery{Since: r.cursor.since, Previous: r.cursor.previous},
+		Changes: &seampb.ChangesQuery{Since: r.cursor.since, Previous: r.cursor.previous, Fleeting: r.cursor.Fleeting},
 	})
 }
 
@@ -136,13 +139,17 @@ func (r *Round) Take(read *seampb.Read, page *seampb.Changes) *seampb.Read {
 		}
 		r.changes, r.size = append(r.changes, change), r.size+change.size()
 	}
-	for len(r.changes) > 1 && !r.fits(r.size) {
+	for r.divisible() && !r.fits(r.size) {
 		r.shorten()
 	}
 	return r.bound(read.NextPage(page))
 }
 
-// Size is what it holds. That fits, unless it is one change.
+func (r *Round) divisible() bool {
+	return slices.ContainsFunc(r.changes, func(c Change) bool { return compare(c, r.changes[0]) != 0 })
+}
+
+// Size is what it holds. That fits, unless it is of one key and timestamp.
 func (r *Round) Size() int64 { return r.size }
 
 // shorten keeps the earlier half at most, and at least one change. It ends between two timestamps unless the first alone is too large.
@@ -151,6 +158,12 @@ func (r *Round) shorten() {
 	keep := 1
 	for size := r.changes[0].size(); size+r.changes[keep].size() <= r.size/2; keep++ {
 		size += r.changes[keep].size()
+	}
+	for keep > 0 && compare(r.changes[keep-1], r.changes[keep]) == 0 {
+		keep--
+	}
+	for compare(r.changes[0], r.changes[keep]) == 0 {
+		keep++
 	}
 	if dropped := r.changes[keep].Item; dropped.Modified == r.changes[0].Item.Modified {
 		r.through, r.stop = dropped.Modified, bytes.Clone(dropped.Key)
@@ -167,13 +180,13 @@ func (r *Round) shorten() {
 	r.shortened = true
 }
 
-func (r *Round) sort() {
-	slices.SortFunc(r.changes, func(a, b Change) int {
-		if a.Item.Modified != b.Item.Modified {
-			return cmp.Compare(a.Item.Modified, b.Item.Modified)
-		}
-		return bytes.Compare(a.Item.Key, b.Item.Key)
-	})
+func (r *Round) sort() { slices.SortFunc(r.changes, compare) }
+
+func compare(a, b Change) int {
+	if a.Item.Modified != b.Item.Modified {
+		return cmp.Compare(a.Item.Modified, b.Item.Modified)
+	}
+	return bytes.Compare(a.Item.Key, b.Item.Key)
 }
 
 // End follows the last page of every piece, and moves the cursor. The changes are by timestamp and then by key.

@@ -74,6 +74,20 @@ func TestEveryChangeComesOnceAndInOrderInAnyRoom(t *testing.T) {
 	}
 }
 
+// The next round begins at a key, so it would repeat or miss some.
+func TestRoundHasAllOfAKeysChangesAtATimestampOrNone(t *testing.T) {
+	for all, want := range map[string]int{"aaa": 3, "aaab": 3, "abbb": 1} {
+		r, page := After(1, keys.Span{}, false).Begin(2, func(size int64) bool { return size < 3*itemBytes }), new(seampb.Changes)
+		for _, key := range []byte(all) {
+			page.Versions = append(page.Versions, &seampb.Item{Key: []byte{key}, Modified: 2})
+		}
+		r.Take(r.Read(r.Span), page)
+		if changes, _ := r.End(); len(changes) != want {
+			t.Errorf("of %s it has %d", all, len(changes))
+		}
+	}
+}
+
 func TestChosenCheckpointsAreRound(t *testing.T) {
 	if _, checkpoint := After(1, keys.Span{}, false).Begin(1<<60, nil).End(); seampb.Round(checkpoint) != checkpoint {
 		t.Errorf("the checkpoint is %d", checkpoint)

@@ -85,7 +85,8 @@ type Change struct {
 	Timestamp int64
 	// Extent lies within its part's. In the part of one key it is left empty when it is appended.
 	Extent
-	// Value is a Put's value, or a record's data.
+	// Value is a Put's value, or a record's data. The Delete of a key that its transaction
+	// has put has the seampb.Changes that leave no version. That needs version.Strict.
 	Value []byte
 	// Writes is by how many a Put raises the key's Version. Adds that share a timestamp make one Put.
 	Writes int64

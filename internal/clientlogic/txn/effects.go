@@ -18,7 +18,7 @@ func (p *Plan) Effects(outcome *seampb.Outcome) iter.Seq[steps.Effect] {
 		for _, s := range p.steps {
 			switch {
 			case !goesAhead || s.leg == noLeg || s.Kind == seampb.Step_READ || !outcome.Takes(s.guard):
-			case s.Kind == seampb.Step_DELETE:
+			case s.Kind == seampb.Step_DELETE, p.WipedAt(s.Key, outcome) != 0:
 				did[s.leg] = steps.Deleted
 			default:
 				did[s.leg] = steps.Wrote

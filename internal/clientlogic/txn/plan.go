@@ -333,7 +333,7 @@ func (p *Plan) checkWrittenOnce() error {
 				key, other = b, a
 			}
 			meet := a.leg == b.leg || other.End != nil && p.Legs[other.leg].Covers(key.Key)
-			if meet && !exclusive(a.guard, b.guard) && !p.putsAnew(b, a) {
+			if meet && !exclusive(a.guard, b.guard) && !p.mayFollow(b, a) {
 				return invalid("the key %q is written twice", key.Key)
 			}
 		}
@@ -341,10 +341,28 @@ func (p *Plan) checkWrittenOnce() error {
 	return nil
 }
 
-// putsAnew reports whether a put may follow a delete of its key, as etcd allows. The two make one version.
-func (p *Plan) putsAnew(earlier, later step) bool {
+// mayFollow reports whether two writes of a key are a put and a delete with no end, which etcd allows. They make one version at most.
+func (p *Plan) mayFollow(earlier, later step) bool {
 	return p.Txn.Ordered && (p.Txn.Generated || len(p.Txn.RequestId) == 0) &&
-		earlier.End != nil && len(earlier.End) == 0 && later.Kind == seampb.Step_PUT
+		(earlier.wipes() && later.Kind == seampb.Step_PUT || later.wipes() && earlier.Kind != seampb.Step_ADD)
+}
+
+// wipes is for a step that writes.
+func (s step) wipes() bool { return s.End != nil && len(s.End) == 0 }
+
+// WipedAt counts from 1 to the step that deletes a key which an earlier one has put, or is 0.
+func (p *Plan) WipedAt(key []byte, outcome *seampb.Outcome) uint32 {
+	put := false
+	for i := 0; p.Txn.Ordered && i < len(p.steps); i++ {
+		switch s := p.steps[i]; {
+		case !p.changes(s, outcome, key):
+		case s.Kind != seampb.Step_DELETE:
+			put = true
+		case put:
+			return uint32(i + 1)
+		}
+	}
+	return 0
 }
 
 // exclusive reports whether two guards part at the two branches of one block.

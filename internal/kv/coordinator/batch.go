@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -283,15 +284,42 @@ func (t *Transaction) write(b *batch) {
 	for i := range t.uses {
 		kind, value := t.run.Change(i, &b.room)
 		if l := t.uses[i].slot; l != nil {
-			l.write(kind, value, t.run.Place(l.Key, false))
+			if place, wiped := t.run.Place(l.Key, false), t.wipedAt(l); wiped != 0 {
+				l.writeAndWipe(kind, value, place, wiped)
+			} else {
+				l.write(kind, value, place)
+			}
 			continue
 		}
 		for l := range t.slots {
-			if kind == seampb.Step_DELETE && t.plan.Legs[i].Covers(l.Key) {
+			if kind == seampb.Step_DELETE && t.plan.Legs[i].Covers(l.Key) && t.wipedAt(l) == 0 {
 				l.write(kind, nil, t.run.Place(l.Key, l.IsSpan()))
 			}
 		}
 	}
+}
+
+func (t *Transaction) wipedAt(l *slot) uint32 {
+	if l.IsSpan() {
+		return 0
+	}
+	return t.plan.WipedAt(l.Key, &t.run.Outcome)
+}
+
+// writeAndWipe deletes a key, and leaves word of a put that no read can see. The deletion of the key's old value, if it has one, is a version.
+func (l *slot) writeAndWipe(kind seampb.Step_Kind, value []byte, place, wiped uint32) {
+	put := l.cell
+	own, earlier := seampb.SplitPlace(place)
+	if earlier != 0 {
+		put = txn.Cell{}
+	}
+	put.Write(kind, value, l.last)
+	fleeting := seampb.Changes{Versions: []*seampb.Item{{Value: put.Value, Created: put.Created, Version: put.Version}}, Places: []uint32{own}}
+	if put.Version == 1 {
+		fleeting.Versions, fleeting.Places = append(fleeting.Versions, new(seampb.Item)), append(fleeting.Places, wiped)
+	}
+	data, _ := fleeting.MarshalVT() // which cannot fail
+	l.cell, l.changes = txn.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Value: data, Place: cmp.Or(earlier, wiped)})
 }
 
 // write changes the slot at its last timestamp.

@@ -35,7 +35,13 @@ func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, o
 	if read.Changes.Previous {
 		p.earlier = v
 	}
-	next, progress, err := v.Changes(p.period, read.Changes.Progress, read.Changes.Records, &p)
+	wanted := mvcc.NoRecords
+	if read.Changes.Records {
+		wanted = mvcc.NamedRecords
+	} else if read.Changes.Fleeting && p.period.Since != 0 {
+		wanted = mvcc.FleetingRecords
+	}
+	next, progress, err := v.Changes(p.period, read.Changes.Progress, wanted, &p)
 	if p.More = progress != nil || keys.CompareEnds(next, read.End) < 0; p.More {
 		p.Next, p.Progress, p.RangeEnds = bytes.Clone(next), progress, progress == nil && bytes.Equal(next, bounds.End)
 	}
@@ -55,9 +61,11 @@ type changesPage struct {
 
 func (p *changesPage) Full() bool { return p.room <= 0 }
 
-func (p *changesPage) Version(key []byte, v mvcc.Version) {
-	if place := v.Place(); place != 0 && p.period.Since != 0 {
-		p.Places = append(append(p.Places, make([]uint32, len(p.Versions)-len(p.Places))...), uint32(place))
+func (p *changesPage) Version(key []byte, v mvcc.Version) { p.add(key, v, v.Place()) }
+
+func (p *changesPage) add(key []byte, v mvcc.Version, place uint32) {
+	if place != 0 && p.period.Since != 0 {
+		p.Places = append(append(p.Places, make([]uint32, len(p.Versions)-len(p.Places))...), place)
 	}
 	p.Versions = append(p.Versions, p.kept.clone(&seampb.Item{Key: key, Value: v.Value, Modified: v.Timestamp, Created: v.Created, Version: v.Count}))
 	p.room -= len(key) + len(v.Value) + itemOverhead
@@ -68,9 +76,28 @@ func (p *changesPage) Version(key []byte, v mvcc.Version) {
 	}
 }
 
-// Record goes by when the request committed. Its stamp can be later, and a copy
-// that was cut by that would have a payment without the record that keeps it from being made again.
 func (p *changesPage) Record(r mvcc.Record) {
+	if r.ID != mvcc.FleetingRecordID {
+		p.addRequest(r)
+	} else if r.Timestamp <= p.period.Through {
+		p.addFleeting(r)
+	}
+}
+
+func (p *changesPage) addFleeting(r mvcc.Record) {
+	var list seampb.Changes
+	if err := list.UnmarshalVT(r.Data); err != nil || len(list.Places) != len(list.Versions) {
+		p.err = cmp.Or(p.err, mvcc.ErrCorrupt)
+		return
+	}
+	for i, v := range list.Versions {
+		p.add(r.Key, mvcc.Version{Timestamp: r.Timestamp, Created: v.Created, Count: v.Version, Value: v.Value}, list.Places[i])
+	}
+}
+
+// addRequest goes by when the request committed. Its stamp can be later, and a copy
+// that was cut by that would have a payment without the record that keeps it from being made again.
+func (p *changesPage) addRequest(r mvcc.Record) {
 	committed, err := committedAt(r)
 	if p.err = cmp.Or(p.err, err); r.Timestamp <= p.RequestThreshold || committed > p.period.Through || committed != 0 && committed <= p.period.Since {
 		return

@@ -77,6 +77,8 @@ func (a *attempt) applyChange(c *steps.Change) error {
 		return nil
 	case c.IsSpan():
 		return a.deleteKeys(c.Span(), c.Timestamp, uint16(c.Place))
+	case c.Kind == steps.Delete && len(c.Value) > 0:
+		a.s.putRecord(a.b, mvcc.Record{Key: c.Key, ID: mvcc.FleetingRecordID, Timestamp: c.Timestamp, Data: c.Value})
 	}
 	a.nonce = mvcc.NonceOfPlace(c.Place)
 	switch present, err := a.b.Present(c.Key, a.s.Tombstones); {

@@ -194,7 +194,7 @@ func (u uses) or(o uses) uses {
 	return uses{u.puts || o.puts, u.keeps || o.keeps, u.deletes || o.deletes, u.wipes || o.wipes, u.clash || o.clash}
 }
 
-// writes finds a clash if anything is done to a key besides a put, but for a wipe before it.
+// writes finds a clash if anything is done to a key besides a put, but for wipes.
 func writes(ops []*pb.RequestOp, key string) (all uses) {
 	for _, op := range ops {
 		var u uses
@@ -205,7 +205,7 @@ func writes(ops []*pb.RequestOp, key string) (all uses) {
 			u.deletes = !u.wipes
 		}
 		u = u.or(writes(op.GetRequestTxn().GetSuccess(), key)).or(writes(op.GetRequestTxn().GetFailure(), key))
-		u.clash = u.clash || u.puts && (all.puts || all.deletes) || u.keeps && all.wipes || (u.deletes || u.wipes) && all.puts
+		u.clash = u.clash || u.puts && (all.puts || all.deletes) || u.keeps && all.wipes || u.deletes && all.puts
 		all = all.or(u)
 	}
 	return all

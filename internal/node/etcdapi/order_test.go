@@ -101,6 +101,33 @@ func TestTxnPutsAKeyAfterDeletingToTheEnd(t *testing.T) {
 	}
 }
 
+// As in etcd, only a watch sees the puts.
+func TestTxnDeletesToTheEndAfterPuttingAKey(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t), patient(t)
+	split(t, cluster, "m")
+	c, wipe := dial(t, cluster.Endpoints()...), clientv3.OpDelete("b", clientv3.WithFromKey())
+	for _, test := range []struct {
+		ops  []clientv3.Op
+		want string
+	}{
+		{[]clientv3.Op{clientv3.OpPut("n", "new"), clientv3.OpPut("k", "", clientv3.WithIgnoreValue())},
+			"PUT n=new v1, PUT k=old v2 was old, DELETE k= v0 was old, DELETE n= v0"},
+		{[]clientv3.Op{wipe, clientv3.OpPut("k", strings.Repeat("large", 1<<16)), clientv3.OpPut("b", "")},
+			"DELETE k= v0 was old, PUT k=largelar v1, PUT b= v1, DELETE b= v0, DELETE k= v0 was old"},
+	} {
+		put(t, c, "k", "old")
+		txn, err := c.Txn(ctx).Then(append(test.ops, wipe, clientv3.OpGet("k"))...).Commit()
+		check(t, err)
+		left, err := c.Get(ctx, "a", clientv3.WithFromKey(), clientv3.WithRev(txn.Header.Revision))
+		check(t, err)
+		if r := txn.Responses[len(test.ops):]; r[0].GetResponseDeleteRange().Deleted != 2 || r[1].GetResponseRange().Count+left.Count != 0 {
+			t.Errorf("got %v, and %d keys are left", r, left.Count)
+		}
+		expectEvents(t, c.Watch(ctx, "a", clientv3.WithFromKey(), clientv3.WithRev(txn.Header.Revision), clientv3.WithPrevKV()), txn.Header.Revision, test.want)
+	}
+}
+
 func TestRevisionThatTheNodeCannotHoldComesWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMemory = 256 << 20 }})

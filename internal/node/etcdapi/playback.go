@@ -78,6 +78,7 @@ func (p *playback) op(ctx context.Context, op *pb.RequestOp, result *seampb.Step
 		r := op.RequestDeleteRange
 		gone, err := p.read(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd, CountOnly: !r.PrevKv}, result)
 		p.deletes = append(p.deletes, spanOf(r.Key, r.RangeEnd))
+		p.puts = slices.DeleteFunc(p.puts, func(put client.Item) bool { return overlap(spanOf(r.Key, r.RangeEnd), spanOf(put.Key, nil)) })
 		resp := &pb.DeleteRangeResponse{Header: p.header, Deleted: gone.GetCount(), PrevKvs: gone.GetKvs()}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: resp}}, err
 	}

@@ -5,8 +5,6 @@ package etcdapi_test
 import (
 	"testing"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
@@ -19,13 +17,4 @@ func TestOneCanBeAddedToARevisionInADouble(t *testing.T) {
 	if check(t, err); int64(float64(put.Header.Revision)+1) <= put.Header.Revision {
 		t.Errorf("in a double, %d plus 1 is no later", put.Header.Revision)
 	}
-}
-
-// etcd allows this, although it refuses the same for a span that has an end.
-func TestTxnDeletesToTheEndAfterPuttingAKey(t *testing.T) {
-	if knownbug.Shows(t, "etcd-put-and-wipe") {
-		return
-	}
-	_, err := dial(t, startCluster(t).Endpoints()[0]).Txn(t.Context()).Then(clientv3.OpPut("k", ""), clientv3.OpDelete("a", clientv3.WithFromKey())).Commit()
-	check(t, err)
 }

@@ -60,7 +60,7 @@ func Register(s *rpc.Server, c *client.Client, node Node) *Watches {
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})
 	pb.RegisterAuthServer(s, authServer{})
 	pb.RegisterClusterServer(s, &clusterServer{node: node})
-	watches := newWatches(c, node)
+	watches := newWatches(stepByStep{c}, node)
 	pb.RegisterWatchServer(s, watches)
 	return watches
 }

@@ -79,6 +79,13 @@ type watchedCluster interface {
 	CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor
 }
 
+// stepByStep is a client whose feeds have every write of a Txn.
+type stepByStep struct{ *client.Client }
+
+func (c stepByStep) Watch(ctx context.Context, start, end []byte, options client.WatchOptions) iter.Seq2[client.ChangeBatch, error] {
+	return client.WatchSteps(ctx, c.Client, start, end, options)
+}
+
 // Count returns the number of open watches.
 func (s *Watches) Count() int {
 	s.mu.Lock()

@@ -282,7 +282,10 @@ func appendEvents(events []event, change client.Change) []event {
 	own, wipe := seampb.SplitPlace(client.PlaceOf(change))
 	if wipe != 0 {
 		deletion := client.Change{Item: client.Item{Key: change.Key, Modified: change.Modified}, Deleted: true, Previous: change.Previous}
-		events, change.Previous = append(events, eventOf(deletion, wipe)), nil
+		events = append(events, eventOf(deletion, wipe))
+	}
+	if change.Version == 1 {
+		change.Previous = nil
 	}
 	return append(events, eventOf(change, own))
 }

@@ -161,10 +161,10 @@ type write struct {
 	keeps bool
 }
 
-// clashes reports whether a write must not follow another. etcd lets a put follow a delete that has no end.
+// clashes reports whether a write must not follow another. etcd lets a put meet a delete that has no end.
 func (w write) clashes(earlier write) bool {
 	anew := w.put && !w.keeps && len(earlier.End) == 0
-	return (w.put || earlier.put) && !anew && overlap(earlier.Span, w.Span)
+	return (w.put || earlier.put) && !anew && len(w.End) > 0 && overlap(earlier.Span, w.Span)
 }
 
 func overlap(a, b client.Span) bool {
@@ -176,7 +176,7 @@ func overlap(a, b client.Span) bool {
 const maxTxnWrites = 8 * maxTxnOps
 
 // writesOf lists what either branch may write. As in etcd, a key may be deleted again and
-// again, but a put must be its only write on any path, but for a delete with no end before it.
+// again, but a put must be its only write on any path, but for deletes with no end.
 func writesOf(r *pb.TxnRequest) (all []write, _ error) {
 	for _, branch := range [...][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()} {
 		first := len(all)

@@ -19,10 +19,25 @@ type Period struct{ Since, Through int64 }
 type History interface {
 	// Version is given a key's newest first. One that is not live is a deletion.
 	Version(key []byte, v Version)
-	// Record is given the records of request IDs that were stamped after the period began.
+	// Record is given the wanted records that were stamped after the period began.
 	Record(Record)
 	// Full reports whether the page should end.
 	Full() bool
+}
+
+// Wanted says which records come with the changes.
+type Wanted byte
+
+// The choices of records.
+const (
+	NoRecords Wanted = iota
+	NamedRecords
+	FleetingRecords
+)
+
+// wantedPrefixes has how their stored keys go on after the owner.
+var wantedPrefixes = [...][]byte{
+	NoRecords: {kindLast}, NamedRecords: {kindRequest}, FleetingRecords: append([]byte{kindAttempt}, FleetingRecordID.ID[:]...),
 }
 
 // PinChanges opens a view that can only give the Changes of one period. It may end before the span does.
@@ -81,12 +96,12 @@ func (t Tombstones) hull(span keys.Span, p Period) (hull keys.Span, found bool) 
 
 // Changes gives a page of the view's changes, leaving out those of its first key that an earlier page had.
 // It returns the key and the progress at which the next page begins. That key is the view's end if it has no more.
-func (v *View) Changes(p Period, from *seampb.Progress, records bool, to History) (next []byte, _ *seampb.Progress, _ error) {
+func (v *View) Changes(p Period, from *seampb.Progress, records Wanted, to History) (next []byte, _ *seampb.Progress, _ error) {
 	w := historyWalk{cursor: v.cursor(), Period: p, tombstones: v.tombstones, records: records, to: to}
 	w.enter(v.lower[:len(v.lower)-1])
 	start := v.lower
 	if len(from.GetRecord()) > 0 {
-		start = appendRecordKey(nil, w.key, RecordID{NamedRecord, [recordIDSize]byte(from.Record)}, from.Before-1)
+		start = appendRecordKey(nil, w.key, w.recordID(from.Record), from.Before-1)
 	} else if from != nil {
 		w.before = min(w.before, from.Before)
 	}
@@ -98,7 +113,7 @@ func (v *View) Changes(p Period, from *seampb.Progress, records bool, to History
 		if !bytes.Equal(e.owner, w.owner) {
 			w.enter(e.owner)
 		}
-		if (to.Full() || steps >= maxHistorySteps) && (e.kind == kindVersion || e.kind == kindRequest && records) {
+		if (to.Full() || steps >= maxHistorySteps) && (e.kind == kindVersion || w.atWanted()) {
 			return w.key, w.progress(e), nil
 		}
 		if ok, err = w.step(e); err != nil {
@@ -112,7 +127,7 @@ type historyWalk struct {
 	cursor
 	Period
 	tombstones Tombstones
-	records    bool
+	records    Wanted
 	to         History
 
 	// The rest is about the key that the walk has reached. Its changes from before on are done with.
@@ -126,8 +141,8 @@ func (w *historyWalk) enter(owner []byte) {
 
 // progress returns the place just before an entry, or nil if nothing of its key is behind that.
 func (w *historyWalk) progress(e entry) *seampb.Progress {
-	if e.kind == kindRequest {
-		id := w.recordID()
+	if e.kind != kindVersion {
+		id := w.recordID(w.rest()[1:])
 		return &seampb.Progress{Before: e.timestamp + 1, Record: id.ID[:]}
 	} else if w.before <= w.Through {
 		return &seampb.Progress{Before: w.before}
@@ -135,8 +150,16 @@ func (w *historyWalk) progress(e entry) *seampb.Progress {
 	return nil
 }
 
-func (w *historyWalk) recordID() RecordID {
-	return RecordID{NamedRecord, [recordIDSize]byte(w.it.Key()[len(w.owner)+1:])}
+// rest is the stored key after its owner.
+func (w *historyWalk) rest() []byte { return w.it.Key()[len(w.owner):] }
+
+func (w *historyWalk) atWanted() bool { return bytes.HasPrefix(w.rest(), wantedPrefixes[w.records]) }
+
+func (w *historyWalk) recordID(id []byte) RecordID {
+	if w.records == FleetingRecords {
+		return FleetingRecordID
+	}
+	return RecordID{NamedRecord, [recordIDSize]byte(id)}
 }
 
 // step takes the entry that the walk is on, and moves to the next that may matter.
@@ -153,9 +176,9 @@ func (w *historyWalk) step(e entry) (ok bool, err error) {
 		if w.take(version); w.Since != 0 && version.Timestamp > w.Since {
 			return w.it.Next(), nil
 		}
-	case e.kind == kindRequest && w.records:
+	case w.atWanted():
 		if e.timestamp > w.Since {
-			r := Record{Key: w.key, ID: w.recordID(), Timestamp: e.timestamp}
+			r := Record{Key: w.key, ID: w.recordID(w.rest()[1:]), Timestamp: e.timestamp}
 			if r.Data, err = w.it.ValueAndErr(); err != nil {
 				return false, err
 			}
@@ -163,11 +186,11 @@ func (w *historyWalk) step(e entry) (ok bool, err error) {
 		}
 		return w.it.Next(), nil
 	}
-	kind := byte(kindLast)
-	if w.records && e.kind < kindRequest {
-		kind = kindRequest
+	next := wantedPrefixes[w.records]
+	if bytes.Compare(w.rest(), next) > 0 {
+		next = wantedPrefixes[NoRecords]
 	}
-	w.target = append(append(w.target[:0], w.owner...), kind)
+	w.target = append(append(w.target[:0], w.owner...), next...)
 	return w.advance(), nil
 }
 

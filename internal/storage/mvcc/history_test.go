@@ -132,7 +132,7 @@ func TestChangesAreTheSameHoweverTheyAreStoredAndPaged(t *testing.T) {
 				v, err := p.engines[from].PinChanges(rest, p.tombstones[from], period)
 				check(t, err)
 				h.room = 1 + rnd.IntN([]int{3, 1000}[rnd.IntN(2)])
-				rest.Start, progress, err = v.Changes(period, progress, records, &h)
+				rest.Start, progress, err = v.Changes(period, progress, map[bool]Wanted{true: NamedRecords}[records], &h)
 				v.Close()
 				check(t, err)
 			}
@@ -151,7 +151,7 @@ func TestChangesSkipWhatIsOlder(t *testing.T) {
 	period, h := Period{Since: 1, Through: 2}, listedHistory{room: 1000}
 	v := must(e.PinChanges(keys.Span{}, Tombstones{}, period))
 	defer v.Close()
-	next, _, err := v.Changes(period, nil, true, &h)
+	next, _, err := v.Changes(period, nil, NamedRecords, &h)
 	if check(t, err); len(h.lines) != 3 || len(next) > 0 || v.steps() > 1000 {
 		t.Errorf("it took %d steps to find %d changes before %q", v.steps(), len(h.lines), next)
 	}

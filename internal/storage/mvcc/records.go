@@ -19,6 +19,9 @@ const (
 	DatedRecord                     // with DatedThreshold; only store format 13 made them
 )
 
+// FleetingRecordID names the record of what a transaction wrote to a key, and then deleted.
+var FleetingRecordID = RecordID{AttemptRecord, [recordIDSize]byte([]byte("fleeting changes"))}
+
 // recordKinds has the stored kind of each RecordKind.
 var recordKinds = [...]byte{kindAttempt, kindRequest, kindDated}
 
