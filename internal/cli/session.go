@@ -33,6 +33,7 @@ type session struct {
 	insecure  bool
 	json      bool
 	timeout   time.Duration
+	given     func(flag string) bool
 
 	tls      *tls.Config // nil if insecure
 	admin    *admin.Client
@@ -65,6 +66,7 @@ func clientCommand(cmd *cobra.Command, timeout time.Duration, run func(context.C
 
 func (s *session) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	f := cmd.Flags()
+	s.given = f.Changed
 	f.StringSliceVar(&s.endpoints, "endpoints", nil, "any nodes of the cluster, as `ADDR,...` (or SEAM_ENDPOINTS; default "+defaultEndpoint+")")
 	// --certs and --insecure, like SEAM_CERTS and SEAM_INSECURE, are both off by default, so that nothing goes in the
 	// clear by accident. Give the one that the nodes have. node.Config says what each gains (journal/access.md).
@@ -75,9 +77,14 @@ func (s *session) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	cobra.CheckErr(cmd.MarkFlagDirname("certs"))
 }
 
-// configure fills in from the environment what the flags left out.
+// configure fills in from the environment what the flags left out. An empty one, as from an unset variable, must not lead to another cluster.
 func (s *session) configure() (err error) {
-	if len(s.endpoints) == 0 {
+	switch {
+	case len(s.endpoints) == 0 && s.given("endpoints"):
+		return errors.New("--endpoints is empty; leave it out to use SEAM_ENDPOINTS")
+	case s.certsDir == "" && !s.insecure && s.given("certs"):
+		return errors.New("--certs is empty; leave it out to use SEAM_CERTS")
+	case len(s.endpoints) == 0:
 		s.endpoints = strings.Split(cmp.Or(os.Getenv("SEAM_ENDPOINTS"), defaultEndpoint), ",")
 	}
 	if s.timeout < 0 {
