@@ -1,6 +1,6 @@
 # Asking about a large span delete stopped one node after another
 
-**Found by** the independent test of the core. It came with the proofs of records (R32), and was in no release.
+**Found by** the independent tests of the core and of the clients. It came with the proofs of records (R32), and was in no release.
 
 **How it showed.** A transaction archived a million keys under a request ID. A hundred statuses or repeats of it then made every range unavailable for up to 44 s. So did one status of 100 such spans.
 

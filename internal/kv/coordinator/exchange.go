@@ -25,6 +25,7 @@ type flight struct {
 	step  *seampb.SessionStep
 	slots []*slot
 	to    rangeAsKnown
+	start []byte // of that range
 	sent  time.Duration
 	// round is the one that waits for it, or 0.
 	round  uint64
@@ -178,7 +179,7 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 		}
 	}
 	step := &seampb.SessionStep{Session: s.id, Parts: make([]byte, 0, partBytes), Locks: make([]byte, 0, lockBytes)}
-	f := &flight{step: step, slots: due[:n], to: knownAs(of), sent: s.now}
+	f := &flight{step: step, slots: due[:n], to: knownAs(of), start: of.Start, sent: s.now}
 	var last *slot
 	for _, l := range f.slots {
 		l.flight, step.Parts = f, append(step.Parts, l.part...)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -36,9 +37,9 @@ type rounds struct {
 	flights []*flight
 	// overdue has the ranges with an overdue step, and since when each has not been heard from.
 	overdue map[rangeAsKnown]time.Duration
-	// anySilent is set if one of them is silent.
-	anySilent bool
-	jitter    uint64
+	// silentStarts has the first keys of those that are silent, in order.
+	silentStarts [][]byte
+	jitter       uint64
 }
 
 func (s *session) patience() time.Duration { return s.stretch(leastPatience) }
@@ -82,7 +83,7 @@ func (s *session) time(f *flight, took time.Duration) {
 func (s *session) reviewFlights() {
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.landed })
 	before := s.overdue
-	s.overdue, s.anySilent = nil, false
+	s.overdue, s.silentStarts = nil, nil
 	for _, f := range s.flights {
 		if s.now-f.sent < s.patience() {
 			break
@@ -92,9 +93,12 @@ func (s *session) reviewFlights() {
 		}
 		if _, seen := s.overdue[f.to]; !seen {
 			s.overdue[f.to] = max(f.sent, before[f.to])
-			s.anySilent = s.anySilent || s.silent(f.to)
+			if s.silent(f.to) {
+				s.silentStarts = append(s.silentStarts, f.start)
+			}
 		}
 	}
+	slices.SortFunc(s.silentStarts, bytes.Compare)
 }
 
 func (s *session) silent(r rangeAsKnown) bool {

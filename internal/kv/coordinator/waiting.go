@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -80,14 +81,28 @@ func (s *session) admit() {
 	}
 }
 
-// needsSilence sends a transaction back if one of its legs begins in a silent range.
+// needsSilence sends a transaction back if one of its legs meets a silent range.
 func (s *session) needsSilence(t *Transaction) bool {
-	for i := 0; s.anySilent && i < len(t.plan.Legs); i++ {
-		if key := t.plan.Legs[i].Key; len(key) > 0 && s.silent(knownAs(s.cluster.Range(key))) {
+	for i := 0; len(s.silentStarts) > 0 && i < len(t.plan.Legs); i++ {
+		if key := s.silentKeyIn(extentOf(&t.plan.Legs[i])); key != nil {
 			return t.fail(&seampb.Error{Message: "a range of the transaction does not answer", WaitsFor: key})
 		}
 	}
 	return false
+}
+
+func (s *session) silentKeyIn(e steps.Extent) []byte {
+	first := e.Key
+	if len(first) == 0 { // no key is empty
+		first = []byte{0}
+	}
+	if s.silent(knownAs(s.cluster.Range(first))) {
+		return first
+	}
+	if i, _ := slices.BinarySearchFunc(s.silentStarts, first, bytes.Compare); e.IsSpan() && i < len(s.silentStarts) && !e.Before(s.silentStarts[i]) {
+		return s.silentStarts[i]
+	}
+	return nil
 }
 
 // markWanted has each active transaction say what the next exchange is to lock.
@@ -101,6 +116,9 @@ func (s *session) markWanted() {
 		ahead()
 		if !t.joined && t.notBefore > s.now {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
+			continue
+		}
+		if t.hasSpans && !t.joined && s.needsSilence(t) { // or each in turn would claim the rest of its spans
 			continue
 		}
 		if t.behind = !t.joined && older.holdBack(t); t.behind {

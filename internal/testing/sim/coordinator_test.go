@@ -98,6 +98,30 @@ func TestSilentRangeHoldsUpOnlyThoseWhoNeedIt(t *testing.T) {
 	}
 }
 
+func TestSpansThatEndInASilentRangeLeaveTheirStartToOthers(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "m")
+	defer c.Close()
+	c.LearnRoutes()
+	co := c.NewCoordinator("X")
+	deleting := func(from, to string) *Call {
+		return co.TransactUnjudged(&seampb.Txn{Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte(from), End: []byte(to)}}}, time.Minute, nil)
+	}
+	deleting("b", "c").Wait()
+	c.HoldSteps(KeepStep, func(text string) bool { return strings.HasSuffix(text, " m") })
+	for range 100 {
+		deleting("a", "n")
+		c.RunFor(5 * time.Millisecond)
+	}
+	c.RunFor(2 * time.Second)
+	for range 20 {
+		needy, other := deleting("a", "n"), deleting("b", "c")
+		if c.RunFor(200 * time.Millisecond); other.Response == nil || other.Response.Error != nil || string(needy.Response.GetError().GetWaitsFor()) != "m" {
+			t.Fatalf("one in the healthy range got %v, and one that needs the other %v", other.Response, needy.Response)
+		}
+	}
+}
+
 // The two keys are busy, and their ranges answer in different rounds, so the session never happens to have both.
 func TestTransactionOfTwoSlowRangesIsNotPassedOverForEver(t *testing.T) {
 	t.Parallel()
