@@ -35,6 +35,9 @@ type leader struct {
 	followers            []*follower
 	// transferee is the replica that is being asked to take over, or 0.
 	transferee uint64
+	// While the range is full, stuckSince is when its commit index was first seen to stand at stuckAt, or 0.
+	stuckAt    uint64
+	stuckSince time.Duration
 	// checkAt is the next look at the followers; 0 while the range is quiescent.
 	checkAt             time.Duration
 	leadershipCheckedAt time.Duration
@@ -203,6 +206,7 @@ func (g *Group) tickFollowers() {
 			g.watchFollowers()
 		}
 	}
+	g.shedTail()
 	g.noteCondition()
 }
 

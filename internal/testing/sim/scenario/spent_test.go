@@ -21,3 +21,26 @@ func TestPutInFlightDoesNotStopARangeWhoseDisksAreSpent(t *testing.T) {
 		}
 	}
 }
+
+// spendDisksUnderAPut leaves A with a put that needs over a quarter of what is free, and then requires a delete and a read to work.
+func spendDisksUnderAPut(t *testing.T, faults ...string) {
+	s := start(t, Config())
+	do(t, s, "put a 1", "put b 1", "transfer a A", "run 2s")
+	do(t, s, "hold late ^A>. r1 MsgApp", "begin w on A put c 1", "run 5ms")
+	for _, n := range s.Nodes {
+		n.Store().SetFree(64, 20<<30)
+		do(t, s, "space "+n.Name+" spent")
+	}
+	do(t, s, append(faults, "release late", "run 3s")...)
+	if got := do(t, s, "delete b", "get a"); !strings.HasPrefix(got, "a=1\n") {
+		t.Errorf("after %q, a delete and a read give %s%s", faults, got, s.Status())
+	}
+	do(t, s, "heal")
+}
+
+func TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent(t *testing.T) {
+	t.Parallel()
+	spendDisksUnderAPut(t)
+	spendDisksUnderAPut(t, "space A ample")
+	spendDisksUnderAPut(t, "space A ample", "crash A,B,C kill", "start A", "start B", "start C")
+}

@@ -1,0 +1,59 @@
+package raftgroup
+
+import (
+	"time"
+
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/quorum"
+)
+
+// A leader may have logged writes for which its followers then have no room. Deletes and reads would wait behind those for good.
+// So it asks one of the followers to stand without them. That is an election like any other, and so loses nothing that is committed.
+
+// shedAfter is how long nothing must commit first, besides syncsToShed syncs.
+const shedAfter, syncsToShed = 2 * time.Second, 8
+
+func (g *Group) shedTail() {
+	l, now := g.leader, g.clock.Now()
+	switch {
+	case !l.full || g.meta.Commit == g.log.LastIndex():
+		l.stuckSince = 0
+	case l.stuckSince == 0 || l.stuckAt != g.meta.Commit:
+		l.stuckAt, l.stuckSince = g.meta.Commit, now
+	case now-l.stuckSince >= shedAfter+syncsToShed*g.SlowestSync():
+		if f := g.heirWithoutTail(); f != nil {
+			g.askToLead(f)
+		}
+		l.stuckSince = now
+	}
+}
+
+// heirWithoutTail returns the exhausted voter with the longest log, if a majority could elect it. A snapshot that is under way comes first.
+func (g *Group) heirWithoutTail() (heir *follower) {
+	for _, f := range g.leader.followers {
+		if f.offered {
+			return nil
+		} else if g.isVoter(f.replica) && g.env.Peers.Health(f.store) == peers.Exhausted && (heir == nil || f.reach() > heir.reach()) {
+			heir = f
+		}
+	}
+	if heir == nil || heir.reach() < g.meta.Commit || heir.reach() == g.log.LastIndex() {
+		return nil
+	}
+	backers := g.members.Where(func(m quorum.Member) bool {
+		f := g.leader.follower(m.Replica)
+		return f != nil && f.reach() <= heir.reach()
+	})
+	if !g.members.Majority(backers & g.membersAtLeast(peers.Sick) & g.countingInFull()) {
+		return nil
+	}
+	return heir
+}
+
+// reach is about where its log ends. One that takes no entry of a new leader never matches any.
+func (f *follower) reach() uint64 {
+	if f.match == 0 {
+		return max(f.next, 1) - 1
+	}
+	return f.match
+}
