@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -29,6 +30,7 @@ type Node struct {
 	zone        string
 	disk        *disk.Disk
 	syncCounter syncCounter
+	marks       []*atomic.Uint64
 	identity    *identity // of the store that it ran last
 	process     *process  // nil while it is down
 	links       map[*Node]*link
@@ -127,6 +129,9 @@ func (n *Node) end(kind Crash, left *disk.Disk) {
 	n.process, n.disk, n.trap = nil, left, nil
 	if kind == PowerLoss {
 		n.syncCounter, n.c.unproven = syncCounter{}, true
+	}
+	if kind != Kill { // scripts lose writes to have a replica forget what it had applied
+		n.marks = nil
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	engineDir  = dataDir + "/state"
 	stagingDir = dataDir + "/staging"
 
+	parityEvery = 5 * time.Second
+
 	// epoch is the wall clock when a run begins. It is round, so that a timestamp
 	// can be read as virtual time.
 	epoch = int64(1e18)
@@ -45,6 +47,8 @@ type process struct {
 	failure atomic.Pointer[error]
 	dying   bool
 	halted  []*store.ReplicaError
+	// earlierMarks are those of the node's last process.
+	earlierMarks []*atomic.Uint64
 
 	// due is when each loop will next run.
 	due   map[int]time.Duration
@@ -75,6 +79,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		c: c, node: n, disk: n.disk, born: c.now, directory: directory.New(),
 		due: make(map[int]time.Duration), tasks: make(map[uint64]func()), view: newView(), halted: halted,
 	}
+	p.earlierMarks, n.marks = n.marks, nil
 	p.disk.Untimed(engineDir, nil)
 	p.disk.Watch(func(data []byte) { c.watch.stored(n, data) })
 	c.Logf("%s: starting", n.Name)
@@ -126,10 +131,19 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		if config.SystemPolled {
 			p.after(0, otherWork, p.poll)
 		}
+		if c.config.Damage {
+			p.after(parityEvery, otherWork, p.saveParity)
+		}
 		for loop := range p.store.Loops() {
 			p.Wake(loop)
 		}
 	})
+}
+
+// saveParity ignores an error, as a node does. Only damage has a use for it.
+func (p *process) saveParity() {
+	_ = p.store.SaveParity()
+	p.after(parityEvery, otherWork, p.saveParity)
 }
 
 // alive is false from the instant of a crash, which may be in the middle of a

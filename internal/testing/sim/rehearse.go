@@ -65,7 +65,7 @@ func (c *Cluster) copyAfter(kinds []Crash, lost ...*Node) *Cluster {
 		twin := r.addNode(n.disk.Crash(n.loss(kind)))
 		twin.Skew, twin.retired = c.now, n.retired || slices.Contains(lost, n)
 		if kind != PowerLoss {
-			twin.syncCounter = n.syncCounter
+			twin.syncCounter, twin.marks = n.syncCounter, n.marks
 		}
 		twins[n] = twin
 	}
