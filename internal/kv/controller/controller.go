@@ -35,6 +35,7 @@ type Group interface {
 	HasLoggedChanges() bool
 	Review()
 	StepDownIfStuck()
+	Needs(store uint64) bool
 	StepDownWithout(store uint64) bool
 	HasQuorum() bool
 	ReachableVoters() []uint64
@@ -188,7 +189,7 @@ func New(c Config) *Controller {
 	}
 }
 
-// Step takes a control message for a leader that is serving. Any leader may be told of a copy.
+// Step takes a control message for a leader that is serving. Any leader may be told of a copy, or of sources.
 func (ctl *Controller) Step(c *wire.Control) {
 	switch {
 	case c.MergeQuestion != nil:

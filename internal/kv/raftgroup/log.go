@@ -225,6 +225,9 @@ func (g *Group) Truncate() {
 	}
 	if roomy && !g.owesInVain() {
 		owed := min(g.applied.Index, uint64(g.env.Settings().LogMaxEntries))
+		if g.state.GetDisputed() { // it logs little, and a party may be sent no snapshot (R22)
+			owed = g.applied.Index
+		}
 		index = min(index, max(g.kept, g.applied.Index-owed))
 	}
 	if index >= g.log.FirstIndex() {

@@ -29,7 +29,7 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 	case c.FrozenQuestion != nil:
 		r.reportFrozen(c.Origin)
 	case r.checker.Step(c), r.handover.Step(c):
-	case r.raft.Serving(), c.CopyKept != 0 && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot
+	case r.raft.Serving(), (c.CopyKept != 0 || c.SourcesAnswer != nil) && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot
 		r.leading.Step(c)
 	case c.Frozen != nil && c.Origin == r.env.Store:
 		r.raft.RightFroze()

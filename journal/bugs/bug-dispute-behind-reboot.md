@@ -1,0 +1,28 @@
+# After a reboot, a range needed a replica that it would not refill
+
+This bug is open.
+
+What is left (`dispute-behind-reboot`) is [a party that was behind before its dispute](#what-is-left). It costs availability.
+
+**Who found it.** The independent test of the operator's tools.
+
+**How it showed.** After one machine reboots, a range commits nothing without all three voters. It stayed down with all three up, if one of them was behind the log and held other data. That happened in two ways.
+
+- A wrong replica returned while another node was rebooting, and refused its snapshot. It went on refusing once that node was back.
+- A party to a dispute was away until the log was truncated. `seam range keep` could then never commit.
+
+**The causes.** A replica need not compare a snapshot if another voter is at hand that is no copy of the leader. But a leader that could not commit dropped the voters' word on that, and an objection stood until a verdict.
+And a party may be sent no snapshot, yet its log was truncated like any other.
+
+**The fix.** Any leader takes that word. An objection gives way if the range cannot commit without the objector and such a voter is at hand. The objector first saves its data, and that voter is compared at once, so a wrong leader is still found out.
+A disputed range keeps its log for every replica while the logs have room. So a party that was away can also be the one that is kept.
+
+**The cost.** A disputed range's log may pass `log.max-entries`, by a few entries a minute.
+
+**The tests** are `TestWrongReplicaThatReturnsDuringARebootIsRefilled`, `TestWrongLeaderThatRefillsAReplicaDuringARebootIsFoundOut` and `TestPartyThatWasAwayCanBeKeptAfterAReboot`.
+
+## What is left
+
+A replica that refuses a snapshot becomes a party if the other two are copies of each other. It is behind the log from the start, so a reboot of another node before `seam range keep` stops the range until a salvage.
+To refill it first is not safe as it is: the log would still give it its own opinion, and an operator who chose it by its saved file would keep the leader's data.
+A fix must let a leader that cannot commit take the operator's word. That has not been built. `TestDisputeWithAnObjectorEndsAfterAReboot` is expected to fail.
