@@ -32,6 +32,7 @@ before any compaction can run, and a salvage takes a table with another salt as 
 An earlier release kept only a table's name, size, bounds and sequence numbers outside it, and those are alike. Once the logs have been truncated, the two folders can be the same in every byte, and the second must open.
 Only the other replicas can tell, as a consistency check does. `TestTableThatWasSwappedBeforeTheUpgradeIsFound` is expected to fail.
 
-The notes are compared only at a start, so they do not cover a swap under a running node. Nor do they cover what ef3e152a writes after a node is taken back to it, since those tables have long names.
+The notes are also compared whenever such a file is opened, which covers a swap under a running node (`TestTableThatIsSwappedUnderARunningEngineDoesNotOpen`).
+What ef3e152a writes after a node is taken back to it has long names. The log's last frame shows that it ran, and every table is then noted (`TestTableThatACopyWroteAfterARollbackIsFound`). Each costs one more read of a footer.
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.
+[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) pointed out that a node with peers could compare all its replicas before it first serves. That has not been built.

@@ -182,7 +182,8 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		// A smaller store would free too little to matter, and may be one of many on its disk.
 		BallastFrom: min(cfg.DiskBytes/16, 4*reserve),
 		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Seed: s.env.Boot, Uncached: cfg.Uncached,
-		CheckStamp: func(synced uint64) error { return checkLogEnd(s.env.Log.Sequence(), synced) },
+		AfterEarlier: s.env.Log.Unmarked(),
+		CheckStamp:   func(synced uint64) error { return checkLogEnd(s.env.Log.Sequence(), synced) },
 	})
 	if err != nil {
 		return err

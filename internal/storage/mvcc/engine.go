@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/enginefs"
@@ -66,6 +65,8 @@ type Options struct {
 
 	// packTableBytes is the size of one of Pebble's memtables.
 	packTableBytes int64
+	// AfterEarlier is set if an earlier release was the last to run the engine, so that it may have named any table.
+	AfterEarlier bool
 	// replaying is set if the engine opens only to replay its logs.
 	replaying bool
 	// earlierNames lets tests number the files as earlier releases did.
@@ -79,7 +80,7 @@ type Engine struct {
 	// Every request reads cold, so it lies among fields that nobody writes.
 	cold    coldness
 	tuning  *pebble.Options
-	disk    vfs.FS
+	disk    *enginefs.Salted
 	fs      *enginefs.FS // the disk, as Pebble sees it
 	dir     string
 	key     enginefs.Key

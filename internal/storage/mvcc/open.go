@@ -16,7 +16,9 @@ import (
 // newEngine prepares an engine for openPebble. The caller must then let go of e.tuning.Cache.
 func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine {
 	opts = opts.withDefaults()
-	e := &Engine{disk: disk, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
+	salted := &enginefs.Salted{FS: disk, Key: key}
+	disk = salted
+	e := &Engine{disk: salted, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
 	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Room{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning = e.pebbleOptions()
 	e.tables = pointread.NewTables(pointread.TablesConfig{

@@ -76,18 +76,21 @@ func (e *Engine) noteSalts() error {
 		for t := range level.All() {
 			number := uint64(t.TableBacking.DiskFileNum)
 			live[number] = true
-			if _, known := noted[number]; known || !enginefs.IsEarlier(number) {
+			if _, known := noted[number]; known || !enginefs.IsEarlier(number) && !e.opts.AfterEarlier {
 				continue
 			}
 			if salt, ok, err := e.saltOf(number); err != nil {
 				return err
 			} else if ok {
+				noted[number] = salt
 				_ = b.Set(appendReceiptKey(nil, kindSalt, number), binary.BigEndian.AppendUint64(nil, salt), nil)
 			}
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(noted)) {
-		if !live[number] {
+		if live[number] {
+			e.disk.Expect(e.disk.PathJoin(e.dir, tableName(number)), noted[number])
+		} else {
 			_ = b.Delete(appendReceiptKey(nil, kindSalt, number), nil)
 		}
 	}

@@ -198,6 +198,26 @@ func TestTableThatAnEarlierReleaseWroteInACopyIsFound(t *testing.T) {
 	}
 }
 
+// An earlier release that a node was taken back to goes on with the long names, alike in each copy.
+func TestTableThatACopyWroteAfterARollbackIsFound(t *testing.T) {
+	own, other := copiesThatBeginAlike(t, Options{Seed: sameNames})
+	e := must(Open(own, "db", Options{Vouched: 1, AfterEarlier: true}))
+	check(t, errors.Join(e.Sync(), e.Close()))
+	swapLargestTable(t, own, other, Options{Vouched: 1})
+}
+
+func TestTableThatIsSwappedUnderARunningEngineDoesNotOpen(t *testing.T) {
+	own, other := copiesThatBeginAlike(t, Options{earlierNames: true})
+	e := must(Open(own, "db", Options{Vouched: 1}))
+	defer e.Close()
+	path := e.pathOf(slices.MaxFunc(slices.Concat(must(e.db.SSTables())...), func(a, b pebble.SSTableInfo) int { return int(a.Size) - int(b.Size) }))
+	check(t, vfs.CopyAcrossFS(other, path, own, "swapped"))
+	check(t, own.Rename("swapped", path))
+	if _, err := e.fs.Open(path); !pebble.IsCorruptionError(err) {
+		t.Errorf("opening it gave %v", err)
+	}
+}
+
 func copiesThatBeginAlike(t *testing.T, opts Options) (own, other *vfs.MemFS) {
 	noise := make([]byte, 2<<10)
 	must(rand.NewChaCha8([32]byte{}).Read(noise))

@@ -92,6 +92,7 @@ type Log struct {
 
 	sequence  atomic.Uint64
 	recovered Stamp
+	unmarked  bool
 	// end is the position after the last queued byte. It changes under mu.
 	end atomic.Uint64
 	// live is roughly how many bytes it would take to write all ranges afresh.
@@ -170,6 +171,9 @@ func (l *Log) Sequence() uint64 { return l.sequence.Load() }
 
 // RecoveredStamp is that of the last frame that Open found.
 func (l *Log) RecoveredStamp() Stamp { return l.recovered }
+
+// Unmarked reports whether the last frame that Open found is from a release that did not mark them all.
+func (l *Log) Unmarked() bool { return l.unmarked }
 
 // Bytes is the size of the log's files, spares included.
 func (l *Log) Bytes() int64 {

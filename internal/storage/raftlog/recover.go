@@ -47,7 +47,7 @@ func (l *Log) recover() error {
 	l.end.Store(rec.end)
 	l.demand.seen = rec.end
 	l.nextNumber = numbers[len(numbers)-1] + 1
-	l.mark.tail = rec.tail
+	l.mark.tail, l.unmarked = rec.tail, rec.sequence > 0 && !rec.replay.marked
 	if err := l.settle(rec); err != nil {
 		return err
 	}
