@@ -37,8 +37,6 @@ Each has an expected failure, and a row in the known issues. No fix for any of t
 | `two-restores-in-power-cuts` | A record that every range had taken in the first old disk before the second was trusted. The verdict now counts stores, whenever each was trusted. |
 | `neighbor-waits-for-lost-range` | A way to keep the right half's keys with no replica, which [was removed](no-remnants.md). |
 | `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
-| `halted-replica-stays` | A way to tell a damaged entry from one that [its replacement would not understand either](halting.md). |
-| `senseless-data-exits` | A way to fence off keys whose owner is not known. |
 
 These are open too, and each has a file and a row in the known issues:
 

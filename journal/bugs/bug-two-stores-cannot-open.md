@@ -97,7 +97,7 @@ and the latter's "a key and a marker" loses the log. Their demands are the same.
 
 ## Open: bytes that are gone
 
-A store still cannot open after it loses a whole log, table or folder, two pages of one file, an unreadable sector of its key, or a page that it wrote in the last seconds before a crash.
+A store still cannot open after it loses a whole log, table or folder, two pages of one file, an unreadable sector of its key, or a page that it wrote in the last seconds before a crash. [The mark](bug-bad-last-page.md) now covers that last case for the Raft log's newest file.
 `TestTwoStoresWithoutEnginesLeaveRangesTheirMajority` is expected to fail.
 
 - **If both have lost a part of their Raft logs,** no fix is possible, as shown above and below.
