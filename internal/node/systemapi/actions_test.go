@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/system"
 )
@@ -83,5 +84,24 @@ func TestFloodOfSplitsPushesOutOnlyItsOldest(t *testing.T) {
 		if slices.ContainsFunc(entries, func(e *seampb.AuditEntry) bool { return e.Detail == detail }) != want || err != nil {
 			t.Errorf("the trail has %q: %t, %v", detail, !want, err)
 		}
+	}
+}
+
+func TestCallerThatFindsNoRoomIsRefusedUntilTheOthersAreWritten(t *testing.T) {
+	first := &keyspace{meanwhile: func() {}}
+	s := New(Config{FS: vfs.NewMem(), Cluster: first, Store: func() (Store, error) { return new(soleVoter), nil }, Nodes: func() []*seampb.Address { return nil }})
+	go s.keepSpool(t.Context())
+	const callers = 400
+	refusals, done := 0, Deletes{Spans: []keys.Span{keys.Prefix([]byte(strings.Repeat("k", 100)))}, Timestamp: 1}
+	for i := 0; i < callers; {
+		if settle, err := s.AuditDeletes(&seampb.Actor{Name: fmt.Sprint(i)}, Deletes{Spans: done.Spans}); err == nil {
+			settle(done)
+			i++
+		} else if refusals++; refusals > 1 || s.Flush(t.Context()) != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.Flush(t.Context()); err != nil || len(first.records) != callers || refusals != 1 {
+		t.Errorf("the trail has %d entries after %d refusals: %v", len(first.records), refusals, err)
 	}
 }

@@ -3,6 +3,7 @@ package systemapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -54,6 +55,8 @@ type unwritten struct {
 	byTrail map[Trail]system.Records
 	// deletes are yet to be made records, and unlogged to be in the node's log.
 	deletes, unlogged deletions
+	// crowded is set once a caller has been refused for lack of room among them.
+	crowded bool
 	// underWay and actions have the span deletes and actions that are yet to be answered. settled is set if the copies show one that has been.
 	underWay      map[*deletions]bool
 	actions       map[*Action]bool
@@ -106,6 +109,8 @@ func (s *Service) Occasion(subject string, cancel bool) uint64 {
 // Addr is the node's.
 func (s *Service) Addr() string { return s.cfg.Addr }
 
+var errCrowded = errors.New("too many callers' entries wait for the audit trail")
+
 // AuditDeletes comes before a request that may delete spans, and returns once no crash or lost disk can leave them out of the trail.
 // If it fails, the request must be refused. Either way its answer goes to settle, which never waits.
 func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(done Deletes), _ error) {
@@ -114,6 +119,11 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 		list = list.byCaller()
 	}
 	u.mu.Lock()
+	if len(list) > 0 && !u.admits(list[0].caller) {
+		u.crowded = true
+		u.mu.Unlock()
+		return func(Deletes) {}, errCrowded
+	}
 	u.underWay[&list] = true
 	u.version.Add(1)
 	u.mu.Unlock()
@@ -124,9 +134,8 @@ func (s *Service) AuditDeletes(by *seampb.Actor, asked Deletes) (settle func(don
 		defer u.mu.Unlock()
 		delete(u.underWay, &list)
 		for _, d := range found {
-			if u.unlogged.add(d); !u.deletes.add(d) {
-				u.dropped.Add(1)
-			}
+			u.unlogged.add(d)
+			u.deletes.add(d)
 		}
 		u.settled = true
 		signal(u.added)
@@ -165,8 +174,8 @@ func (s *Service) writeTrail(ctx context.Context) {
 		}
 		for written := false; !written && sleep.For(ctx, 100*time.Millisecond); {
 			u.mu.Lock()
-			unlogged, settled, urgent := u.unlogged, u.settled, u.byTrail[RangeOps].Bytes() > rangeBacklog
-			u.unlogged, u.settled = nil, false
+			unlogged, settled, urgent := u.unlogged, u.settled, u.crowded || u.byTrail[RangeOps].Bytes() > rangeBacklog
+			u.unlogged, u.settled, u.crowded = nil, false, false
 			u.mu.Unlock()
 			if settled {
 				signal(u.toSave)

@@ -23,7 +23,7 @@ import (
 const (
 	// mostPieces is how many pieces of one call a node lists one by one.
 	mostPieces = 16
-	// Once a node holds maxUnwritten, it folds the entries of each caller that has callerShare. At maxFolded it takes no new caller.
+	// Once a node holds maxUnwritten, it folds the entries of each caller that has callerShare. At maxFolded it refuses new callers.
 	callerShare, maxFolded = 2 << 10, 3 * maxUnwritten
 	// shownKey is the most that an entry takes to quote a key.
 	shownKey = 170
@@ -125,11 +125,10 @@ func (d *deletion) fold(other deletion) {
 	d.time, d.count, d.unsure = min(d.time, other.time), d.count+other.count, d.unsure || other.unsure
 }
 
-// deletions is a list of bounded size, in which no caller can hide a delete of its own or of another.
+// deletions is a list that only new callers can take past a bound, and in which no caller can hide a delete of its own or of another.
 type deletions []deletion
 
-// add reports false if so many callers have entries that there is no room for this one's.
-func (l *deletions) add(d deletion) bool {
+func (l *deletions) add(d deletion) {
 	ofCall := func(o deletion) bool {
 		return d.piece && o.piece && o.caller == d.caller && o.call == d.call && o.unsure == d.unsure
 	}
@@ -139,7 +138,7 @@ func (l *deletions) add(d deletion) bool {
 		if all += o.size(); o.caller != d.caller {
 			continue
 		} else if o.call == d.call && o.count == 1 && d.count == 1 && o.moment() == d.moment() && o.span.Covers(d.span) {
-			return true
+			return
 		} else if ofCall(*o) {
 			pieces += o.count
 		}
@@ -155,12 +154,23 @@ func (l *deletions) add(d deletion) bool {
 		})
 	case all >= maxUnwritten && own >= callerShare, all >= maxFolded && own > 0:
 		(*l)[last].fold(d)
-		return true
-	case all >= maxFolded:
-		return false
+		return
 	}
 	*l = append(*l, d)
-	return true
+}
+
+// admits reports whether the node has room for a caller's entry, beside one for each that is under way. It runs under mu.
+func (u *unwritten) admits(caller uint32) bool {
+	size, callers := 0, map[uint32]bool{}
+	for _, d := range u.deletes {
+		size, callers[d.caller] = size+d.size(), true
+	}
+	for asked := range u.underWay {
+		if len(*asked) > 0 && !callers[(*asked)[0].caller] {
+			size, callers[(*asked)[0].caller] = size+(*asked)[0].size(), true
+		}
+	}
+	return callers[caller] || size < maxFolded
 }
 
 // byCaller folds the list to one entry for each caller.

@@ -19,9 +19,8 @@ func TestNoFloodHidesADelete(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for i := range 3000 {
 		d := deletion{time: int64(i), caller: rng.Uint32N(3), call: rng.Uint32N(100), span: nthSpan(rng.IntN(90_000)), count: 1, piece: i%2 == 0}
-		if all = append(all, d); !list.add(d) {
-			t.Fatal("it has no room for a third caller")
-		}
+		all = append(all, d)
+		list.add(d)
 	}
 	for _, d := range all {
 		if !slices.ContainsFunc(list, func(o deletion) bool { return o.caller == d.caller && o.span.Covers(d.span) }) {
@@ -35,7 +34,7 @@ func TestNoFloodHidesADelete(t *testing.T) {
 	if counted != len(all) || size > maxFolded {
 		t.Errorf("it counts %d of %d, in %d bytes", counted, len(all), size)
 	}
-	if modest := (deletion{caller: 9, span: nthSpan(1), count: 1}); !list.add(modest) || list[len(list)-1].entry().Detail != `["00001", "00002")` {
+	if list.add(deletion{caller: 9, span: nthSpan(1), count: 1}); list[len(list)-1].entry().Detail != `["00001", "00002")` {
 		t.Error("another caller has no entry of its own")
 	}
 }
