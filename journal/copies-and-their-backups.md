@@ -8,7 +8,7 @@ Each test found a case between the rules. Two fixes held only up to a bound, [32
 | manifest | what vouches for it |
 | --- | --- |
 | It names an author. | The cluster has recorded that author, and a round of it that may have ended then. No job, name or audit entry matters. |
-| It is ef3e152a's. | The cluster's trail has the latest backup command of its chain, and it ends within the times of a job that wrote there, as far as the cluster knows of one. |
+| It is ef3e152a's. | The cluster's trail has the latest backup command of its chain, and it ends within the times to which ef3e152a had taken a job there. |
 
 A reader has no cluster to ask. So each manifest carries the authors of the whole time since its place's last one, and a stranger between two of them is disowned by the second.
 

@@ -569,10 +569,8 @@ type BackupJob struct {
 	// How often it has changed owners since its last manifest.
 	Takeovers uint32 `protobuf:"varint,20,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// Why its last attempt failed. Unless it has failed for good, it tries again.
-	Error  string `protobuf:"bytes,21,opt,name=error,proto3" json:"error,omitempty"`
-	Failed bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`
-	// The latest time of any round that it has begun, even if it gave that up.
-	Begun         int64 `protobuf:"fixed64,23,opt,name=begun,proto3" json:"begun,omitempty"`
+	Error         string `protobuf:"bytes,21,opt,name=error,proto3" json:"error,omitempty"`
+	Failed        bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,23 +759,14 @@ func (x *BackupJob) GetFailed() bool {
 	return false
 }
 
-func (x *BackupJob) GetBegun() int64 {
-	if x != nil {
-		return x.Begun
-	}
-	return 0
-}
-
 // BackupRound is a manifest that is being written.
 type BackupRound struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp int64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Its pieces of work, whose number grows as large ones are divided.
-	Done  uint32 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
-	Total uint32 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Bytes int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// Unless it is 0, no other manifest that the job has written ends after this.
-	After         int64 `protobuf:"fixed64,5,opt,name=after,proto3" json:"after,omitempty"`
+	Done          uint32 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	Total         uint32 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Bytes         int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,13 +825,6 @@ func (x *BackupRound) GetTotal() uint32 {
 func (x *BackupRound) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
-	}
-	return 0
-}
-
-func (x *BackupRound) GetAfter() int64 {
-	if x != nil {
-		return x.After
 	}
 	return 0
 }
@@ -1296,7 +1278,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\n" +
 	"BackupJobs\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\tR\astarted\"\x87\x05\n" +
+	"\astarted\x18\x02 \x01(\tR\astarted\"\xf1\x04\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -1326,14 +1308,12 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x04beat\x18\x13 \x01(\x06R\x04beat\x12\x1c\n" +
 	"\ttakeovers\x18\x14 \x01(\rR\ttakeovers\x12\x14\n" +
 	"\x05error\x18\x15 \x01(\tR\x05error\x12\x16\n" +
-	"\x06failed\x18\x16 \x01(\bR\x06failed\x12\x14\n" +
-	"\x05begun\x18\x17 \x01(\x10R\x05begun\"\x81\x01\n" +
+	"\x06failed\x18\x16 \x01(\bR\x06failed\"k\n" +
 	"\vBackupRound\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\x10R\x05after\"\x88\x01\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\x88\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x0e\n" +

@@ -309,7 +309,6 @@ func (m *BackupJob) CloneVT() *BackupJob {
 	r.Takeovers = m.Takeovers
 	r.Error = m.Error
 	r.Failed = m.Failed
-	r.Begun = m.Begun
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,7 +329,6 @@ func (m *BackupRound) CloneVT() *BackupRound {
 	r.Done = m.Done
 	r.Total = m.Total
 	r.Bytes = m.Bytes
-	r.After = m.After
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -863,9 +861,6 @@ func (this *BackupJob) EqualVT(that *BackupJob) bool {
 	if this.Failed != that.Failed {
 		return false
 	}
-	if this.Begun != that.Begun {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -892,9 +887,6 @@ func (this *BackupRound) EqualVT(that *BackupRound) bool {
 		return false
 	}
 	if this.Bytes != that.Bytes {
-		return false
-	}
-	if this.After != that.After {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1676,14 +1668,6 @@ func (m *BackupJob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Begun != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Begun))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb9
-	}
 	if m.Failed {
 		i--
 		if m.Failed {
@@ -1876,12 +1860,6 @@ func (m *BackupRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.After != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.After))
-		i--
-		dAtA[i] = 0x29
 	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
@@ -2476,9 +2454,6 @@ func (m *BackupJob) SizeVT() (n int) {
 	if m.Failed {
 		n += 3
 	}
-	if m.Begun != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2500,9 +2475,6 @@ func (m *BackupRound) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
-	}
-	if m.After != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4403,16 +4375,6 @@ func (m *BackupJob) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
-		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
-			}
-			m.Begun = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Begun = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4531,16 +4493,6 @@ func (m *BackupRound) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
-			}
-			m.After = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.After = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7056,16 +7008,6 @@ func (m *BackupJob) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
-		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
-			}
-			m.Begun = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Begun = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7184,16 +7126,6 @@ func (m *BackupRound) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
-			}
-			m.After = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.After = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

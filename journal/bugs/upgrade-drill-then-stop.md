@@ -6,11 +6,7 @@
 
 **The cause.** Those manifests name no author, and the stop forgot the job's times.
 
-**The fix.** The stop of a job that has no author records how far it had got, and when it was stopped. A manifest without an author between the two is a copy's, unless another of the place's jobs may have written it.
-
-**The cost.** The system keyspace has one more record, of up to 32 places.
-
-**What remains.** A stop that a node of ef3e152a handles records nothing, and the record goes by the place's name.
+**The fix.** The stop saved the job's times, and a manifest between those and the stop was a copy's. That [was not enough](upgrade-rehearsal-takes-the-place.md), and has been replaced.
 
 **The test.** `TestStopDoesNotHideACopyOfAnEarlierRelease`.
 

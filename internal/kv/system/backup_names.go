@@ -7,11 +7,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// BackupReach returns a time after which none of a job's manifests ends.
-func BackupReach(j *seampb.BackupJob) int64 {
-	return max(j.GetBegun(), j.GetLatest(), j.GetFull().GetTimestamp(), j.GetChanges().GetTimestamp())
-}
-
 // JoinBackups makes one job of those that a place has under the name that a command gives, and under its other names.
 // The job takes the given name, since another may come to mean something else, unless it is under way and is not asked to follow.
 // It is to be put in the returned copy, which lacks the other names.
@@ -32,12 +27,6 @@ func (c *Copy) JoinBackups(to string, aliases []string, follow bool) (*Copy, *se
 		if j.Active() {
 			joined.Follow, joined.Failed, joined.Pin = joined.Follow || j.Follow, false, max(joined.Pin, j.Pin)
 			joined.Wanted, joined.WantedFull = max(joined.Wanted, j.Wanted), max(joined.WantedFull, j.WantedFull)
-		}
-		joined.Begun = max(joined.Begun, BackupReach(j))
-		for _, r := range joined.Rounds() {
-			if r.After != 0 {
-				r.After = max(r.After, BackupReach(j))
-			}
 		}
 	}
 	for _, j := range all {

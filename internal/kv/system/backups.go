@@ -20,8 +20,8 @@ const (
 	BackupsKey = "backups"
 	// AuthorsKey has a backup.Authors, which outlasts the jobs.
 	AuthorsKey = "authors"
-	// StoppedKey has the times of an earlier release's jobs that were stopped.
-	StoppedKey = "stopped"
+	// EarlierJobsKey says how far an earlier release had taken each job.
+	EarlierJobsKey = "earlier-jobs"
 	// MaxBackups bounds the jobs under way, and the idle ones that have a pin. That keeps the record small.
 	MaxBackups = 16
 

@@ -67,7 +67,7 @@ func (r *round) sign(ctx context.Context, c *system.Copy, m *backup.Manifest) er
 // requireAlone fails with AlreadyExists unless the cluster has written the manifests that follow the job's latest.
 // If the job has none, that goes for the place's newest, whose author has looked further back.
 func (r *round) requireAlone(ctx context.Context) error {
-	if r.after == 0 && r.latest != 0 { // a full backup of a time that the changes have reached
+	if r.name.Timestamp <= r.latest { // a full backup of a time that the changes have reached
 		return nil
 	}
 	later, err := backup.ListLater(ctx, r.bucket, r.latest)
@@ -95,7 +95,7 @@ func (r *round) requireAlone(ctx context.Context) error {
 		return nil
 	}
 	fork := backup.ForkBefore(later[:stranger], later[stranger:])
-	if err := min(fork, backup.Fork(cmp.Or(r.latest, r.after, r.name.Timestamp))).Record(ctx, r.bucket); err != nil {
+	if err := min(fork, backup.Fork(cmp.Or(r.latest, r.name.Timestamp))).Record(ctx, r.bucket); err != nil {
 		return err
 	}
 	return status.Error(codes.AlreadyExists, verdict)
@@ -110,13 +110,13 @@ type inquiry struct {
 	*round
 	cluster *system.Copy
 	authors *backup.Authors
-	earlier *seampb.BackupJobs
+	earlier []*seampb.BackupJob
 	// aliasReach returns a time after which no manifest ends that the cluster has written there under another name.
 	aliasReach func() (int64, error)
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
-	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.StoppedKey, string(systemapi.Admin))
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, string(systemapi.Admin))
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 		return nil, status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
 	}
 	q.aliasReach = sync.OnceValues(func() (int64, error) { return q.probeAliases(ctx) })
-	if q.earlier, err = earlierJobs(c); err == nil {
+	if q.earlier, _, err = earlierJobs(c); err == nil {
 		q.authors, err = authorsIn(c)
 	}
 	return q, err

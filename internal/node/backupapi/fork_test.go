@@ -89,30 +89,29 @@ func TestJobThatTakesAStoppedJobsNameAcceptsItsManifests(t *testing.T) {
 }
 
 func addingChanges(since, at int64) *seampb.BackupJob {
-	return &seampb.BackupJob{To: "/p", Epoch: 1, Since: since, Changes: &seampb.BackupRound{Timestamp: at, After: since}}
+	return &seampb.BackupJob{To: "/p", Epoch: 1, Since: since, Changes: &seampb.BackupRound{Timestamp: at}}
 }
 
 func TestCopyOfARunningOwnerIsSeen(t *testing.T) {
 	authors := new(backup.Authors)
 	authors.Note(1, "/p", 10)
 	r := firstRound(authors)
-	r.latest, r.after = 10, 10
+	r.latest = 10
 	writeFull(t, r.bucket, 15, 1)
 	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
 }
 
 // The round wrote its manifest and then saw that of a copy of its running owner. The operator has deleted the fork.
 func TestOwnManifestAfterARaceIsNoCopy(t *testing.T) {
-	job := &seampb.BackupJob{To: "/p", Epoch: 1, Latest: 10, Begun: 20, Full: &seampb.BackupRound{Timestamp: 20, After: 10}}
+	job := &seampb.BackupJob{To: "/p", Epoch: 1, Latest: 10, Full: &seampb.BackupRound{Timestamp: 20}}
 	report{ended: true, err: status.Error(codes.AlreadyExists, "a copy")}.record(job, job.Full, 25)
 	job.Full = &seampb.BackupRound{Timestamp: 30}
-	noteBegun(job)
 	authors := new(backup.Authors)
 	authors.Note(3, "/p", 10)
 	authors.Note(3, "/p", 20)
 	authors.Note(1, "/p", 30)
 	r := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, authors: authors}, backup.Name{Timestamp: 30})
-	r.latest, r.after = job.Latest, job.Full.After
+	r.latest = job.Latest
 	writeFull(t, r.bucket, 20, 3)
 	r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
 	writeFull(t, r.bucket, 15, 3)
@@ -144,17 +143,19 @@ func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
 	for author, want := range map[uint32]codes.Code{3: codes.OK, earlierRelease: codes.Aborted} {
 		synctest.Test(t, func(t *testing.T) {
 			authors, link := new(backup.Authors), t.TempDir()
-			authors.Note(3, link, 30)
+			if author != earlierRelease {
+				authors.Note(author, link, 30)
+			}
 			r := firstRound(authors, &seampb.BackupJob{To: link, Latest: 30})
 			r.calls.Store(link, new(calls)) // which has no slot for a call
-			writeFull(t, r.bucket, 30, author)
+			writeFull(t, r.bucket, 25, author)
 			r.requireEnd(t, r.requireAlone(t.Context()), want, 0)
 		})
 	}
 }
 
 func TestCopyWhoseParentsWerePrunedRecordsAFork(t *testing.T) {
-	job := &seampb.BackupJob{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 40, After: 10}}
+	job := &seampb.BackupJob{To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 40}}
 	r := roundBesideALaterBackup(t, job, backup.Name{Since: 10, Timestamp: 40})
 	r.restsOn = []string{backup.Name{Timestamp: 10}.File()}
 	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 10)

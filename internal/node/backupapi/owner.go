@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -107,14 +108,17 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		}
 		if j.Active() {
 			c.Schedule(j, now)
-			noteBegun(j)
 		}
 		author, err := noteAuthor(c, j)
 		if err != nil {
 			return nil, err
 		}
+		earlier, err := saveEarlier(c, 0)
+		if err != nil {
+			return nil, err
+		}
 		puts, err := c.PutBackup(j, now)
-		return append(puts, author...), err
+		return slices.Concat(puts, author, earlier), err
 	})
 	if err != nil {
 		return nil, err
@@ -127,15 +131,6 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		}
 	}
 	return j, nil
-}
-
-// noteBegun tells each new round which of the place's manifests may be the job's own.
-func noteBegun(j *seampb.BackupJob) {
-	for _, r := range j.Rounds() {
-		if known := max(j.Begun, j.Latest); r.Timestamp > known {
-			r.After, j.Begun = known, r.Timestamp
-		}
-	}
 }
 
 func nameOf(j *seampb.BackupJob, r *seampb.BackupRound) backup.Name {
@@ -151,7 +146,7 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	for _, recorded := range j.Rounds() {
 		name := nameOf(j, recorded)
 		if named[name] = o.rounds[name]; named[name] == nil {
-			named[name] = o.start(ctx, name, j, recorded.After)
+			named[name] = o.start(ctx, name, j)
 		}
 	}
 	for name, r := range o.rounds {
@@ -162,11 +157,11 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	o.rounds = named
 }
 
-func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob, after int64) *round {
+func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob) *round {
 	owning := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{
-		Service: o.Service, to: o.to, name: name, epoch: o.epoch, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest, after: after,
+		Service: o.Service, to: o.to, name: name, epoch: o.epoch, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest,
 		awaited: j.Latest < j.Wanted, following: j.Follow, unproven: !j.Follow || j.LatestFull == 0, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
 	}
 	if name.Full() {
@@ -232,8 +227,8 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 	case code == codes.DataLoss:
 		j.BreakChain()
 		j.Latest, j.Full = 0, nil
-	case code == codes.AlreadyExists: // no wait would help; the round is forgotten, so that the next finds the same strangers
-		j.Begun, j.Failed, j.Follow = r.After, true, false
+	case code == codes.AlreadyExists: // no wait would help
+		j.Failed, j.Follow = true, false
 		if j.Changes = nil; r == j.Full {
 			j.Full = nil
 		}

@@ -70,13 +70,16 @@ func TestABrokenChainIsReportedAndCountsForNothing(t *testing.T) {
 }
 
 func TestAJobThatHasMetAnotherWriterKeepsMeetingIt(t *testing.T) {
-	j := &seampb.BackupJob{Follow: true, Latest: 5, LatestFull: 5}
+	j, authors := &seampb.BackupJob{To: "/p", Follow: true, Latest: 5, LatestFull: 5}, new(backup.Authors)
 	for now := int64(10); now < 40; now += 10 {
-		j.Full = &seampb.BackupRound{Timestamp: now}
-		if noteBegun(j); j.Full.After != 5 {
-			t.Fatalf("the job is %v", j)
-		}
-		report{ended: true, err: status.Error(codes.AlreadyExists, "a copy")}.record(j, j.Full, now)
+		j.Epoch, j.Full = 1, &seampb.BackupRound{Timestamp: now}
+		authors.Note(uint32(now), "/p", now)
+		r := roundIn(clusterWith{jobs: []*seampb.BackupJob{j}, authors: authors}, backup.Name{Timestamp: now})
+		r.latest = j.Latest
+		writeFull(t, r.bucket, 7, 0)
+		err := r.requireAlone(t.Context())
+		r.requireEnd(t, err, codes.AlreadyExists, 5)
+		report{ended: true, err: err}.record(j, j.Full, now)
 	}
 }
 

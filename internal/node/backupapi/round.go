@@ -45,8 +45,8 @@ type round struct {
 	epoch uint64
 	// restsOn has the first and the last of the manifests that changes are added to.
 	restsOn []string
-	// from and latest are the times of the job's latest full backup and latest manifest, and after is as in seampb.BackupRound.
-	from, latest, after int64
+	// from and latest are the times of the job's latest full backup and latest manifest.
+	from, latest int64
 	// awaited is set if a command waits for the round, and following if its job follows.
 	awaited, following bool
 	// unproven is set unless the job follows and has written a full backup. It may then claim an empty place that other nodes see too.
@@ -55,7 +55,7 @@ type round struct {
 	audit    *auditTrail
 	cancel   func()
 	bucket   backup.Bucket
-	// commands has what commandOf has read.
+	// commands has what commandsOf has read.
 	commands sync.Map
 
 	mu    sync.Mutex
@@ -301,7 +301,7 @@ func (r *round) release(addr string) {
 }
 
 // notBackedUp are the system records that mean nothing to another cluster.
-var notBackedUp = []string{system.PinsKey, system.BackupsKey, system.AuthorsKey, system.StoppedKey, system.UsedKey, system.RestoredKey}
+var notBackedUp = []string{system.PinsKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, system.UsedKey, system.RestoredKey}
 
 // finish writes the manifest, with the system records as they are now.
 func (r *round) finish(ctx context.Context) error {

@@ -144,7 +144,8 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
 		}
 		now, _ := st.Time()
-		return dropJob(c, to, now)
+		earlier, err := saveEarlier(c, now)
+		return append(c.DropBackup(to), earlier...), err
 	}))
 }
 
@@ -176,6 +177,10 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
 	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, startAction, req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		earlier, err := saveEarlier(c, 0)
+		if err != nil {
+			return nil, err
+		}
 		c, j := c.JoinBackups(req.To, aliases, req.Follow)
 		if !j.Active() {
 			j.Owner, j.Epoch, j.Failed, j.Error = "", 0, false, ""
@@ -188,7 +193,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 			j.WantedFull = j.Wanted
 		}
 		puts, err := c.PutBackup(j, now)
-		return puts, classify(err)
+		return append(puts, earlier...), classify(err)
 	}))
 	for _, name := range aliases {
 		if jobs.To(name) != nil {

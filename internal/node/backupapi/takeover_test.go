@@ -21,7 +21,7 @@ type clusterWith struct {
 	jobs    []*seampb.BackupJob
 	authors *backup.Authors
 	entry   *seampb.AuditEntry
-	stopped []byte
+	earlier []byte
 	trail   system.Records
 }
 
@@ -30,13 +30,13 @@ func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.System
 		{Key: string(systemapi.Admin), Value: wire.Encode(c.entry)},
 		{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})},
 		{Key: system.AuthorsKey, Value: wire.Encode(c.authors)},
-		{Key: system.StoppedKey, Value: c.stopped},
+		{Key: system.EarlierJobsKey, Value: c.earlier},
 	}, c.trail...), nil
 }
 
 func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {
 	for what, job := range map[string]*seampb.BackupJob{
-		"current":  {To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20, After: 10}},
+		"current":  {To: "/p", Epoch: 1, Since: 10, Changes: &seampb.BackupRound{Timestamp: 20}},
 		"deposed":  {To: "/p", Epoch: 3, Since: 30},
 		"given up": {To: "/p", Epoch: 1, Since: 30},
 		"stopped":  {To: "/p"},
@@ -71,7 +71,7 @@ func TestFirstBackupGivesWayToALaterOne(t *testing.T) {
 func roundIn(cluster clusterWith, name backup.Name) *round {
 	keyspace := systemapi.New(systemapi.Config{Cluster: cluster, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
 	s := New(Config{System: keyspace, ClusterID: func() string { return "c" }, Nodes: func() []*seampb.Address { return nil }})
-	return &round{Service: s, to: "/p", name: name, epoch: 1, after: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
+	return &round{Service: s, to: "/p", name: name, epoch: 1, latest: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
 }
 
 func roundBesideALaterBackup(t *testing.T, job *seampb.BackupJob, name backup.Name) *round {

@@ -24,13 +24,11 @@ type command struct {
 	*seampb.AuditEntry
 }
 
-// ledTo reports whether a backup command's job has written one of a place's manifests after some time, wherever its name leads now.
-// A new job's first is a full one of the command's own moment.
-func (c command) ledTo(names []backup.Name, after int64) bool {
+// began reports whether one of some manifests is of a backup command's own moment, with no other between the two.
+func (c command) began(n backup.Name, names []backup.Name) bool {
 	const moment = 5 * time.Second
-	return c.GetAction() == startAction && slices.ContainsFunc(names, func(n backup.Name) bool {
-		return n.Full() && n.Timestamp > after && time.Duration(n.Timestamp-c.Time).Abs() < moment
-	})
+	return c.Action == startAction && time.Duration(n.Timestamp-c.Time).Abs() < moment &&
+		!slices.ContainsFunc(names, func(o backup.Name) bool { return c.Time < o.Timestamp && o.Timestamp < n.Timestamp })
 }
 
 // commandsIn returns the oldest first.
@@ -45,17 +43,16 @@ func commandsIn(records system.Records) (commands []command) {
 
 func (q *inquiry) originOfUnsigned(ctx context.Context, n backup.Name, earlier []backup.Name) (origin, error) {
 	names := append(slices.Clip(earlier), n)
-	asked, err := q.commandBehind(ctx, names)
+	asked, err := q.commandsBehind(ctx, names)
 	if err != nil {
 		return nobody, err
-	} else if asked.key != "" && q.cluster.Records.Get(asked.key) == nil {
-		if trail := commandsIn(q.cluster.Records); len(trail) > 0 && asked.Time < trail[0].Time {
+	} else if last := len(asked) - 1; last >= 0 && q.cluster.Records.Get(asked[last].key) == nil {
+		if trail := commandsIn(q.cluster.Records); len(trail) > 0 && asked[last].Time < trail[0].Time {
 			return forgotten, nil
 		}
 		return aCopy, nil
 	}
-	own := q.reachBefore(n.Timestamp)
-	if n.Timestamp <= own || asked.ledTo(names, own) && n.Timestamp <= q.reachOf(asked.Detail) {
+	if q.knowsTime(n, names, asked) {
 		return thisCluster, nil
 	}
 	reach, err := q.aliasReach()
@@ -65,67 +62,60 @@ func (q *inquiry) originOfUnsigned(ctx context.Context, n backup.Name, earlier [
 	return aCopy, err
 }
 
-// commandBehind returns the command of the last of some manifests. Changes leave out the entries of those that they continue.
+// commandsBehind returns the commands of the last of some manifests. Changes leave out the entries of those that they continue.
 // It finds none for changes that go on from the job's own.
-func (r *round) commandBehind(ctx context.Context, names []backup.Name) (command, error) {
+func (r *round) commandsBehind(ctx context.Context, names []backup.Name) ([]command, error) {
 	through := names[len(names)-1].Timestamp
 	for _, n := range slices.Backward(names) {
 		if n.Timestamp > through {
 			continue
-		} else if c, err := r.commandOf(ctx, n); c.key != "" || err != nil && !backup.Lost(err) {
-			return c, err
+		} else if found, err := r.commandsOf(ctx, n); len(found) > 0 || err != nil && !backup.Lost(err) {
+			return found, err
 		}
 		through = cmp.Or(n.Since, n.Timestamp)
 	}
-	return command{}, nil
+	return nil, nil
 }
 
-// commandOf returns the latest backup command in a manifest. If a full one's trail has dropped them all, any other command will do.
-func (r *round) commandOf(ctx context.Context, n backup.Name) (latest command, _ error) {
+// commandsOf returns the backup commands in a manifest. If a full one's trail has dropped them all, its latest command will do.
+func (r *round) commandsOf(ctx context.Context, n backup.Name) ([]command, error) {
 	if known, ok := r.commands.Load(n); ok {
-		return known.(command), nil
+		return known.([]command), nil
 	}
 	m, err := backup.ReadNamed(ctx, r.bucket, n)
 	if r.moved(); err != nil {
-		return latest, err
+		return nil, err
 	}
-	for _, c := range commandsIn(m.System) {
-		if c.Action == startAction || n.Full() && latest.GetAction() != startAction {
-			latest = c
-		}
+	all := commandsIn(m.System)
+	found := slices.DeleteFunc(slices.Clone(all), func(c command) bool { return c.Action != startAction })
+	if len(found) == 0 && n.Full() {
+		found = all[max(len(all)-1, 0):]
 	}
-	r.commands.Store(n, latest)
-	return latest, nil
+	r.commands.Store(n, found)
+	return found, nil
 }
 
-// reachBefore returns how far the jobs of this name had got by some time. A new one knows of no limit, unless an earlier release's was stopped.
-func (q *inquiry) reachBefore(at int64) int64 {
-	reach := cmp.Or(q.after, q.name.Timestamp)
-	for _, own := range q.cluster.Backup(q.to).Rounds() {
-		reach = max(reach, own.After) // it may just have been joined with another
+// knowsTime reports whether the cluster wrote to the place when the last of some manifests ended.
+func (q *inquiry) knowsTime(n backup.Name, names []backup.Name, asked []command) bool {
+	at, own := n.Timestamp, q.reachOf(q.to)
+	if at <= own || q.authors.Began(at) || slices.ContainsFunc(q.earlier, func(j *seampb.BackupJob) bool {
+		return at == j.Latest || at == j.Full.GetTimestamp() || at == j.Changes.GetTimestamp()
+	}) {
+		return true
 	}
-	if stopped := q.earlier.To(q.to); stopped != nil && at <= stopped.Progressed {
-		return min(reach, stopped.Latest)
-	}
-	return reach
+	// Otherwise a command must have led here, wherever its name leads now. A job that left no times was idle, and so wrote nothing more.
+	return slices.ContainsFunc(asked, func(c command) bool {
+		return c.began(n, names) || at <= q.reachOf(c.Detail) && slices.ContainsFunc(names, func(first backup.Name) bool {
+			return first.Full() && first.Timestamp > own && c.began(first, names)
+		})
+	})
 }
 
-// otherJobs includes the stopped ones. If an earlier release has stopped one, only the audit trail tells of it.
-func (q *inquiry) otherJobs() []*seampb.BackupJob {
-	jobs := slices.Concat(q.cluster.Backups, q.earlier.Jobs)
-	for _, c := range commandsIn(q.cluster.Records) {
-		if c.Action == stopAction {
-			jobs = append(jobs, &seampb.BackupJob{To: c.Detail, Latest: c.Time})
-		}
-	}
-	return slices.DeleteFunc(jobs, func(j *seampb.BackupJob) bool { return j.To == q.to })
-}
-
-// reachOf returns a time after which no manifest of some other jobs ends.
+// reachOf returns how far an earlier release had taken some jobs.
 func (q *inquiry) reachOf(names ...string) (reach int64) {
-	for _, j := range q.otherJobs() {
+	for _, j := range q.earlier {
 		if slices.Contains(names, j.To) {
-			reach = max(reach, system.BackupReach(j))
+			reach = max(reach, j.Latest)
 		}
 	}
 	return reach
@@ -133,8 +123,8 @@ func (q *inquiry) reachOf(names ...string) (reach int64) {
 
 // probeAliases returns the reach of the jobs whose names lead to the place now.
 func (q *inquiry) probeAliases(ctx context.Context) (int64, error) {
-	vouched := q.reachBefore(0)
-	ahead := slices.DeleteFunc(q.otherJobs(), func(j *seampb.BackupJob) bool { return system.BackupReach(j) <= vouched })
+	own := max(q.latest, q.reachOf(q.to))
+	ahead := slices.DeleteFunc(slices.Clone(q.earlier), func(j *seampb.BackupJob) bool { return j.Latest <= own })
 	names, err := q.aliases(ctx, q.bucket, q.to, &seampb.BackupJobs{Jobs: ahead})
 	return q.reachOf(names...), err
 }

@@ -222,7 +222,7 @@ func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
 		}
 		puts, err := ch.puts(c)
 		return &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: append(slices.Clip(trims), undoTrim)}, err
-	}, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AuthorsKey, system.StoppedKey, key)
+	}, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, string(Admin))
 	if err != nil {
 		return nil, err
 	}

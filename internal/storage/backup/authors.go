@@ -34,6 +34,11 @@ func (all *Authors) For(place string, at int64) *Author {
 	return nil
 }
 
+// Began reports whether some author's latest round is of just that time.
+func (all *Authors) Began(at int64) bool {
+	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at })
+}
+
 // Note records an author's round. The oldest makes room for it, unless some place has many.
 func (all *Authors) Note(id uint32, place string, at int64) {
 	noted := &Author{Id: id, Place: uint32(hashOf([]byte(place))), Through: at}
