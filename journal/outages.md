@@ -12,7 +12,7 @@ The manual and this journal admitted outages that were neither in [the index of 
 
 ## No fix is possible
 
-[A second reader](changed-fault-tests.md#the-showings-that-no-fix-is-possible) found the last two of these too wide. So the known issues list those outages as open.
+[A second reader](changed-fault-tests.md#the-showings-that-no-fix-is-possible) found some earlier showings too wide. Those have been narrowed, or are listed as open.
 
 | outage | why |
 | --- | --- |
@@ -23,6 +23,7 @@ The manual and this journal admitted outages that were neither in [the index of 
 | A batch's keys stay locked while its home has no majority. | The other ranges see the same whether or not the Commit was logged there. To apply or to drop their parts would halve a transaction in one of those cases. A decision that is kept in more places survives more faults, but blocks in the same way once those are lost. |
 | A lost range stops backups, and the feeds that cover it. | Both promise every write up to a time. A majority that is only cut off may still be taking writes, and a backup of the other ranges alone would restore halves of transactions. `seam export` and `seam watch` still save those ranges' writes, since they promise only their own spans. |
 | A survivor refuses reads at the last writes. | [Its file](bugs/bug-survivor-behind.md) |
+| It refuses recent reads after a second. | [Its file](bugs/bug-survivor-refuses-recent-reads.md) |
 | An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
 | A node is shut out if its clock jumps past its certificates' expiry while it hears no peer. | [Its file](bugs/bug-clock-past-the-certificates.md) |
 | An etcd client stays with a slow node. | [Its file](bugs/bug-etcd-client-stays-with-slow-node.md) |
@@ -34,7 +35,7 @@ Each has an expected failure, and a row in the known issues. No fix for any of t
 
 | name | what a fix would need |
 | --- | --- |
-| `two-restores-in-power-cuts` | A record that every range had taken in the first old disk before the second was trusted. The verdict now counts stores, whenever each was trusted. |
+| `splits-outrun-a-slow-voter` | [Holding the splits or the writes](bugs/bug-splits-outrun-a-slow-voter.md) to that voter's pace. |
 | `neighbor-waits-for-lost-range` | A way to keep the right half's keys with no replica, which [was removed](no-remnants.md). |
 | `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
 
