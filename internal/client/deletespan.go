@@ -96,7 +96,6 @@ type spanDelete struct {
 	options   WriteOption
 	whole     *seampb.SpanDelete
 	timestamp int64
-	caughtUp  bool         // with the pieces that earlier calls have deleted
 	effective atomic.Int64 // pieces started and not known to have changed nothing
 	// A piece may outlast a walk that has failed. Each holds running shared, and none starts once it has ended.
 	running sync.RWMutex
@@ -126,15 +125,10 @@ func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
 	return nil
 }
 
-// laterPiece is deletePiece for those after the first. While they turn out to be done, it only asks, which needs no entry in the audit trail.
+// laterPiece is deletePiece for those after the first, which need not be sent again.
 func (d *spanDelete) laterPiece(ctx context.Context, span keys.Span) (*seampb.Response, error) {
-	if !d.caughtUp {
-		piece, err := d.c.askLaterPiece(ctx, span.Start, d.options)
-		if err != nil {
-			return nil, err
-		} else if d.caughtUp = piece.State != RequestPartial; !d.caughtUp {
-			return d.report(span, &seampb.Response{Timestamp: piece.Timestamp, Resume: piece.Resume})
-		}
+	if piece := d.c.pieces.get(d.options.requestID); piece != nil {
+		return d.report(span, &seampb.Response{Timestamp: piece.Timestamp, Resume: piece.Resume})
 	}
 	resp, err := d.deletePiece(ctx, span)
 	if err == nil {

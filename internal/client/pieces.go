@@ -9,14 +9,15 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// Each piece of a named span delete is found through the one before. A repeat that had to ask
-// for them all again could run out of time where the last did. So the client remembers the latest.
+// Each piece of a named span delete is found through the one before. A repeat that had to
+// send them all again could run out of time where the last did. So the client remembers the latest.
 
 // A generation of knownPieces has generationBytes, and a piece takes pieceBytes besides its end.
 const generationBytes, pieceBytes = 8 << 20, 256
 
 // knownPieces has pieces that another follows, by their IDs. It never has a delete's first, whose ID can be forgotten
 // and used again. The others' are made from its timestamp, so what they stand for cannot change.
+// Only a delete's answer may add one: a question also shows records that a salvage has left in doubt (R37).
 type knownPieces struct {
 	mu           sync.Mutex
 	newer, older map[string]*seampb.RequestStatus
@@ -47,9 +48,5 @@ func (c *Client) askLaterPiece(ctx context.Context, start []byte, id WriteOption
 	if piece := c.pieces.get(id.requestID); piece != nil {
 		return piece, nil
 	}
-	piece, err := c.askStatus(ctx, start, id)
-	if err == nil && piece.State == RequestPartial {
-		c.pieces.add(id.requestID, piece.Timestamp, piece.Resume)
-	}
-	return piece, err
+	return c.askStatus(ctx, start, id)
 }

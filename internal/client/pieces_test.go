@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 	"testing/synctest"
@@ -9,7 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// keepPieces has a fake keep the records of a span delete, whose pieces take longer than questions do, even if they are repeats.
+// keepPieces has a fake keep the records of a span delete. A piece takes 10 ms, even if it is a repeat.
 func (f *fake) keepPieces(records map[string]*seampb.Response) {
 	f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
 		w := req.Write
@@ -42,8 +43,8 @@ func TestEachRepeatOfANamedSpanDeleteGetsFurther(t *testing.T) {
 			}))
 			return pieces, err
 		}
-		last, err := try(f.client(Config{}), 100*time.Millisecond)
 		c := f.client(Config{})
+		last, err := try(c, 100*time.Millisecond)
 		for err != nil {
 			var pieces []Piece
 			if pieces, err = try(c, 100*time.Millisecond); len(pieces) <= len(last) || !reflect.DeepEqual(pieces[:len(last)], last) {
@@ -57,6 +58,28 @@ func TestEachRepeatOfANamedSpanDeleteGetsFurther(t *testing.T) {
 		f.locked(func() { clear(records) })
 		if pieces, err := try(c, time.Minute); err != nil || pieces[1].Timestamp <= last[fakeKeys-1].Timestamp {
 			t.Errorf("once its ID was forgotten, a piece was left out (%v)", err)
+		}
+	})
+}
+
+func TestRepeatOfASpanDeleteStopsAtAPieceInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, records, id := filled(t, 50), map[string]*seampb.Response{}, RequestID("archive")
+		f.keepPieces(records)
+		if _, err := f.client(Config{}).DeleteSpan(t.Context(), []byte("a"), []byte("z"), id); err != nil {
+			t.Fatal(err)
+		}
+		f.locked(func() {
+			for _, r := range records {
+				if string(r.Resume) == nthKey(100) {
+					r.Error = &seampb.Error{Code: seampb.Error_FORGOTTEN}
+				}
+			}
+		})
+		c := f.client(Config{})
+		c.RequestStatus(t.Context(), []byte("a"), id)
+		if _, err := c.DeleteSpan(t.Context(), []byte("a"), []byte("z"), id); !errors.Is(err, ErrForgotten) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -6,11 +6,11 @@
 
 **The cause.** Each piece's ID is made from the one before, so a repeat goes through them all. A piece that was done cost as much as a new one, and since ef3e152a each had also come to wait for the audit trail.
 
-**The fix.** A repeat only asks about the pieces that are done, which needs no entry in the trail. The client also remembers its latest 30,000 pieces or more, so its own repeats and `RequestStatus` go straight to the first that is left.
+**The fix.** The client remembers the latest pieces that it has deleted, which are about 30,000 or more, so its own repeats and `RequestStatus` go straight to the first that is left.
 The first piece is always sent. If its ID has been forgotten it gets a new timestamp, and so nothing that was remembered is used.
 
 Other IDs for the pieces would let them be asked for in parallel. But a repeat would then not find those that an earlier client had deleted, and would delete them again.
 
-**The cost.** A delete of several ranges asks one more question, and a client keeps up to 16 MiB. A new process still asks once about each piece that is done, so one that makes a single try needs a deadline which allows for that.
+**The cost.** A client keeps up to 16 MiB. [A new client](bug-span-delete-by-new-clients.md) still begins at the first piece.
 
 **The test** is `TestEachRepeatOfANamedSpanDeleteGetsFurther`.

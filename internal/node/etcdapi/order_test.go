@@ -131,12 +131,12 @@ func TestTxnDeletesToTheEndAfterPuttingAKey(t *testing.T) {
 func TestRevisionThatTheNodeCannotHoldComesWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMemory = 256 << 20 }})
-	c, ctx, value := dial(t, cluster.Endpoints()...), patient(t), strings.Repeat("v", 512<<10)
+	c, ctx, value := dial(t, cluster.Endpoints()...), patient(t), strings.Repeat("v", 1<<20)
 	var ops []clientv3.Op
 	var want, got []string
 	for _, prefix := range []string{"y", "x"} {
 		ops, want = append(ops, clientv3.OpPut(prefix+"z", ""), clientv3.OpDelete(prefix+"/", clientv3.WithPrefix())), append(want, prefix+"z 0")
-		for i := range 20 {
+		for i := range 16 { // the smallest node holds 24 MiB
 			key := fmt.Sprintf("%s/%02d", prefix, i)
 			put(t, c, key, value)
 			want = append(want, fmt.Sprint(key, " ", len(value)))
