@@ -1681,3 +1681,10 @@ Four checks had been [weaker](#what-was-left-of-the-tests-of-locks) since holds 
 | `txn_waiting` | It has its old times again: 60 ms for crossed transactions, 8 ms for waiting writes, and 5 ms for a claim. The last failed, and [the system was fixed](bugs/bug-waits-that-came-with-locks.md). |
 | `txn_reads` | The scan beside a slow coordinator is back, with its 60 ms. That needed [a fix](bugs/bug-waits-that-came-with-locks.md) too. Its transaction now has a request ID, as all of the Go client's do, since one without cannot run again. |
 | `costly` | One more burden lists a range that is kept nearly full of locks. In one run it mostly had 2 to 7 MiB of the 8 that it may, where the burden that was called weaker left under 3. |
+
+## The expected failures of a restart and of a full range
+
+| change | why |
+| --- | --- |
+| `TestLedgerNearItsPeakOutlastsARestart` has a core for each node, and a control | It failed with no restart too, and so [showed nothing](bugs/bug-restart-near-the-peak.md). It still allows no failed request. |
+| `TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent` is an ordinary test | Its case is fixed and unchanged, and it has two more. The expected failure now also kills a node. |

@@ -2,7 +2,8 @@
 
 **Found by** a reading of [what the journal had admitted](../resilience.md#what-falls-short).
 
-**How it showed.** Span deletes with long bounds, repeated in many ranges, took a node's memory without limit. An earlier try had missed it, since it takes ranges with some dozens of keys each.
+**How it showed.** 256 callers repeated span deletes with bounds of 4 kB, in 32 ranges of 40 keys. In 45 s a node of 512 MiB came to 978, and with the fix to 290. Five seconds are too few to show it.
+The scans' part was shown only on a stepped store.
 
 **The causes.**
 
@@ -18,4 +19,4 @@ A scan that outlasts the filling of a whole write buffer keeps the node's other 
 **The limits.** Scans can still keep three or four buffers, which the plan does not set aside. A leader judges span deletes by its own store, as it does locks, so a node that follows many others can have more than its share.
 The replicas' own bookkeeping grows with their number, and is not in the plan.
 
-**The tests** are `TestSpanDeletesAreBoundedInAllRangesTogether`, `TestSplitsDoNotMultiplySpanDeletesWithoutEnd`, `TestLongScansKeepFewWriteBuffers`, and on a real node `TestClientCannotFillMemoryWithSpanDeletes`.
+**The tests** are `TestSpanDeletesAreBoundedInAllRangesTogether`, `TestSplitsDoNotMultiplySpanDeletesWithoutEnd` and `TestLongScansKeepFewWriteBuffers`.

@@ -44,6 +44,22 @@ In the run that failed after the fix, the two nodes were already a second behind
 **The cost.** Leaders whose work waits for 80 ms or more read about 8,000 old entries a second on each worker. Their ranges can then have two copies for longer.
 
 **What is left.** Catching up still takes some of the others' time, and latency rises again 15 to 20 s after the return, probably as leaders move to a node with cold caches. The full size was not run again.
-`TestLedgerNearItsPeakOutlastsARestart` is the expected failure. It is a rough one: its nodes share a core, and in one pair of runs 166,401 requests failed with the restart and 64,209 with none.
+
+**The expected failure** is `TestLedgerNearItsPeakOutlastsARestart`. It used to fail with no restart too. Each node now has a core, and it first finds a rate at which two nodes fail nothing. Only then does the third return.
+At 75% of the two nodes' peak, one run failed no request without the return, and 598,841 with it. At 60%, none failed either way.
+
+**It shows most where the node needs snapshots.** These runs had nodes of one core, 120,000 ops/s in 300 ranges, deadlines of 1 s, and one node away for 20 s. Sending snapshots and their digests took 7% of a leader's time.
+
+| | failed requests, in each run |
+| --- | --- |
+| the node stays away | 19,601 |
+| it catches up from the logs | 0 |
+| it needs snapshots | 135; 137,112; 74,869; 26,105 |
+| that, but snapshots and digests rest far longer, and the node is avoided for longer | 0; 365,131 |
+| that, but it gets no leader while it lags | 19,678; 87,267 |
+| that, but clients prefer a late node to one that lags | 0; 8,529; 34,099 |
+
+None of the three attempts cured it, and none was kept. The machine was crowded, as the first row shows, so small gains could not be told.
+The failures tend to begin as clients start to send the returned node reads that it must refuse. Whether that is the cause or an effect is not known.
 
 [The node that took itself for hung](bug-slow-node-took-itself-for-hung.md) was another bug.

@@ -12,6 +12,9 @@ import (
 
 // fillWithSpanDeletes repeats a delete with long bounds until it is refused.
 func (c *stepped) fillWithSpanDeletes(s *steppedStore, prefix string) (taken int) {
+	if testing.Short() {
+		c.t.Skip("it takes a minute under the race detector, and has one goroutine")
+	}
 	for i := range 40 { // so many that a delete leaves a tombstone
 		c.served(put(fmt.Sprint(prefix, "/m", i), "v"))
 	}

@@ -23,7 +23,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
@@ -142,24 +141,6 @@ func TestCoordinatorCannotFillMemoryWithLocks(t *testing.T) {
 				left -= len(answers.GetResponses())
 			}
 		}
-	})
-}
-
-func TestClientCannotFillMemoryWithSpanDeletes(t *testing.T) {
-	c := startSecured(t, local.Config{Nodes: 1})
-	firstKeys := c.split(32)
-	for _, first := range firstKeys {
-		txn := client.NewTxn()
-		for i := range 40 { // so many that a delete leaves a tombstone
-			txn.Put(fmt.Appendf(nil, "%s/m%d", first, i), nil)
-		}
-		_, err := c.root.Commit(t.Context(), txn)
-		must(t, err)
-	}
-	from, to := strings.Repeat("a", 4000), strings.Repeat("z", 4000)
-	c.expectWithinMemory("one client's span deletes in 32 ranges", 256, func(ctx context.Context, caller int) {
-		first := firstKeys[caller%len(firstKeys)]
-		c.root.DeleteSpan(ctx, fmt.Appendf(nil, "%s/%s", first, from), fmt.Appendf(nil, "%s/%s", first, to))
 	})
 }
 

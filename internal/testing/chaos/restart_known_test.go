@@ -31,8 +31,8 @@ func TestLedgerNearItsPeakOutlastsARestart(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		cfg.Duration, cfg.Timeout = 12*time.Second, time.Second
-		for _, share := range []float64{0.8, 0.7, 0.6} {
+		cfg.Duration, cfg.Timeout = 20*time.Second, time.Second
+		for _, share := range []float64{0.75, 0.68, 0.6} {
 			cfg.Rate = share * peak.OpsPerSecond
 			control, err := r.runLedger(cfg)
 			if err != nil {
