@@ -54,7 +54,7 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "data", "", "the `DIR` that holds the node's data")
-	f.StringVar(&cfg.LogDir, "log-dir", "", "a `DIR` on another disk for the Raft log, whose syncs then do not wait behind compactions")
+	f.StringVar(&cfg.LogDir, "log-dir", "", "a `DIR` on another disk for the Raft log; each write still waits for a small sync on the data disk")
 	f.StringVar(&cfg.Listen, "listen", "", "the `HOST:PORT` for peers, Go clients and the etcd API")
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` that others dial, if it is not --listen")
 	// --http, --cluster, --zone, --certs and --insecure are off by default. Their fields in node.Config say what each

@@ -40,9 +40,14 @@ func (in *instance) needed(ctx context.Context, store uint64, spans []keys.Span)
 	if err != nil {
 		return err
 	}
-	// Of two damaged stores, which say that they drain, the lower goes first. A barred one hears no news, and gives its ranges nothing anyway.
+	// Of two damaged stores, which say that they drain, the lower goes first, unless its keys need it to stay.
+	// A barred one hears no news, and gives its ranges nothing anyway.
 	stores, votes := in.cluster(), !in.members().Barred()
-	goesFirst := func(id uint64) bool { s, _ := stores.Store(id); return votes && s.Draining && id < in.id }
+	first := slices.DeleteFunc(slices.Clone(stores.IDs()), func(id uint64) bool {
+		s, _ := stores.Store(id)
+		return !votes || !s.Draining || id >= in.id || errors.Is(cluster.Readable(ctx, id, spans, tiling), admin.ErrUnreadable)
+	})
+	goesFirst := func(id uint64) bool { return slices.Contains(first, id) }
 	if err := inquiry.MayGiveUp(store, spans, tiling, goesFirst); err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ The first case lost writes in 3 runs of 3 before the fix, and in none of 3 after
 The test that only a sole voter has a mark now demands one of every store. `TestHalvesOfAStoreVouchForEachOther` copies the mark with its log.
 `TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver` puts back the first mark where it deleted the file, so that still only the sync counter can refuse.
 
+**A mended end is not damage after a reboot.** The independent test of this fix garbled the page that was being written as the power failed. The store was whole, yet was replaced, and a second cut during its refill stopped the cluster.
+That page now only gets a warning if the sync counter is gone (`TestLastPageThatAPowerCutGarbledCondemnsNoStore`).
+
 ## What no store can detect
 
 Let most of a range's disks lose the log's last frame, and also its mark, by giving back what each place held before. Compare a history in which the power failed just before that frame was written.

@@ -9,8 +9,17 @@
 **The fix.** If all of a range's other voters that are up to date say that they drain, as a damaged one does, one of them must also read the whole range. Otherwise the store stays, and serves or is salvaged.
 To wait for a voter that is not damaged would have been simpler, but three stores with a mended page each would then never be replaced.
 
-**The cost.** When every store is damaged, the first is replaced only after its peers have read its ranges, several times. If the lowest must stay, the others stay behind it until an operator acts.
+**The cost.** When every store is damaged, the first is replaced only after its peers have read its ranges, several times.
 
 Damage that neither peer has met yet is not looked for. The folder is then never deleted, since its ranges cannot be refilled, and a salvage names it.
 
 **The test** is `TestStoreStaysWhileItsDamagedPeersCannotReadItsKeys`.
+
+## Three damaged stores then stayed for good
+
+The independent test of this fix found two ways. The fix had brought in the first.
+
+- The store with the lowest ID goes first, so the others waited for one that had to stay. They now pass over a store without which some range could not be read.
+- When every voter drains, the leader stays where it is, even if it cannot read its range. No refill then ended. A leader that drains now hands over once its snapshots keep failing.
+
+The test of both is `TestThreeDamagedStoresAreReplacedFromTheOneThatCanRead`. A range that no one replica can read whole is still not refilled, and needs a salvage.

@@ -121,6 +121,15 @@ var memberChangeKinds = map[placement.Action]wire.MemberChange_Kind{
 // SnapshotSettled is called when a follower has installed a snapshot, or when they keep failing.
 func (ctl *Controller) SnapshotSettled(installed bool) {
 	if !installed {
+		// A damaged store drains, and leads only if the others drain too. One of them may be able to read what it cannot.
+		if own, _ := ctl.env.Cluster().Store(ctl.env.Store); own.Draining && ctl.group.Serving() && !ctl.state().UnderVerdict() {
+			voters := ctl.desc().Voters()
+			for i := range len(voters) - 1 { // in turn, so that each comes to lead
+				if ctl.TransferTo(voters[(slices.Index(voters, ctl.env.Store)+1+i)%len(voters)]) {
+					break
+				}
+			}
+		}
 		ctl.ReconcileIn(0)
 		return
 	}

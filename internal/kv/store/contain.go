@@ -94,6 +94,15 @@ func (s *Store) noteDamage(err error) {
 	}
 }
 
+// logMended puts off judging the page at the log's end, which a power cut may garble on a sound disk.
+func (s *Store) logMended(damage error, atEnd bool) {
+	if atEnd {
+		s.mendedEnd = damage
+	} else {
+		s.noteDamage(damage)
+	}
+}
+
 // GiveUpHalted has the store replaced as a damaged one is, for the sake of a replica that has halted.
 func (s *Store) GiveUpHalted() {
 	s.noteDamage(fmt.Errorf("%w: a replica has halted, and its range has gone on", ErrUndecodable))
@@ -142,8 +151,8 @@ func (s *Store) needed() bool {
 	})
 }
 
-// canRelyOn lets the lower of two damaged stores go first.
+// canRelyOn lets the lower of two damaged stores go first, unless their nodes settle that.
 func (s *Store) canRelyOn(id uint64) bool {
 	store, known := s.env.Cluster().Store(id)
-	return s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store)
+	return s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store && s.spared == nil)
 }

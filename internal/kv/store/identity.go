@@ -54,6 +54,11 @@ func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(ui
 	}
 	held := s.env.Log.Sequence()
 	resumes := !unproven && incarnation == identity.Incarnation && held >= sequence
+	if s.mendedEnd != nil && incarnation != 0 { // the sync counter shows that no power was lost
+		s.noteDamage(s.mendedEnd)
+	} else if s.mendedEnd != nil {
+		s.env.Logger.Warn("the end of the log was torn, and nothing is lost", "err", s.mendedEnd)
+	}
 	if s.rewound = s.judgeDisk(identity, held, incarnation, sequence, resumes); s.rewound {
 		identity.RewoundAt = max(held, 1)
 	}

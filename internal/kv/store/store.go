@@ -49,6 +49,8 @@ type Store struct {
 	staging     *staging.Area
 	keeper      keeper
 	parity      parities
+	// mendedEnd is kept from when the log opens until it is known whether the machine has rebooted.
+	mendedEnd error
 	// endedIn is the incarnation that the store had ended in when it was opened, or 0.
 	endedIn      uint64
 	hearsayAtEnd *salvage.Survivor
@@ -162,7 +164,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, LogFolder), raftlog.Options{
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, CalledBack: s.endWrites, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
-		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile), Parity: s.parity.log, Mended: s.noteDamage,
+		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile), Parity: s.parity.log, Mended: s.logMended,
 		Expected: func() bool { names, _ := cfg.FS.List(cfg.FS.PathJoin(cfg.Dir, StateFolder)); return len(names) > 0 },
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.

@@ -58,3 +58,14 @@ func TestBadLastPageOfEveryLogLosesNoWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestLastPageThatAPowerCutGarbledCondemnsNoStore(t *testing.T) {
+	c := newStepped(t)
+	_, disks := c.cutPowerAfterAWrite()
+	written := bytes.TrimRight(fromLastWrite(disks[1]), "\x00")
+	clear(written[(len(written)-1)&^4095:])
+	s := c.open(9, disks[1])
+	if c.stores = append(c.stores, s); s.Damaged() || fromLastWrite(disks[1]) == nil {
+		t.Error("the store is to be replaced, or has lost the write")
+	}
+}

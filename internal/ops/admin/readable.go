@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // digestWithin is how long a voter has to read one range.
 const digestWithin = 30 * time.Second
+
+// ErrUnreadable means that a store may have the last copy of some key.
+var ErrUnreadable = errors.New("no other voter can read all of it")
 
 // Readable returns nil if each range that holds some spans has a voter, besides a store, that can supply its data.
 // A damaged store votes though it may have lost keys, and says only that it drains. So one that drains must read them all.
@@ -40,7 +44,7 @@ func (c *Client) Readable(ctx context.Context, without uint64, spans []keys.Span
 			others := slices.DeleteFunc(d.Voters(), func(store uint64) bool { return store == without || slices.Contains(r.Behind, store) })
 			if !slices.ContainsFunc(others, func(store uint64) bool { return draining[store] == "" }) &&
 				!slices.ContainsFunc(others, func(store uint64) bool { return c.reads(ctx, draining[store], d.Span().Intersect(span)) }) {
-				return fmt.Errorf("no other voter of range %d can read all of it", d.Id)
+				return fmt.Errorf("range %d: %w", d.Id, ErrUnreadable)
 			}
 		}
 	}

@@ -67,9 +67,10 @@ type Options struct {
 	MarkPath string
 	Logger   *slog.Logger
 	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).
-	// Mended is told of each such page, which is written anew. Open needs both or neither.
+	// Mended is told of each such page, which is written anew, and whether the next frame would have been
+	// written to it too. Open needs both or neither.
 	Parity *logparity.Folder
-	Mended func(error)
+	Mended func(damage error, atEnd bool)
 	// Uncached lets a simulation say, in place of the kernel, that a read would wait for the disk.
 	Uncached func() bool
 }

@@ -126,7 +126,7 @@ func TestLogThatHasFilledItsFileOpensOnAFullDisk(t *testing.T) {
 
 // openAmongOthers opens a log as a store does whose ranges have other voters.
 func openAmongOthers(disk vfs.FS) (*Log, error) {
-	return Open(disk, "log", Options{MarkPath: "mark", SegmentBytes: 32 << 10, Parity: logparity.NewFolder(disk, "parity"), Mended: func(error) {}})
+	return Open(disk, "log", Options{MarkPath: "mark", SegmentBytes: 32 << 10, Parity: logparity.NewFolder(disk, "parity"), Mended: func(error, bool) {}})
 }
 
 // No record of parity has been saved, as in the last seconds before a power cut.

@@ -21,7 +21,8 @@ func (l *Log) mend(s *segment, content []byte, sound int) (bool, error) {
 	if l.opts.Mended == nil {
 		return true, nil
 	}
-	l.opts.Mended(corrupt("segment %016x had a bad page at %d, which its parity has made up for", s.number, patch.Offset))
+	atEnd := s.number == l.mark.tail.segment && int(patch.Offset)/pageBytes == l.mark.tail.size/pageBytes
+	l.opts.Mended(corrupt("segment %016x had a bad page at %d, which its parity has made up for", s.number, patch.Offset), atEnd)
 	return true, s.write(patch.Bytes, patch.Offset)
 }
 

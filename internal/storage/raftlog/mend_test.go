@@ -13,7 +13,7 @@ import (
 
 func openWithParity(t *testing.T, disk vfs.FS) (l *Log, mended int) {
 	t.Helper()
-	l, err := Open(disk, "log", Options{SegmentBytes: 16 << 10, Parity: logparity.NewFolder(disk, "parity"), Mended: func(error) { mended++ }})
+	l, err := Open(disk, "log", Options{SegmentBytes: 16 << 10, Parity: logparity.NewFolder(disk, "parity"), Mended: func(error, bool) { mended++ }})
 	must(t, err)
 	return l, mended
 }
