@@ -112,7 +112,13 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 
 // Prove is that of the coordinator. It keeps the status, and does not block.
 func (s *Service) Prove(recorded *seampb.RequestStatus, admin bool, respond func(*seampb.Response)) {
-	later := func(resp *seampb.Response) { go respond(resp) }
+	later := func(resp *seampb.Response) {
+		// A restore can bring a record that needs proof to a cluster whose ranges give none yet. No retry would help.
+		if v := s.cfg.Versions.Cluster(); resp.Error != nil && v != 0 && v < version.Strict {
+			resp = &seampb.Response{Request: &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN}}
+		}
+		go respond(resp)
+	}
 	if !s.post(nil, func() { s.logic.Prove(recorded, admin, later) }) {
 		later(&seampb.Response{Error: errStopped})
 	}
