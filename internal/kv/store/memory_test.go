@@ -51,7 +51,7 @@ func TestSpanDeletesAreBoundedInAllRangesTogether(t *testing.T) {
 			t.Errorf("the others have left range %s no span delete", prefix)
 		}
 	}
-	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share {
+	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share*9/8 {
 		t.Errorf("they take %d MiB, and the store's share is %d", got>>20, share>>20)
 	}
 }
@@ -59,13 +59,17 @@ func TestSpanDeletesAreBoundedInAllRangesTogether(t *testing.T) {
 func TestSplitsDoNotMultiplySpanDeletesWithoutEnd(t *testing.T) {
 	t.Parallel()
 	c, s := leaderWithKey(t)
+	c.served(split("q"))
 	c.fillWithSpanDeletes(s, "p")
-	next := func(i int) *seampb.Request { return split(fmt.Sprint("p/m", i, strings.Repeat("m", 4000))) }
+	next := func(i int) *seampb.Request { return split(fmt.Sprintf("p/m%02d%s", i, strings.Repeat("m", 4000))) }
 	splits := 0
-	for ; splits < 6 && c.ask(next(splits)); splits++ {
+	for ; splits < 12 && c.ask(next(splits)); splits++ {
 	}
-	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share {
+	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share*9/4 {
 		t.Fatalf("after %d splits they take %d MiB, and the store's share is %d", splits, got>>20, share>>20)
+	}
+	if c.fillWithSpanDeletes(s, "q") == 0 {
+		t.Error("the copies have left another range no span delete")
 	}
 	s.env.Settings().HistoryKeep = time.Second
 	if !c.runUntil(5*time.Minute, func() bool { return spanDeleteBytes(s) == 0 }) || !c.ask(next(splits+1)) {

@@ -75,8 +75,8 @@ type Owner interface {
 // Shared is what all the queues of a store have in common.
 type Shared struct {
 	Recoverer Recoverer
-	// These are what the locks and batches of all the replicas take, and their span deletes.
-	lockBytes, tombstoneBytes atomic.Int64
+	// These are what the locks and batches of all the replicas take, and the span deletes of those that have few and many.
+	lockBytes, fewTombstones, manyTombstones atomic.Int64
 	// recovering is how much of recoveryWindow is taken.
 	recovering atomic.Int64
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// tombstoneBytes is what a span delete takes besides its keys.
 	tombstoneBytes = 512
-	// Half of the span deletes' share is kept for ranges with under one part in fewTombstones of it, so that no range shuts out the rest.
+	// Ranges with under one part in fewTombstones of the share are counted apart, so that no range shuts out the rest.
 	fewTombstones = 1024
 )
 
@@ -26,7 +26,12 @@ func (q *Queue) CountMemory() {
 		q.countRecovering(0)
 	}
 	setPart(&q.shared.lockBytes, &q.countedLocks, locks)
-	setPart(&q.shared.tombstoneBytes, &q.countedTombstones, tombstones)
+	few, many := tombstones, int64(0)
+	if tombstones > 0 && tombstones >= q.tombstoneShare()/fewTombstones {
+		few, many = 0, tombstones
+	}
+	setPart(&q.shared.fewTombstones, &q.countedFew, few)
+	setPart(&q.shared.manyTombstones, &q.countedMany, many)
 }
 
 func setPart(total *atomic.Int64, part *int64, size int64) {
@@ -42,17 +47,21 @@ func (q *Queue) locksAreFull() bool {
 	return q.countedLocks >= memory.Holds(total) || q.shared.lockBytes.Load() >= memory.PlanFor(total).Holds
 }
 
-// tombstonesAreFull is the same for span deletes that await collection.
-func (q *Queue) tombstonesAreFull() bool {
-	share := memory.PlanFor(q.env.Settings().NodeMemory).SpanDeletes
-	if q.countedTombstones >= share/fewTombstones {
-		share /= 2
-	}
-	return q.countedTombstones >= memory.SpanDeletes(q.env.Settings().NodeMemory) || q.shared.tombstoneBytes.Load() >= share
+func (q *Queue) tombstoneShare() int64 {
+	return memory.PlanFor(q.env.Settings().NodeMemory).SpanDeletes
 }
 
-// HasRoomToSplit reports whether the store can take a second copy of the range's span deletes, since each half may need them all.
+// tombstonesAreFull is the same for span deletes that await collection. A range that has none may always take one.
+func (q *Queue) tombstonesAreFull() bool {
+	share := q.tombstoneShare()
+	if q.countedMany == 0 {
+		return q.countedFew > 0 && q.shared.fewTombstones.Load() >= share/4
+	}
+	return q.countedMany >= memory.SpanDeletes(q.env.Settings().NodeMemory) || q.shared.manyTombstones.Load() >= share
+}
+
+// HasRoomToSplit reports whether the store can take a second copy of the range's span deletes, since
+// each half may need them all. Copies may overdraw the share so far that a range which has all of it can split once.
 func (q *Queue) HasRoomToSplit() bool {
-	share := memory.PlanFor(q.env.Settings().NodeMemory).SpanDeletes
-	return q.countedTombstones < share/fewTombstones || q.shared.tombstoneBytes.Load() < share
+	return q.countedMany == 0 || q.shared.manyTombstones.Load()+q.countedMany <= q.tombstoneShare()*9/4
 }

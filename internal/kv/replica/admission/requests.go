@@ -59,7 +59,7 @@ type Queue struct {
 
 	shared *Shared
 	// These are its parts of the totals in Shared.
-	countedLocks, countedTombstones int64
+	countedLocks, countedFew, countedMany int64
 	// recovering is its part of Shared.recovering.
 	recovering int64
 }
