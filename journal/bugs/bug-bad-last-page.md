@@ -29,6 +29,7 @@ Only a log that voted alone wrote [the mark](bug-lone-node-gave-up-its-tail.md) 
 | Write a copy of the frame in the same sync | It doubles the bytes, and damage to the end of the file takes both, in silence. |
 
 **The cost.** Every write waits for two syncs on each voter, one after the other, where it waited for one. Each sync of the log writes 8 KiB more, and each logged byte takes one more XOR.
+With 6 million accounts at 400,000 ops/s, the median write took 4.21, 4.98 and 4.63 ms, against 3.33, 3.12 and 3.38 ms for ef3e152a in alternate runs.
 With `--log-dir` the second sync goes to the data disk, behind its compactions. The mark stays there since it then also shows a log's disk that was put back alone.
 A copy of a running node's folder that is not atomic is more often refused, and a store without `SYNCED` always is. The first 12 bytes of a mark are as before, so ef3e152a reads them.
 

@@ -1,5 +1,9 @@
 # A store was set aside though its damaged peers could not read its keys
 
+This bug is open.
+
+What is left is damage that neither peer has met yet.
+
 **Who found it.** The independent test of the fixes to stores saw it once, with no loss. A test of three nodes then repeated it with one.
 
 **How it showed.** Two stores had each lost the same value from a table, and the third had other damage. The third was set aside. Nothing could refill it, and a salvage lost three keys that only `store.aside` had.
@@ -12,6 +16,7 @@ To wait for a voter that is not damaged would have been simpler, but three store
 **The cost.** When every store is damaged, the first is replaced only after its peers have read its ranges, several times.
 
 Damage that neither peer has met yet is not looked for. The folder is then never deleted, since its ranges cannot be refilled, and a salvage names it.
+The independent test of this fix showed that in 6 runs of 8, as an outage. Having every peer read its ranges first should end it, and has not been built. It has no expected failure yet.
 
 **The test** is `TestStoreStaysWhileItsDamagedPeersCannotReadItsKeys`.
 
