@@ -36,6 +36,8 @@ func OpenRemains(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 // RebuildPages is for an engine that is to be salvaged. From then on, as in remains, one bad page of a table costs nothing.
 func (e *Engine) RebuildPages() error {
 	e.failure.Rebuild()
+	// Pebble may just be failing to open a table in the background, and gives that error to whoever comes next.
+	_, _ = e.db.SSTables(pebble.WithProperties())
 	return errors.Join(e.checkSalts(), e.checkTwins()) // a table that nobody could open has passed unchecked
 }
 
