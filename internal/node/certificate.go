@@ -25,8 +25,10 @@ func (n *Node) watchCertificate() {
 		}
 	}
 	for running := true; running; running = sleep.For(n.ctx, certificateEvery) {
-		if now := n.sureTime(); now != 0 {
-			n.certs.NoteTime(time.Unix(0, now))
+		if in := n.instance.Load(); in != nil {
+			if now, sure := in.store.WallTime(); sure {
+				n.certs.NoteTime(time.Unix(0, now))
+			}
 		}
 		expiry, err := n.certs.Check()
 		if err != nil {

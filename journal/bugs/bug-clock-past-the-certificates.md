@@ -6,7 +6,7 @@
 
 **The cause.** Certificates were judged by the machine's wall clock, although the peers had outvoted that.
 
-**The fix.** The node keeps note of the cluster's time while it is sure of it. That time decides on a certificate which the wall clock calls expired, also after the node has lost its peers.
+**The fix.** The node keeps note of the cluster's time while it is sure of it. That time decides whether a certificate has expired, also after the node has lost its peers.
 It is carried forwards by whichever of the machine's two clocks has run further, so neither a suspend nor a clock that is set back prolongs a certificate.
 
 **The cost.** A node with a right clock takes an expired certificate if the cluster's time is behind. That needs most clocks to be wrong, and those nodes took it already.

@@ -205,6 +205,12 @@ func (t *Table) Time() (now int64, sure bool) {
 	return now, sure
 }
 
+// WallTime is what most machines' wall clocks showed at the last vote. Unlike Time, it does not follow ranges that were left in the future.
+func (t *Table) WallTime() (walls int64, sure bool) {
+	r, _, sure := t.clock.readSurely()
+	return r.walls, sure && r.dispute <= Margin // or one clock that is behind could decide
+}
+
 // RecentTime is Time for judging what is recent, which a clock that runs far too slowly cannot do.
 func (t *Table) RecentTime() (now int64, sure bool) {
 	r, now, sure := t.clock.readSurely()

@@ -30,6 +30,9 @@ func (s *Store) Now() int64 { return s.env.Peers.Now() }
 // Time is Now, and whether the store is sure of it. If not, it may be behind by any amount.
 func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 
+// WallTime is that of peers.Table.
+func (s *Store) WallTime() (walls int64, sure bool) { return s.env.Peers.WallTime() }
+
 // HighWater returns a timestamp that is no earlier than any write that the store has logged. It is sure
 // of that once its ranges have recorded its incarnation, since its disk may be an old copy (R19). Nor does it
 // vouch while its directory may hide a range's new voters, since a covering read would not know to ask them.

@@ -328,6 +328,9 @@ func TestClockThatJumpsPastExpiryYieldsToTheClustersTime(t *testing.T) {
 		time.Sleep(time.Second)
 		expect("after it", false)
 	})
+	if node.NoteTime(leaf.NotAfter.Add(time.Second)); server.VerifyConnection(peer) == nil {
+		t.Error("a clock that is behind let an expired certificate in")
+	}
 }
 
 func TestLatestReplacedCertificateHasTheHighestNumber(t *testing.T) {

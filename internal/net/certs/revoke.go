@@ -147,14 +147,14 @@ func (a *agreedTime) now() time.Time {
 	return a.was.Add(max(time.Since(a.noted), time.Since(a.noted.Round(0))))
 }
 
-// NoteTime takes the time on which the cluster agrees. That has the last word on a certificate which the machine's clock calls expired.
+// NoteTime takes the time on which the cluster agrees. That has the last word on whether a certificate has expired.
 func (s *Source) NoteTime(agreed time.Time) { s.agreed.Store(&agreedTime{agreed, time.Now()}) }
 
 // timeFor is when a peer's chain must be valid. A clock that is earlier than our own certificate is wrong, and must
 // not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
 func (s *Source) timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
-	now := time.Now()
-	if agreed := s.agreed.Load(); agreed != nil && now.After(presented[0].NotAfter) {
+	now, expiry := time.Now(), presented[0].NotAfter
+	if agreed := s.agreed.Load(); agreed != nil && (now.After(expiry) || agreed.now().After(expiry)) {
 		return agreed.now()
 	}
 	switch issued := own.Leaf.NotBefore; {

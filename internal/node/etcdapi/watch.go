@@ -53,6 +53,9 @@ type Watches struct {
 	unfinished atomic.Int64
 	// presents has presentsAtOnce places. turn has one, for the reader that may finish a large revision.
 	presents, turn *semaphore.Weighted
+	// sendingLarge has a place for each revision that may be read while it is sent, and awaitingLarge counts those in line.
+	sendingLarge  *semaphore.Weighted
+	awaitingLarge atomic.Int64
 
 	// mu guards all streams, watches and readers. Nothing waits while it is held.
 	mu      sync.Mutex
@@ -66,7 +69,8 @@ type Watches struct {
 func newWatches(cluster watchedCluster, node Node) *Watches {
 	return &Watches{
 		cluster: cluster, node: node, presents: semaphore.NewWeighted(presentsAtOnce), turn: semaphore.NewWeighted(1),
-		readers: map[topic][]*reader{}, unsent: map[*memory.Account]int64{},
+		sendingLarge: semaphore.NewWeighted(max(node.MaxResponse/largeShare/largeBytes, 1)),
+		readers:      map[topic][]*reader{}, unsent: map[*memory.Account]int64{},
 	}
 }
 

@@ -27,6 +27,39 @@ import (
 // largeBytes is what such a revision takes besides its feed: a part, and the events that wait for an earlier operation's.
 const largeBytes = 2 * fragmentBytes
 
+// Such revisions may together take one part in largeShare of the largest response. Any more could leave their feeds no room.
+const largeShare = 6
+
+var errHoldsUp = status.Error(codes.Unavailable, "seam: the client is not reading a large revision, and others wait")
+
+// awaitLarge returns once the stream may send one. It loses its place if others wait while its client reads nothing: see sendPart.
+func (st *watchStream) awaitLarge() (leave func(), _ error) {
+	s := st.s
+	s.awaitingLarge.Add(1)
+	defer s.awaitingLarge.Add(-1)
+	if err := s.sendingLarge.Acquire(st.ctx, 1); err != nil {
+		return nil, err
+	}
+	st.account.Charge(largeBytes)
+	return func() {
+		st.account.Release(largeBytes)
+		s.sendingLarge.Release(1)
+	}, nil
+}
+
+func (st *watchStream) sendPart(send func() error) error {
+	ctx, sent := context.WithCancel(st.ctx)
+	defer sent()
+	go func() {
+		for sleep.For(ctx, leaveAfter) {
+			if st.s.awaitingLarge.Load() > 0 {
+				st.end(errHoldsUp)
+			}
+		}
+	}()
+	return send()
+}
+
 // passLarge takes a reader past the revision of the last of some events, of which those are only the beginning.
 func (s *Watches) passLarge(r *reader, events []event) {
 	revision := events[len(events)-1].Kv.ModRevision
@@ -37,11 +70,11 @@ func (s *Watches) passLarge(r *reader, events []event) {
 	for w := range r.watches {
 		if w.cursor >= revision {
 			continue
-		} else if w.alone = !r.isFor(w); w.alone || !w.stream.takeRoom(largeBytes) { // its own share may be small
+		} else if w.alone = !r.isFor(w); w.alone { // its own share may be small
 			w.pause()
 			continue
 		}
-		w.stream.enqueue(outgoing{watch: w, large: revision, bytes: largeBytes})
+		w.stream.enqueue(outgoing{watch: w, large: revision})
 		w.cursor, w.told, w.eventful = revision, revision, true
 	}
 }
@@ -49,9 +82,14 @@ func (s *Watches) passLarge(r *reader, events []event) {
 // sendLarge sends a watch its events of a revision. The cursor is past that already, so any failure must end the stream.
 func (w *watch) sendLarge(revision int64) error {
 	st := w.stream
+	leave, err := st.awaitLarge()
+	if err != nil {
+		return err
+	}
+	defer leave()
 	head := &pb.WatchResponse{Header: st.s.node.header(revision), WatchId: w.id}
 	size, places := proto.Size(head), map[uint32]int64{}
-	err := w.eachByKey(revision, func(e event) error {
+	err = w.eachByKey(revision, func(e event) error {
 		size += proto.Size(&pb.WatchResponse{Events: []*mvccpb.Event{e.Event}})
 		places[e.place] += footprintOf(e.Event)
 		return nil
@@ -71,7 +109,7 @@ func (w *watch) sendLarge(revision int64) error {
 		if err != nil {
 			return err
 		}
-		return send(head) // last, so that the message is whole only if the revision is
+		return st.sendPart(func() error { return send(head) }) // last, so that the message is whole only if the revision is
 	})
 }
 
@@ -92,7 +130,7 @@ func (w *watch) eachPart(revision int64, places map[uint32]int64, send func(_ []
 	var bytes int64
 	add := func(e event) (err error) {
 		if bytes += footprintOf(e.Event); bytes > fragmentBytes && len(part) > 0 {
-			err = send(part, true)
+			err = w.stream.sendPart(func() error { return send(part, true) })
 			part, bytes = nil, footprintOf(e.Event)
 		}
 		part = append(part, e.Event)
@@ -121,7 +159,7 @@ func (w *watch) eachPart(revision int64, places map[uint32]int64, send func(_ []
 		}
 		order = order[n:]
 	}
-	return send(part, false)
+	return w.stream.sendPart(func() error { return send(part, false) })
 }
 
 // eachByKey reads a watch's events of a revision. The stream's other watches wait meanwhile, so it gives up on a feed that is silent for leaveAfter.

@@ -59,3 +59,21 @@ func TestLargeRevisionThatCannotBeFinishedEndsItsStream(t *testing.T) {
 		}
 	})
 }
+
+func TestCrowdAtALargeRevisionTakesTurns(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		f.watches.node.MaxResponse = 8 << 20
+		r := watchOf("a", "z", f.Now()+1)
+		r.Fragment = true
+		for range fakePool / largeBytes { // which never read
+			f.dial().create(r)
+		}
+		revision := f.write(1<<20, strings.Split("abcdefg", "")...)
+		if time.Sleep(leaveAfter / 2); f.pool.Used() > fakePool/3 {
+			t.Errorf("they hold %d bytes of %d, which their feeds need", f.pool.Used(), fakePool)
+		}
+		s := f.dial()
+		s.create(r)
+		s.expect(0, revision, 1)
+	})
+}
