@@ -46,7 +46,7 @@ In the run that failed after the fix, the two nodes were already a second behind
 **What is left.** Catching up still takes some of the others' time, and latency rises again 15 to 20 s after the return, probably as leaders move to a node with cold caches. The full size was not run again.
 
 **The expected failure** is `TestLedgerNearItsPeakOutlastsARestart`. It used to fail with no restart too. Each node now has a core, and it first finds a rate at which two nodes fail nothing. Only then does the third return.
-At 75% of the two nodes' peak, one run failed no request without the return, and 598,841 with it. At 60%, none failed either way.
+At 75% of the two nodes' peak, one run failed no request without the return, and 598,841 with it. At 68%, another failed none and 234,232. At 60%, a shorter one failed none either way.
 
 **It shows most where the node needs snapshots.** These runs had nodes of one core, 120,000 ops/s in 300 ranges, deadlines of 1 s, and one node away for 20 s. Sending snapshots and their digests took 7% of a leader's time.
 
