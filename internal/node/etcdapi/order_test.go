@@ -129,6 +129,9 @@ func TestTxnDeletesToTheEndAfterPuttingAKey(t *testing.T) {
 }
 
 func TestRevisionThatTheNodeCannotHoldComesWholeAndInOrder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves too many bytes for the race detector")
+	}
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMemory = 256 << 20 }})
 	c, ctx, value := dial(t, cluster.Endpoints()...), patient(t), strings.Repeat("v", 1<<20)
