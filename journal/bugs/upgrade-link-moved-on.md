@@ -12,3 +12,5 @@ The same goes for ef3e152a's backups that were moved to a stopped job's name, wh
 **The cost.** None. If the job took over 5 s to begin, or that first backup was pruned, nothing vouches for the chain, and a round still records a fork.
 
 **The test.** The case "another name's" of `TestUnsignedManifestNeedsTheClustersCommandAndTime`.
+
+The independent test of this fix found that a later backup to another place hid the job's command, which gave the false fork again. A round now reads the commands of the whole chain. The case "another began later" shows that.

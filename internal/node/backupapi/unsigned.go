@@ -62,19 +62,22 @@ func (q *inquiry) originOfUnsigned(ctx context.Context, n backup.Name, earlier [
 	return aCopy, err
 }
 
-// commandsBehind returns the commands of the last of some manifests. Changes leave out the entries of those that they continue.
-// It finds none for changes that go on from the job's own.
-func (r *round) commandsBehind(ctx context.Context, names []backup.Name) ([]command, error) {
+// commandsBehind returns the commands of the last of some manifests, the latest last. Changes leave out the entries of those that they continue.
+func (r *round) commandsBehind(ctx context.Context, names []backup.Name) (all []command, _ error) {
 	through := names[len(names)-1].Timestamp
 	for _, n := range slices.Backward(names) {
 		if n.Timestamp > through {
 			continue
-		} else if found, err := r.commandsOf(ctx, n); len(found) > 0 || err != nil && !backup.Lost(err) {
-			return found, err
+		}
+		found, err := r.commandsOf(ctx, n)
+		if err != nil && !backup.Lost(err) {
+			return nil, err
+		} else if all = slices.Concat(found, all); n.Full() && len(found) > 0 {
+			break
 		}
 		through = cmp.Or(n.Since, n.Timestamp)
 	}
-	return nil, nil
+	return all, nil
 }
 
 // commandsOf returns the backup commands in a manifest. If a full one's trail has dropped them all, its latest command will do.

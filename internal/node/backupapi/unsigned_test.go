@@ -105,6 +105,7 @@ func TestUnsignedManifestNeedsTheClustersCommandAndTime(t *testing.T) {
 		"the trail has dropped it":      {place{manifest(0, 12, start)}, system.Records{stop}, false},
 		"a job that was pushed out":     {place{manifest(0, 12, start)}, system.Records{start}, true},
 		"another began meanwhile":       {place{manifest(0, 12, start, entry(13, startAction, "/q"))}, system.Records{start, entry(13, startAction, "/q")}, true},
+		"another began later":           {place{manifest(0, 12, start), manifest(12, 15, entry(13, startAction, "/q"))}, system.Records{start, entry(13, startAction, "/q"), stop}, true},
 		"a job that a copy has lost":    {place{manifest(0, 12, start), manifest(12, 15)}, system.Records{start}, false},
 		"both trails have dropped it":   {place{manifest(0, 12, setting)}, system.Records{setting, entry(16, stopAction, "/p")}, true},
 		"a copy's trail has dropped it": {place{manifest(0, 12, setting)}, nil, false},
