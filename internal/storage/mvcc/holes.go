@@ -20,6 +20,9 @@ func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.
 	}
 	for from := span.Start; ; {
 		last, damaged := read(from, true)
+		if damaged { // Pebble's readers share the opening of a table, which may have failed before RebuildPages
+			last, damaged = read(last, true)
+		}
 		if !damaged {
 			return holes, err
 		}

@@ -91,3 +91,18 @@ func TestOneBadPageOfATableCostsASalvageNothing(t *testing.T) {
 		check(t, e.Close())
 	}
 }
+
+func TestFailureFromBeforePagesWereRebuiltLeavesNoHole(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	rewrite(t, disk, addBlocks(t, disk, "abcdefgh"), func(b []byte) []byte { b[len(b)-1] ^= 1; return b })
+	e := must(Open(disk, "db", Options{Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
+	defer e.Close()
+	rebuildAfterAFailure := func(error) bool {
+		check(t, e.RebuildPages())
+		_, _ = e.readFrom(everything, false) // which outlasts an opening that Pebble had begun meanwhile
+		return true
+	}
+	if holes := must(e.Holes(everything, rebuildAfterAFailure)); len(holes) > 0 {
+		t.Errorf("the holes are %v", holes)
+	}
+}
