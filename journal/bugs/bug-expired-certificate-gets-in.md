@@ -4,10 +4,13 @@
 
 **How it showed.** Two nodes refused a certificate that had expired. The third, whose clock was a day behind, took its put.
 
-**The cause.** The cluster's time [could let a certificate in](bug-clock-past-the-certificates.md), but never kept one out.
+**The cause.** Only the machine's own clock could keep a certificate out.
 
-**The fix.** It decides either way. It is now the vote of the wall clocks, or ranges that were left in the future would have good certificates refused.
+**The fix.** A chain is judged at the later of that clock and the cluster's time. That is the vote of the wall clocks, or ranges that were left in the future would have good certificates refused.
+The last undisputed vote is carried forwards by the monotonic clock. The first fix let the vote decide either way, which [was unsafe](bug-clock-past-the-certificates.md).
 
-**The cost.** If most clocks are past a certificate's expiry, every node refuses it. A node still goes by its own clock until about 2 s after it first hears a peer.
+A vote that is past the node's own expiry counts for only a minute. It keeps out the peers too, so the node would else never learn that their clocks had been put right.
 
-**The test** is `TestClockThatJumpsPastExpiryYieldsToTheClustersTime`.
+**The cost.** If most clocks are ahead, every node judges certificates by them. A node goes by its own clock alone until about 2 s after it first hears a peer, and after that minute.
+
+**The tests** are `TestCertificateThatEitherClockCallsExpiredIsRefused` and `TestWallTimeIsUnsureWhileNoClockIsOutvoted`.

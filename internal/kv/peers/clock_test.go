@@ -113,6 +113,17 @@ func TestEarlierOfTwoNewClocksIsTaken(t *testing.T) {
 	}
 }
 
+func TestWallTimeIsUnsureWhileNoClockIsOutvoted(t *testing.T) {
+	for _, w := range []*world{newWorld(0, -month), newWorld(0, -month, 0)} {
+		for _, s := range w.stores {
+			walls, sure := s.WallTime()
+			if off := time.Duration(walls) - noon - w.now; sure != (len(w.stores) == 3) || sure && off.Abs() > time.Second {
+				t.Errorf("store %d of %d is off by %v, and is sure: %v", s.self, len(w.stores), off, sure)
+			}
+		}
+	}
+}
+
 func TestFastClockGivesWayAsSoonAsItHearsAnother(t *testing.T) {
 	w := newWorld(0, month)
 	fast := w.boot(2, 101, month)

@@ -304,32 +304,40 @@ func TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight(t *testing.T) {
 	}
 }
 
-func TestClockThatJumpsPastExpiryYieldsToTheClustersTime(t *testing.T) {
+func TestCertificateThatEitherClockCallsExpiredIsRefused(t *testing.T) {
 	dir, _ := generated(t)
-	node, err := Load(dir, Node)
-	if err != nil {
-		t.Fatal(err)
+	load := func(until time.Duration) *Source {
+		reissue(t, dir, string(Node), -time.Hour, until)
+		node, err := Load(dir, Node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return node
 	}
-	leaf := node.cert.Leaf
-	peer := tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
+	leaf := load(year).cert.Leaf
+	node, peer := load(2*year), tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
 	server, _ := node.Server(tls.RequireAndVerifyClientCert).GetConfigForClient(nil)
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(leaf.NotAfter) + 30*year)
-		expect := func(when string, good bool) {
+	for name, c := range map[string]struct {
+		own, agreed, later time.Duration // the first two count from the expiry
+		good               bool
+	}{
+		"both are before it":                     {-time.Hour, -time.Hour, time.Hour, true},
+		"the peers' clocks are behind":           {time.Second, -time.Hour, 0, false},
+		"its own is behind":                      {-time.Hour, time.Second, 0, false},
+		"its own is behind, and it lost touch":   {-9 * time.Hour, -time.Hour, 2 * time.Hour, false},
+		"the peers' are past its own expiry too": {-time.Hour, 30 * year, 0, false},
+		"they may have been put right since":     {-time.Hour, 30 * year, 2 * time.Minute, true},
+	} {
+		synctest.Test(t, func(*testing.T) {
+			time.Sleep(time.Until(leaf.NotAfter) + c.own)
+			node.NoteTime(leaf.NotAfter.Add(c.agreed))
+			time.Sleep(c.later)
 			kept := true
 			node.Watch(&peer, func() { kept = false })()
-			if out, in := node.Peer().VerifyConnection(peer), server.VerifyConnection(peer); (out == nil) != good || (in == nil) != good || kept != good {
-				t.Errorf("%s it dials with %v, accepts with %v, and kept is %v", when, out, in, kept)
+			if out, in := node.Peer().VerifyConnection(peer), server.VerifyConnection(peer); (out == nil) != c.good || (in == nil) != c.good || kept != c.good {
+				t.Errorf("%s: it dials with %v, accepts with %v, and kept is %v", name, out, in, kept)
 			}
-		}
-		node.NoteTime(leaf.NotAfter.Add(-time.Hour))
-		time.Sleep(time.Hour)
-		expect("just before the expiry", true)
-		time.Sleep(time.Second)
-		expect("after it", false)
-	})
-	if node.NoteTime(leaf.NotAfter.Add(time.Second)); server.VerifyConnection(peer) == nil {
-		t.Error("a clock that is behind let an expired certificate in")
+		})
 	}
 }
 

@@ -142,29 +142,25 @@ func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.E
 // An agreedTime is the cluster's, as of a reading of the machine's clocks.
 type agreedTime struct{ was, noted time.Time }
 
-// now goes by whichever clock has run further, since a suspend stops the monotonic one, and the other can be set back.
-func (a *agreedTime) now() time.Time {
-	return a.was.Add(max(time.Since(a.noted), time.Since(a.noted.Round(0))))
-}
+// shutOutFor is how long a time counts that is past the node's own expiry. It would keep out for good the peers who could correct it.
+const shutOutFor = time.Minute
 
-// NoteTime takes the time on which the cluster agrees. That has the last word on whether a certificate has expired.
+// NoteTime takes the time on which the cluster agrees. That can expire a certificate, but never prolongs one.
 func (s *Source) NoteTime(agreed time.Time) { s.agreed.Store(&agreedTime{agreed, time.Now()}) }
 
-// timeFor is when a peer's chain must be valid. A clock that is earlier than our own certificate is wrong, and must
-// not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
+// timeFor is when a peer's chain must be valid: the later of the machine's time and the cluster's. A clock that is earlier than our
+// own certificate is wrong, and must not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
 func (s *Source) timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
-	now, expiry := time.Now(), presented[0].NotAfter
-	if agreed := s.agreed.Load(); agreed != nil && (now.After(expiry) || agreed.now().After(expiry)) {
-		return agreed.now()
+	times := []time.Time{time.Now()}
+	if times[0].Before(own.Leaf.NotBefore) {
+		times = append(times, own.Leaf.NotBefore, presented[0].NotBefore)
 	}
-	switch issued := own.Leaf.NotBefore; {
-	case !now.Before(issued):
-		return now
-	case presented[0].NotBefore.After(issued):
-		return presented[0].NotBefore
-	default:
-		return issued
+	if agreed := s.agreed.Load(); agreed != nil {
+		if age := time.Since(agreed.noted); age < shutOutFor || agreed.was.Before(own.Leaf.NotAfter) {
+			times = append(times, agreed.was.Add(age))
+		}
 	}
+	return slices.MaxFunc(times, time.Time.Compare)
 }
 
 func (t *trust) isRevoked(cert *x509.Certificate) bool { return sharesKey(t.revoked, cert) }
