@@ -25,7 +25,7 @@ The manual and this journal admitted outages that were neither in [the index of 
 | A survivor refuses reads at the last writes. | [Its file](bugs/bug-survivor-behind.md) |
 | It refuses recent reads after a second. | [Its file](bugs/bug-survivor-refuses-recent-reads.md) |
 | An upgrade leaves ranges in doubt, and a span delete that only a minority had logged stays unknown after a salvage. | The records that would give the outcome are gone. |
-| A node is shut out if its clock jumps past its certificates' expiry while it hears no peer. | [Its file](bugs/bug-clock-past-the-certificates.md) |
+| A node is shut out while its clock is past its certificates' expiry. | [Its file](bugs/bug-clock-past-the-certificates.md) |
 | An etcd client stays with a slow node. | [Its file](bugs/bug-etcd-client-stays-with-slow-node.md) |
 | An idle etcd watch can be compacted if its node dies. | [Its file](bugs/bug-watch-falsely-compacted.md#an-idle-watch) |
 

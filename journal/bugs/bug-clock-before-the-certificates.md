@@ -23,7 +23,7 @@ Such a node accepts a certificate that is not yet valid, or that has expired sin
 
 ## What is left
 
-A clock that is past the certificates' expiry [from the start](bug-clock-past-the-certificates.md) shuts its node out for as long as it is wrong, and no longer: `TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight` shows that it needs no restart. Connections that were open stay open.
+A clock that is [past the certificates' expiry](bug-clock-past-the-certificates.md) shuts its node out for as long as it is wrong, and no longer: `TestNodeWhoseClockIsPastExpiryGetsInOnceItIsPutRight` shows that it needs no restart. Connections that were open stay open.
 So, towards one peer, does a clock that is between the making of its own certificate and of that peer's newer one. A refused handshake is still not logged.
 
 That cannot be helped at a start. In one history the clock is years ahead, and the peer is honest. In the other the clock is right, the machine was off for those years, and the peer is a stranger with an expired key.
