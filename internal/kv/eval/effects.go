@@ -2,7 +2,6 @@ package eval
 
 import (
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
@@ -22,17 +21,25 @@ func leavesOut(record, key []byte) bool {
 	return true
 }
 
-// tellOfEffect says whether the range has its share of some effects, and gives back the rest.
+// tellOfEffect says whether the range has some of the effects, and gives back the rest to be asked about:
+// what lies in other ranges, and what one question, which holds up the worker, has no time to search.
 func (a *attempt) tellOfEffect(out *seampb.Response) error {
 	var rest []byte
+	budget := searchedKeys
 	for e := range steps.Effects(a.w.Subject.Effects) {
 		if !a.bounds.Contains(e.Key) {
 			rest = steps.AppendEffect(rest, e)
-		} else if has, err := a.hasEffect(e, a.w.Subject.Timestamp); !has || err != nil {
+			continue
+		}
+		has, resume, err := a.hasEffect(e, a.w.Subject.Timestamp, &budget)
+		if !has || err != nil {
 			out.Request = &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN}
 			return err
-		} else if e.IsSpan() && keys.CompareEnds(a.bounds.End, e.End) < 0 {
-			e.Key = a.bounds.End
+		}
+		if resume == nil && e.IsSpan() {
+			resume = resumeAfter(a.bounds, e.Span())
+		}
+		if e.Key = resume; resume != nil {
 			rest = steps.AppendEffect(rest, e)
 		}
 	}
@@ -41,25 +48,30 @@ func (a *attempt) tellOfEffect(out *seampb.Response) error {
 }
 
 // hasEffect goes by the losses that the range knows of, as a repeat does, and then by the history for as long as that lasts.
-func (a *attempt) hasEffect(e steps.Effect, ts int64) (bool, error) {
+// If resume is not nil, it vouches for a span only up to there.
+func (a *attempt) hasEffect(e steps.Effect, ts int64, budget *int) (has bool, resume []byte, err error) {
 	var g steps.Grant
 	if !e.IsSpan() {
 		if err := a.readFor(steps.Lock{Extent: e.Extent, Flags: steps.WantsItem}, &g); err != nil {
-			return false, err
+			return false, nil, err
 		}
 	}
 	switch {
 	case g.MayHaveLost(ts, a.memory(new(seampb.RequestMemory))):
-		return false, nil
+		return false, nil, nil
 	case ts <= a.s.GCThreshold:
-		return true, nil
+		return true, nil, nil
 	case ts > a.s.Closed: // its part would have raised that
-		return false, nil
-	case e.Did == steps.Deleted:
-		return a.shows(steps.Change{Kind: steps.Delete, Extent: e.Extent, Timestamp: ts})
+		return false, nil, nil
+	case e.IsSpan():
+		found, resume, err := a.b.FindsLive(e.Span().Intersect(a.bounds), a.s.Tombstones, ts, budget)
+		return !found, resume, err
 	}
 	v, err := a.b.Get(e.Key, ts, a.s.Tombstones)
-	return v.Live() && v.Timestamp == ts, err
+	if e.Did == steps.Deleted {
+		return !v.Live(), nil, err
+	}
+	return v.Live() && v.Timestamp == ts, nil, err
 }
 
 func validateQuestion(w *seampb.Write) *seampb.Error {

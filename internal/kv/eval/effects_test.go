@@ -87,5 +87,11 @@ func TestProofOfASpanDeleteLooksAtOnlySoManyKeys(t *testing.T) {
 	}
 	expect(t, ask(deleted, "c"), `request {state: APPLIED}`)
 	expect(t, ask(deleted, "m"), `request {state: UNKNOWN}`) // it leaps over the tombstone
-	expect(t, ask(later, "m"), `request {state: APPLIED}`)   // it has none to leap over, and stops short of k
+
+	// It has none to leap over, and vouches only for what it has searched.
+	rest := ask(later, "m").Request.Effects
+	if rest == nil {
+		t.Fatal("one question has left nothing to ask about")
+	}
+	expect(t, r.apply(about("k", &seampb.Subject{Timestamp: later, Effects: rest})), `request {state: UNKNOWN}`)
 }

@@ -58,7 +58,7 @@ func (a *attempt) shows(c steps.Change) (bool, error) {
 		record, found, err := a.b.Record(c.Key, recordIDOf(c.Kind), c.Timestamp-1)
 		return found && bytes.Equal(record, c.Value), err
 	case c.IsSpan():
-		return a.seemsEmptyAt(c.Extent, c.Timestamp)
+		return a.isEmptyAt(c.Extent, c.Timestamp)
 	}
 	v, err := a.b.Get(c.Key, c.Timestamp, a.s.Tombstones)
 	if c.Kind == steps.Delete {
@@ -67,16 +67,21 @@ func (a *attempt) shows(c steps.Change) (bool, error) {
 	return v.Live() && v.Timestamp == c.Timestamp && bytes.Equal(v.Value, c.Value), err
 }
 
-// Spans are searched on the worker, so one write looks at searchedKeys in all, and then at leastSearched of each further span.
-const searchedKeys, leastSearched = 2048, 8
+// searchedKeys is the most that one search of a span looks at. The next may then leap over a tombstone.
+const searchedKeys = 2048
 
-// seemsEmptyAt may miss a key behind many dead ones. It is only a second guard, for a loss that the range does not know of.
-func (a *attempt) seemsEmptyAt(e steps.Extent, ts int64) (bool, error) {
+// isEmptyAt searches to the end. A delete that has applied left a tombstone or had few keys, so there is
+// little to step over but what has been written since.
+func (a *attempt) isEmptyAt(e steps.Extent, ts int64) (bool, error) {
 	e, within := e.Clip(a.bounds)
 	if !within {
 		return true, nil
 	}
-	a.searches++
-	found, err := a.b.FindsLive(e.Span(), a.s.Tombstones, ts, max(searchedKeys>>a.searches, leastSearched))
-	return !found, err
+	for {
+		found, resume, err := a.b.FindsLive(e.Span(), a.s.Tombstones, ts, new(searchedKeys))
+		if resume == nil || err != nil {
+			return !found, err
+		}
+		e.Key = resume
+	}
 }

@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/seamkv/seam/internal/clientlogic/steps"
@@ -64,6 +65,19 @@ func TestEachRangeAnswersForItsOwnPieceOfAPart(t *testing.T) {
 	right.apply(ours.Unlock(Part("m..z", grant)))
 	left.expectFate(part, "applied")
 	right.expectFate(part, "lost")
+}
+
+func TestLostSpanDeleteIsFoundBehindManyDeadKeys(t *testing.T) {
+	r := newReplica(t)
+	for i := range searchedKeys + 1 {
+		r.do(fmt.Sprint("b", i), put("old"))
+	}
+	r.do("a", deleteUpTo("c"))
+	r.do("k", put("kept"))
+	grant := r.lock(ours, "a..m")
+	r.apply(ours.Unlock(Part("a..m", grant)))
+	r.do("other", put("v"))
+	r.expectFate(Part("a..m", grant, Delete(grant+1)), "lost")
 }
 
 // A later write could land beneath it.

@@ -92,7 +92,6 @@ type attempt struct {
 	proposed Proposal
 	w        *seampb.Write
 	nonce    uint64 // what its version is marked with
-	searches int    // counts the calls of seemsEmptyAt
 }
 
 func (a *attempt) deletesSpan() bool { return a.w.Mutation.GetKind() == seampb.Mutation_DELETE_SPAN }

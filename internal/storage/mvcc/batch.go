@@ -238,25 +238,30 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	return live, limit >= 0, errors.Join(err, it.Close())
 }
 
-// FindsLive reports whether a key of span had a value at a timestamp. It looks at only limit keys, live or not,
-// from the first that no span delete of that very timestamp covers.
-func (b *Batch) FindsLive(span keys.Span, tombstones Tombstones, at int64, limit int) (found bool, err error) {
+// FindsLive reports whether a key of span had a value at a timestamp. It begins at the first that no span delete of
+// that very timestamp covers. Each key, live or not, takes one from budget. If that runs out, the search must go on at resume.
+func (b *Batch) FindsLive(span keys.Span, tombstones Tombstones, at int64, budget *int) (found bool, resume []byte, err error) {
 	for t := tombstones.latestOver(span.Start, at); t != nil && t.newest == at; t = tombstones.latestOver(span.Start, at) {
 		if span.Start = t.cover[0].last.End; keys.CompareEnds(span.Start, span.End) >= 0 {
-			return false, nil
+			return false, nil, nil
 		}
 	}
 	lower, upper := storedSpan(span)
 	it, err := b.iterate(lower, upper)
 	if err != nil {
-		return false, err
+		return false, nil, err
 	}
 	c := cursor{it: it}
 	err = c.eachKey(lower, at, func(key []byte, v Version) bool {
-		found, limit = tombstones.visible(key, v, at).Live(), limit-1
-		return !found && limit > 0
+		if *budget == 0 {
+			resume = append([]byte{}, key...)
+			return false
+		}
+		*budget--
+		found = tombstones.visible(key, v, at).Live()
+		return !found
 	})
-	return found, errors.Join(err, it.Close())
+	return found, resume, errors.Join(err, it.Close())
 }
 
 // Scan calls fn, in order, for the keys in span that have a value now, until it returns

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,35 @@ func TestRecordAnswersNobodyBeforeItsLostPartIsFound(t *testing.T) {
 	}
 	if state := other.status(archive.RequestId); state != seampb.RequestStatus_UNKNOWN || c.Err() != nil {
 		t.Errorf("its status is %v (%v)", state, c.Err())
+	}
+}
+
+// One question searches only so many keys, and here more than that lie before the one that tells.
+func TestProofOfASpanDeleteGoesOnPastManyLaterKeys(t *testing.T) {
+	t.Parallel()
+	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	defer c.Close()
+	other := c.NewCoordinator("Y")
+	done := &seampb.Txn{RequestId: []byte("c"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte("m"), End: []byte("x")}}}
+	other.TransactUnjudged(done, time.Minute, nil).Wait()
+	_, lost, _, _ := c.loseALockOf(t, "m")
+	for i := range 25 {
+		later := new(seampb.Txn)
+		for j := range 90 {
+			later.Then = append(later.Then, adding(fmt.Sprint("m", i, "/", j)).Then...)
+		}
+		if r := other.TransactUnjudged(later, time.Minute, nil).Wait(); r.Error != nil {
+			t.Fatal(r)
+		}
+	}
+	if state := other.status(lost.RequestId); state != seampb.RequestStatus_UNKNOWN {
+		t.Errorf("the span was never deleted, and the status is %v", state)
+	}
+	if r := other.TransactUnjudged(lost, time.Second, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN {
+		t.Errorf("the span was never deleted, and a repeat got %v", r)
+	}
+	if state := other.status(done.RequestId); state != seampb.RequestStatus_APPLIED || c.Err() != nil {
+		t.Errorf("the status of a delete that has applied is %v (%v)", state, c.Err())
 	}
 }
 

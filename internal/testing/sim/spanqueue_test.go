@@ -64,20 +64,25 @@ func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
 
 // loseALock takes a span's lock from under a transaction that has committed, and holds back the Unlock with its part.
 func (c *Cluster) loseALock(t *testing.T) (*Coordinator, *seampb.Txn, *Call, func()) {
+	return c.loseALockOf(t, "n")
+}
+
+// loseALockOf is loseALock for a span that begins at start, and has the key "n".
+func (c *Cluster) loseALockOf(t *testing.T, start string) (*Coordinator, *seampb.Txn, *Call, func()) {
 	c.LearnRoutes()
 	c.txns.mayLose = true
 	co := c.NewCoordinator("X")
 	co.Home = []byte("a")
 	co.TransactUnjudged(adding("n"), time.Minute, nil).Wait()
-	archive := &seampb.Txn{RequestId: []byte("b"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte("n"), End: []byte("z")}}}
-	unlock := c.HoldSteps(KeepStep, func(text string) bool { return text == "X unlock n" })
+	archive := &seampb.Txn{RequestId: []byte("b"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte(start), End: []byte("z")}}}
+	unlock := c.HoldSteps(KeepStep, func(text string) bool { return text == "X unlock "+start })
 	call := co.TransactUnjudged(archive, time.Minute, nil)
 	c.RunFor(50 * time.Millisecond)
 	held := c.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_LOCKS, Key: []byte("n")}}, time.Minute, nil).Wait().Locks
 	if unlock.Held() != 1 || len(held) != 1 {
 		t.Fatalf("%d Unlocks are held back, and the range has the locks %v", unlock.Held(), held)
 	}
-	c.newCall(&seampb.Request{Write: bystep.Session{Session: held[0].Session}.Unlock(bystep.Part("n..z", held[0].Grant))}, nil).attempt()
+	c.newCall(&seampb.Request{Write: bystep.Session{Session: held[0].Session}.Unlock(bystep.Part(start+"..z", held[0].Grant))}, nil).attempt()
 	c.RunFor(50 * time.Millisecond)
 	return co, archive, call, unlock.Release
 }
