@@ -86,8 +86,9 @@ test-system:
 #
 # Their tag, "knownbugs", is off by default, as they cannot fail a run. Turn it on to see whether a bug still
 # shows. No gain was measured, and no journal entry discusses it.
+# Some fill the cores that they pin, so they give way to the tests that have deadlines.
 test-known-bugs:
-	$(GOTEST) -v -tags system,knownbugs $(call only_tagged,knownbugs) $(call tagged_packages,knownbugs)
+	nice -n 15 $(GOTEST) -v -tags system,knownbugs $(call only_tagged,knownbugs) $(call tagged_packages,knownbugs)
 
 # Every fault during a merge storm, judged as docs/promises.md says. For more:
 # make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS='scenario grow'.

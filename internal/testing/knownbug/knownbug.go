@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 )
 
 // unmarked is a variable of the environment. If it is set, marked tests fail as any other would.
@@ -28,7 +29,13 @@ func Shows(t *testing.T, bug string) bool {
 	if os.Getenv(unmarked) != "" {
 		return false
 	}
-	test := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+	// Tests that hang must not use up their package's time between them, which would fail it.
+	limit := 5 * time.Minute
+	if deadline, ok := t.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/2)
+	}
+	test := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout="+limit.String())
+	test.WaitDelay = time.Second // for what it has started, which may keep its output open
 	test.Env = append(os.Environ(), unmarked+"=1")
 	out, err := test.CombinedOutput()
 	switch {
