@@ -67,12 +67,17 @@ func (s *Watches) passLarge(r *reader, events []event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.cursor = revision
+	told := map[*watchStream]bool{}
 	for w := range r.watches {
 		if w.cursor >= revision {
 			continue
 		} else if w.alone = !r.isFor(w); w.alone { // its own share may be small
 			w.pause()
 			continue
+		}
+		if !told[w.stream] { // nothing can follow a revision that fails halfway
+			told[w.stream] = true
+			w.stream.tellIdle()
 		}
 		w.stream.enqueue(outgoing{watch: w, large: revision})
 		w.cursor, w.told, w.eventful = revision, revision, true

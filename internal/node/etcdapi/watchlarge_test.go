@@ -77,3 +77,22 @@ func TestCrowdAtALargeRevisionTakesTurns(t *testing.T) {
 		s.expect(0, revision, 1)
 	})
 }
+
+func TestIdleWatchesAreToldWhereToResumeBeforeALargeRevision(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		f.watches.node.MaxResponse = 8 << 20
+		s, r := f.dial(), watchOf("a", "z", 0)
+		r.Fragment = true
+		s.create(r)
+		s.create(watchOf("zz", "", 0))
+		time.Sleep(allHistory{}.Kept())
+		large := f.write(1<<20, strings.Split("abcdefg", "")...)
+		var told [2]int64
+		for resp := s.next(); len(resp.Events) == 0; resp = s.next() {
+			told[resp.WatchId] = resp.Header.Revision
+		}
+		if min(told[0], told[1]) < large-int64(time.Second) || told[0] >= large {
+			t.Errorf("if revision %d failed, they would resume after %d", large, told)
+		}
+	})
+}

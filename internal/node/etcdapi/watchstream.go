@@ -280,17 +280,23 @@ func (st *watchStream) flush(ctx context.Context) error {
 	}
 }
 
-// dismiss ends the stream so that its client resumes elsewhere. A watch that has long been idle first
-// gets progress, even unasked: it would resume from a revision that may be compacted by then.
-func (st *watchStream) dismiss(why string) {
-	history, told := st.s.node.History, false
-	st.s.mu.Lock()
+// tellIdle comes before a stream may end, and runs under mu. A watch that has long been idle gets
+// progress, even unasked: it would resume from a revision that may be compacted by then.
+func (st *watchStream) tellIdle() (told bool) {
+	history := st.s.node.History
 	for _, w := range st.watches {
 		if w.proven && (w.cursor-w.told > int64(history.Kept()/4) || w.told < min(w.cursor, history.Compacted())) {
 			w.tellProgress()
 			told = true
 		}
 	}
+	return told
+}
+
+// dismiss ends the stream so that its client resumes elsewhere.
+func (st *watchStream) dismiss(why string) {
+	st.s.mu.Lock()
+	told := st.tellIdle()
 	st.s.mu.Unlock()
 	if told {
 		ctx, cancel := context.WithTimeout(st.ctx, dismissWithin)
