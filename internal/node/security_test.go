@@ -149,7 +149,7 @@ func TestStrangersGetOneRequest(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(25 * time.Second))
-	conn.Write(bytes.Repeat([]byte("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n"), 2))
+	conn.Write(bytes.Repeat([]byte("GET /healthz HTTP/1.1\r\nHost: x\r\nUser-Agent: node\r\n\r\n"), 2))
 	if answers, err := io.ReadAll(conn); bytes.Count(answers, []byte("200 OK")) != 1 || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("%v after %s", err, answers)
 	}

@@ -21,3 +21,5 @@ To refuse writes without an ID would break programs that follow the manual.
 **What cannot be fixed.** An HTTP proxy keeps its callers' connections whatever the node says, and may repeat requests itself. A program may also give another library's name.
 
 **The test** is `TestOnlyLibrariesThatRepeatNoPostKeepTheirConnections`. In the first case, curl now reports the break and adds once, in 3 runs of 3.
+
+**Changed tests.** `TestStrangersGetOneRequest`, the intruder's idle connections and the tests of the HTTP port's descriptors now send such a `User-Agent`. Without it their connections would end by this rule, and test nothing.

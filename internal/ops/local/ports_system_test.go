@@ -181,7 +181,7 @@ func keepAlive(t *testing.T, addr string, config *tls.Config) (get func() error,
 	in := bufio.NewReaderSize(conn, 512)
 	get = func() error {
 		conn.SetDeadline(time.Now().Add(3 * time.Second))
-		fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+		fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: node\r\nUser-Agent: node\r\n\r\n")
 		response, err := http.ReadResponse(in, nil)
 		if err == nil {
 			_, err = io.Copy(io.Discard, response.Body)

@@ -132,7 +132,7 @@ func (in *intruder) intrusions() (all []intrusion) {
 			return in.burden(confined(b), dials...)
 		}})
 	}
-	idle := attack{connections: 3000, bytes: func() []byte { return []byte("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n") }}
+	idle := attack{connections: 3000, bytes: func() []byte { return []byte("GET /healthz HTTP/1.1\r\nHost: node\r\nUser-Agent: node\r\n\r\n") }}
 	return append(all,
 		intrusion{"idle connections to the HTTP port", func() func() { return in.attack(idle, in.dialer(in.victim.HTTP)) }},
 		intrusion{"strangers who never finish their handshakes", func() func() { return in.repeatedly(2000, in.loiter) }},
