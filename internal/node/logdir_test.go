@@ -122,6 +122,12 @@ func TestLogsDiskIsWatchedWithoutTheFlag(t *testing.T) {
 	}
 }
 
+// loseLogParity leaves the log's marks only their heads, since the rest is parity too.
+func loseLogParity(t *testing.T, dir string) {
+	must(t, os.RemoveAll(filepath.Join(dir, "store", "parity")))
+	must(t, os.Truncate(filepath.Join(dir, "store", "SYNCED"), 8<<10))
+}
+
 func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 	t.Parallel()
 	for name, source := range map[string]int{"stale": 2, "swapped": 1, "stale without parity": 2, "swapped without parity": 1} {
@@ -145,8 +151,7 @@ func TestStaleOrSwappedLogIsNeverServedFrom(t *testing.T) {
 			must(t, os.RemoveAll(log))
 			must(t, os.Rename(wrong, log))
 			if strings.HasSuffix(name, "without parity") {
-				must(t, os.RemoveAll(filepath.Join(configs[2].Dir, "store", "parity")))
-				must(t, os.Truncate(filepath.Join(configs[2].Dir, "store", "SYNCED"), 8<<10)) // the rest is parity too
+				loseLogParity(t, configs[2].Dir)
 			}
 			cluster.Restart(2)
 			if name == "stale" { // parity may rebuild the one page that it lacks, and the store then drains first

@@ -109,8 +109,7 @@ func TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole(t *testing.T) {
 		}
 	}
 	flipping := func(t *testing.T, dir string, node int) {
-		losing("parity")(t, dir, node)
-		must(t, os.Truncate(filepath.Join(dir, "store", "SYNCED"), 8<<10)) // the rest is parity too
+		loseLogParity(t, dir)
 		flipLogged(t, dir, 10+20*node)
 	}
 	for name, harm := range map[string]func(t *testing.T, dir string, node int){

@@ -27,9 +27,8 @@ func TestSalvageKeepsAWriteThatEveryStoreHasLost(t *testing.T) {
 	w.write(0, 20, 1, 1<<10)
 	for i := range 2 {
 		w.Stop(i)
-		for _, folder := range []string{"state", "parity"} {
-			must(t, os.RemoveAll(filepath.Join(w.Dir(i), "store", folder)))
-		}
+		must(t, os.RemoveAll(filepath.Join(w.Dir(i), "store", "state")))
+		loseLogParity(t, w.Dir(i))
 		flipLogged(t, w.Dir(i), 19)
 	}
 	for i := range 3 {
