@@ -2,7 +2,7 @@
 
 This bug is open.
 
-What is left (`dispute-behind-reboot`) is [a party that was behind before its dispute](#what-is-left). It costs availability.
+What is left (`dispute-behind-reboot`) is [a replica that is behind and has refused a snapshot](#what-is-left). It costs availability.
 
 **Who found it.** The independent test of the operator's tools.
 
@@ -14,14 +14,18 @@ What is left (`dispute-behind-reboot`) is [a party that was behind before its di
 **The causes.** A replica need not compare a snapshot if another voter is at hand that is no copy of the leader. But a leader that could not commit dropped the voters' word on that, and an objection stood until a verdict.
 And a party may be sent no snapshot, yet its log was truncated like any other.
 
-**The fix.** Any leader takes that word. An objection gives way if the range cannot commit without the objector and such a voter is at hand. The objector first saves its data, and that voter is compared at once, so a wrong leader is still found out.
+**The fix.** Any leader takes that word.
 A disputed range keeps its log for every replica while the logs have room. So a party that was away can also be the one that is kept.
 
 **The cost.** A disputed range's log may pass `log.max-entries`, by a few entries a minute.
 
-**The tests** are `TestWrongReplicaThatReturnsDuringARebootIsRefilled`, `TestWrongLeaderThatRefillsAReplicaDuringARebootIsFoundOut` and `TestPartyThatWasAwayCanBeKeptAfterAReboot`.
+**The tests** are `TestWrongReplicaThatReturnsDuringARebootIsRefilled` and `TestPartyThatWasAwayCanBeKeptAfterAReboot`.
 
 ## What is left
+
+A replica that refuses a snapshot while another node reboots still stops its range, since its objection stands until a verdict, and none can commit without it.
+Letting the objection give way was built, and [was taken out](bug-objector-overwritten.md), since a wrong leader could then overwrite a right replica.
+`TestWrongReplicaThatObjectsDuringARebootIsRefilled` and `TestWrongLeaderThatIsContradictedDuringARebootIsFoundOut` are expected to fail.
 
 A replica that refuses a snapshot becomes a party if the other two are copies of each other. It is behind the log from the start, so a reboot of another node before `seam range keep` stops the range until a salvage.
 To refill it first is not safe as it is: the log would still give it its own opinion, and an operator who chose it by its saved file would keep the leader's data.

@@ -254,11 +254,10 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 // asked to keep a copy, and so is any while nothing shows whose digest was the wrong one.
 func (ctl *Controller) MayOverwrite(replica uint64) bool {
 	s := ctl.state()
-	ctl.askForSources(replica)
-	// An objection stands until its verdict, unless none can commit without the objector, and another voter can speak in its place.
-	if store := s.Range.Replica(replica).Store; store == ctl.objection() && (ctl.NeedsWitness(store) || !ctl.group.Needs(store)) {
+	if s.Range.Replica(replica).Store == ctl.objection() { // even if no verdict can commit without it, as it may be the right one
 		return false
 	}
+	ctl.askForSources(replica)
 	inDoubt := s.HasDiverged(replica) || ctl.sawDifference() || s.Disputed && s.Party(replica) == nil
 	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!inDoubt || ctl.HasKept(replica))
 }

@@ -35,7 +35,6 @@ type Group interface {
 	HasLoggedChanges() bool
 	Review()
 	StepDownIfStuck()
-	Needs(store uint64) bool
 	StepDownWithout(store uint64) bool
 	HasQuorum() bool
 	ReachableVoters() []uint64

@@ -20,3 +20,21 @@ func TestDisputeWithAnObjectorEndsAfterAReboot(t *testing.T) {
 		t.Errorf("got %s%s", got, s.Status())
 	}
 }
+
+func TestWrongReplicaThatObjectsDuringARebootIsRefilled(t *testing.T) {
+	if knownbug.Shows(t, "dispute-behind-reboot") {
+		return
+	}
+	expectRefillDuringAReboot(t, "run 5s")
+}
+
+func TestWrongLeaderThatIsContradictedDuringARebootIsFoundOut(t *testing.T) {
+	if knownbug.Shows(t, "dispute-behind-reboot") {
+		return
+	}
+	s := startWithAWrongLeader(t, "crash B kill", "fill b e 10", "run 2s")
+	do(t, s, "crash C power-loss", "start B", "run 5s", "start C", "run 30s")
+	expectUndecided(t, s)
+	do(t, s, "keep a C")
+	expectRightEverywhere(t, s)
+}
