@@ -84,7 +84,8 @@ func (in *instance) reviewCatchUp(ranges *admin.Client, spans []keys.Span) (pend
 		return spans, fmt.Errorf("%w: %v", errUnconfirmed, err)
 	}
 	cluster := in.cluster()
-	stores, stopped, outnumbered := cluster.MostVoters(), in.stoppedRanges(cluster), in.missesMostVoters(cluster)
+	stores, stopped := cluster.MostVoters(), in.stoppedRanges(cluster)
+	outnumbered := missesHalfTheVoters(in.n.directory.Span(keys.Span{}, 0), func(store uint64) bool { return isLive(cluster, store) })
 	var voters []uint64
 	for _, part := range asked {
 		if err = inquiry.HasCaughtUp(in.id, part, tiling); err == nil && filling {
@@ -125,16 +126,17 @@ func (in *instance) stoppedRanges(cluster *placement.Cluster) func(key []byte, s
 	}
 }
 
-// missesMostVoters reports whether over half of the stores that vote in any range are not live.
-func (in *instance) missesMostVoters(cluster *placement.Cluster) bool {
+// missesHalfTheVoters reports whether at least half of the stores that vote in any range are not live.
+// The other half is enough for a range to go on.
+func missesHalfTheVoters(routes []*seampb.Route, live func(store uint64) bool) bool {
 	var voters []uint64
-	for _, route := range in.n.directory.Span(keys.Span{}, 0) {
+	for _, route := range routes {
 		voters = append(voters, route.Range.Voters()...)
 	}
 	slices.Sort(voters)
 	voters = slices.Compact(voters)
-	half := len(voters) / 2
-	return len(slices.DeleteFunc(voters, func(store uint64) bool { return isLive(cluster, store) })) > half
+	all := len(voters)
+	return 2*len(slices.DeleteFunc(voters, live)) >= all
 }
 
 func isLive(cluster *placement.Cluster, store uint64) bool {

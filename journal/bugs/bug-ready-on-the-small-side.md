@@ -13,3 +13,10 @@
 **What stays as it was.** A node that has not restarted stays ready while any of its ranges serves. It sees the same whether the others are cut off or dead, and if they are dead, a balancer would be left with no node for the ranges that still work.
 
 **The test** is `TestNodeThatRestartsOnTheSmallSideOfAPartitionIsNotReady`.
+
+## Half of an even partition
+
+The independent test of the fixes to stores found the same with two nodes against two (`ready-in-an-even-split`). The node missed only half of the stores, but those were most of some ranges. Half now counts too.
+The cost is that a survivor that restarts while half of the nodes are really down is not ready, if one of its ranges has stopped. The test is `TestHalfOfAPartitionCountsAsOutnumbered`.
+
+A node whose ranges all have their majorities on its own side does catch up, and is ready.
