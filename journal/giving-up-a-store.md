@@ -18,6 +18,7 @@ No file was deleted, but a salvage neither read nor named the folder. So the onl
 ## The gate
 
 Each range that holds one of the store's keys must answer a current read of its descriptor, and its leader must count a majority of voters as up to date without the store. For an ousted folder the successor counts, as far as it has caught up.
+One of those voters must also [read the whole range](bugs/bug-set-aside-beside-damaged-peers.md).
 
 - A **damaged** store votes meanwhile. If a bad page stops it anywhere else than at the gate, it is opened again as damaged.
 - A **gone** or **ousted** store may not vote, so it is *held*: it stays open, with its membership closed and its services detached. Only a salvage talks to it, also after a restart.

@@ -1421,7 +1421,9 @@ type Read struct {
 	IfUnchanged bool `protobuf:"varint,82,opt,name=if_unchanged,json=ifUnchanged,proto3" json:"if_unchanged,omitempty"`
 	// Has a SCAN or KEYS go from the last key to the first. After a limit, resume is the end of what is left.
 	// If the span goes on past the range of its key, the answer has no items, and resume is that range's end.
-	Reverse       bool          `protobuf:"varint,480,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Reverse bool `protobuf:"varint,480,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// Has a DIGEST also read the old versions and records that a snapshot would need, so that it fails if any is damaged.
+	Thorough      bool          `protobuf:"varint,481,opt,name=thorough,proto3" json:"thorough,omitempty"`
 	Changes       *ChangesQuery `protobuf:"bytes,300,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1579,6 +1581,13 @@ func (x *Read) GetIfUnchanged() bool {
 func (x *Read) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *Read) GetThorough() bool {
+	if x != nil {
+		return x.Thorough
 	}
 	return false
 }
@@ -3506,7 +3515,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\xc4\x05\n" +
+	"\x06_floor\"\xe1\x05\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3526,7 +3535,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"not_before\x18Q \x01(\x10R\tnotBefore\x12!\n" +
 	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\x12\x19\n" +
-	"\areverse\x18\xe0\x03 \x01(\bR\areverse\x120\n" +
+	"\areverse\x18\xe0\x03 \x01(\bR\areverse\x12\x1b\n" +
+	"\bthorough\x18\xe1\x03 \x01(\bR\bthorough\x120\n" +
 	"\achanges\x18\xac\x02 \x01(\v2\x15.seam.v1.ChangesQueryR\achanges\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +

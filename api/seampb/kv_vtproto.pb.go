@@ -329,6 +329,7 @@ func (m *Read) CloneVT() *Read {
 	r.NotBefore = m.NotBefore
 	r.IfUnchanged = m.IfUnchanged
 	r.Reverse = m.Reverse
+	r.Thorough = m.Thorough
 	r.Changes = m.Changes.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1345,6 +1346,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.Reverse != that.Reverse {
+		return false
+	}
+	if this.Thorough != that.Thorough {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3056,6 +3060,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Thorough {
+		i--
+		if m.Thorough {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Reverse {
 		i--
@@ -5408,6 +5424,9 @@ func (m *Read) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Reverse {
+		n += 3
+	}
+	if m.Thorough {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8587,6 +8606,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thorough", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thorough = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15582,6 +15621,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thorough", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thorough = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

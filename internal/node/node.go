@@ -72,6 +72,9 @@ type Node struct {
 	lastKept           atomic.Pointer[kept]
 	undeclared         *undeclared
 
+	// readings outlast a store, which is asked about again once it has stopped.
+	readings admin.Readings
+
 	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
 	halted     []*store.ReplicaError
 	lostSector *store.ReadError

@@ -79,6 +79,36 @@ func TestThreeDamagedStoresAreReplacedFromTheOneThatCanRead(t *testing.T) {
 	checkStatements(t, w.kv, 20, size)
 }
 
+// The others have each lost an old version, which no read meets but every snapshot needs.
+func TestOnlyWholeStoreStaysThoughItsPeersHaveNotMetTheirDamage(t *testing.T) {
+	t.Parallel()
+	const size = 16 << 10
+	w := newWreck(t)
+	w.write(0, 20, 0, size)
+	var old []uint64
+	for i := range 3 {
+		w.awaitApplied(i)
+		w.Restart(i) // which flushes
+		w.WaitHealthy()
+		old = append(old, w.Node(i).StoreID())
+	}
+	w.write(0, 20, 1, size)
+	for i := range 3 {
+		w.Kill(i)
+	}
+	must(t, os.Remove(filepath.Join(w.Dir(0), "store", "state", "KEY")))
+	flipBitOf(t, w.Dir(1), blobOf(10, 0, size))
+	flipBitOf(t, w.Dir(2), blobOf(10, 0, size))
+	for i := range 3 {
+		w.Restart(i)
+	}
+	went := func(i int) bool { return w.Node(i).StoreID() != old[i] }
+	eventually(t, "a store to go", func() bool { return went(0) || went(1) || went(2) })
+	if went(0) {
+		t.Error("the only whole store was the first to go")
+	}
+}
+
 // awaitBothDamaged has two nodes read their bad value.
 func (w *wreck) awaitBothDamaged(nodes []int) {
 	t := w.t

@@ -125,7 +125,7 @@ func (n *Node) unspared(peers []string, cluster string, store uint64, spans []ke
 			spared = append(spared, piece)
 		}
 	}
-	if err := ranges.Readable(n.ctx, store, spared, tiling); err != nil {
+	if err := ranges.Readable(n.ctx, store, spared, tiling, &n.readings); err != nil {
 		return spans, cmp.Or(why, err)
 	}
 	return pending, why

@@ -36,22 +36,31 @@ var errTakesOver = errors.New("the copy that took this store's place has stopped
 func (in *instance) needed(ctx context.Context, store uint64, spans []keys.Span) error {
 	cluster := in.peersClient()
 	defer cluster.Close()
-	tiling, err := cluster.Confirm(ctx, spans...)
+	tiling, err := in.confirmWithout(ctx, cluster, store, spans)
 	if err != nil {
 		return err
+	} else if err := cluster.Readable(ctx, store, spans, tiling, &in.n.readings); err != nil {
+		return err
+	}
+	_, err = in.confirmWithout(ctx, cluster, store, spans) // the reading may have taken long
+	return err
+}
+
+// confirmWithout fails unless the ranges that hold some spans have a working majority without a store.
+func (in *instance) confirmWithout(ctx context.Context, cluster *admin.Client, store uint64, spans []keys.Span) (*inquiry.Tiling, error) {
+	tiling, err := cluster.Confirm(ctx, spans...)
+	if err != nil {
+		return nil, err
 	}
 	// Of two damaged stores, which say that they drain, the lower goes first, unless its keys need it to stay.
 	// A barred one hears no news, and gives its ranges nothing anyway.
 	stores, votes := in.cluster(), !in.members().Barred()
 	first := slices.DeleteFunc(slices.Clone(stores.IDs()), func(id uint64) bool {
 		s, _ := stores.Store(id)
-		return !votes || !s.Draining || id >= in.id || errors.Is(cluster.Readable(ctx, id, spans, tiling), admin.ErrUnreadable)
+		return !votes || !s.Draining || id >= in.id || cluster.HasLastCopy(ctx, id, spans, tiling)
 	})
 	goesFirst := func(id uint64) bool { return slices.Contains(first, id) }
-	if err := inquiry.MayGiveUp(store, spans, tiling, goesFirst); err != nil {
-		return err
-	}
-	return cluster.Readable(ctx, store, spans, tiling)
+	return tiling, inquiry.MayGiveUp(store, spans, tiling, goesFirst)
 }
 
 // peersClient returns an operator's client that asks the other nodes of this cluster, since this one may be unable to say.

@@ -1,9 +1,5 @@
 # A store was set aside though its damaged peers could not read its keys
 
-This bug is open.
-
-What is left is damage that neither peer has met yet.
-
 **Who found it.** The independent test of the fixes to stores saw it once, with no loss. A test of three nodes then repeated it with one.
 
 **How it showed.** Two stores had each lost the same value from a table, and the third had other damage. The third was set aside. Nothing could refill it, and a salvage lost three keys that only `store.aside` had.
@@ -15,9 +11,6 @@ To wait for a voter that is not damaged would have been simpler, but three store
 
 **The cost.** When every store is damaged, the first is replaced only after its peers have read its ranges, several times.
 
-Damage that neither peer has met yet is not looked for. The folder is then never deleted, since its ranges cannot be refilled, and a salvage names it.
-The independent test of this fix showed that in 6 runs of 8, as an outage. Having every peer read its ranges first should end it, and has not been built. It has no expected failure yet.
-
 **The test** is `TestStoreStaysWhileItsDamagedPeersCannotReadItsKeys`.
 
 ## Three damaged stores then stayed for good
@@ -28,3 +21,17 @@ The independent test of this fix found two ways. The fix had brought in the firs
 - When every voter drains, the leader stays where it is, even if it cannot read its range. No refill then ended. A leader that drains now hands over once its snapshots keep failing.
 
 The test of both is `TestThreeDamagedStoresAreReplacedFromTheOneThatCanRead`. A range that no one replica can read whole is still not refilled, and needs a salvage.
+
+## The only whole store went first
+
+The same test found this (`whole-store-goes-first`), in 6 runs of 8. One store had a mended page of its log, and the other two each had a bad page of a table that they had not met. The first was set aside, and the refill never ended. Nothing was lost.
+
+**The cause.** A voter that did not drain was taken to be whole, though it had only not looked.
+
+**The fix.** Whether or not they drain, one of the other voters must read each range. That covers old versions and records too, since a snapshot needs them. A peer that meets a bad page thereby finds that it is damaged, and goes first.
+Only a range that already has all its voters without the store is not read. The majority is confirmed again after the reading, which may be long.
+
+**The cost.** Every store that is given up first waits for its peers to read as much data as it holds, one range at a time. A reading counts for ten minutes, unless that peer finds damage. A peer that still runs ef3e152a reads only the current values.
+No check can cover a page that goes bad afterwards, so the folder is still kept until every range has been refilled.
+
+**The test** is `TestOnlyWholeStoreStaysThoughItsPeersHaveNotMetTheirDamage`.

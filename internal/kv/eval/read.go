@@ -39,6 +39,9 @@ func Scan(v *mvcc.View, bounds keys.Span, at int64, read *seampb.Read, out *seam
 		}
 		out.Changed, err = v.WrittenAfter(at, covered)
 	}
+	if err == nil && read.Thorough && read.Shape == seampb.Read_DIGEST {
+		_, err = v.Digest(mvcc.GCOptions{})
+	}
 	return err
 }
 

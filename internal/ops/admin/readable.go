@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -12,48 +14,105 @@ import (
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
-// digestWithin is how long a voter has to read one range.
-const digestWithin = 30 * time.Second
+const (
+	// digestWithin is how long a voter has to read one range.
+	digestWithin = 30 * time.Second
+	// readingLasts is how long that counts, unless the voter finds damage meanwhile.
+	readingLasts = 10 * time.Minute
+)
 
-// ErrUnreadable means that a store may have the last copy of some key.
-var ErrUnreadable = errors.New("no other voter can read all of it")
+var errUnreadable = errors.New("no other voter can read all of it")
+
+// Readings remembers which stores have lately read which spans, so that one
+// range that fails does not have all the others read again. The zero value is ready.
+type Readings struct {
+	mu sync.Mutex
+	at map[reading]time.Time
+}
+
+type reading struct {
+	store      uint64
+	start, end string
+}
+
+func (r *Readings) recent() map[reading]time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.at, func(_ reading, at time.Time) bool { return time.Since(at) > readingLasts })
+	return maps.Clone(r.at)
+}
+
+func (r *Readings) add(done []reading) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.at == nil {
+		r.at = map[reading]time.Time{}
+	}
+	for _, one := range done {
+		r.at[one] = time.Now()
+	}
+}
 
 // Readable returns nil if each range that holds some spans has a voter, besides a store, that can supply its data.
-// A damaged store votes though it may have lost keys, and says only that it drains. So one that drains must read them all.
-func (c *Client) Readable(ctx context.Context, without uint64, spans []keys.Span, tiling *inquiry.Tiling) error {
+// A store knows of a bad page only once it has met it, so that voter must read it all, unless the range has been refilled already.
+func (c *Client) Readable(ctx context.Context, without uint64, spans []keys.Span, tiling *inquiry.Tiling, past *Readings) error {
+	recent := past.recent()
+	done, err := c.findReaders(ctx, without, spans, tiling, func(d *seampb.Descriptor, r reading) bool {
+		_, read := recent[r]
+		return read || without != 0 && d.OnStore(without) == nil && len(d.Voters()) >= d.Wanted()
+	})
+	past.add(done)
+	return err
+}
+
+// HasLastCopy reports whether all of some range's voters besides a store know of damage, and cannot read it.
+func (c *Client) HasLastCopy(ctx context.Context, store uint64, spans []keys.Span, tiling *inquiry.Tiling) bool {
+	_, err := c.findReaders(ctx, store, spans, tiling, func(*seampb.Descriptor, reading) bool { return true })
+	return errors.Is(err, errUnreadable)
+}
+
+// findReaders has each range read by a voter that is up to date, unless one is excused.
+// None is that drains, which is all that a damaged store says.
+func (c *Client) findReaders(ctx context.Context, without uint64, spans []keys.Span, tiling *inquiry.Tiling, excused func(*seampb.Descriptor, reading) bool) (done []reading, _ error) {
 	if len(spans) == 0 {
-		return nil
+		return nil, nil
 	}
 	status, err := c.Status(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	draining := map[uint64]string{}
+	addrs, drains, failures := map[uint64]string{}, map[uint64]bool{}, map[uint64]int{}
 	for _, n := range status.Nodes {
-		if n.Draining {
-			draining[n.Store] = n.Addr
-		}
+		addrs[n.Store], drains[n.Store] = n.Addr, n.Draining
 	}
 	for _, span := range spans {
 		ranges, err := tiling.Ranges(span)
 		if err != nil {
-			return err
+			return done, err
 		}
 		for _, r := range ranges {
-			d := r.Route.Range
+			d, part := r.Route.Range, r.Route.Range.Span().Intersect(span)
+			by := func(store uint64) reading { return reading{store, string(part.Start), string(part.End)} }
 			others := slices.DeleteFunc(d.Voters(), func(store uint64) bool { return store == without || slices.Contains(r.Behind, store) })
-			if !slices.ContainsFunc(others, func(store uint64) bool { return draining[store] == "" }) &&
-				!slices.ContainsFunc(others, func(store uint64) bool { return c.reads(ctx, draining[store], d.Span().Intersect(span)) }) {
-				return fmt.Errorf("range %d: %w", d.Id, ErrUnreadable)
+			if slices.ContainsFunc(others, func(store uint64) bool { return !drains[store] && excused(d, by(store)) }) {
+				continue
 			}
+			slices.SortStableFunc(others, func(a, b uint64) int { return failures[a] - failures[b] }) // one may hang
+			for ; len(others) > 0 && !c.reads(ctx, addrs[others[0]], part); others = others[1:] {
+				failures[others[0]]++
+			}
+			if len(others) == 0 {
+				return done, fmt.Errorf("range %d: %w", d.Id, errUnreadable)
+			}
+			done = append(done, by(others[0]))
 		}
 	}
-	return nil
+	return done, nil
 }
 
 func (c *Client) reads(ctx context.Context, addr string, span keys.Span) bool {
-	ctx, cancel := context.WithTimeout(ctx, digestWithin)
+	limited, cancel := context.WithTimeout(ctx, digestWithin)
 	defer cancel()
-	resp, err := c.Read(ctx, addr, &seampb.Read{Key: span.Start, End: span.End, Mode: seampb.Read_RECENT, Shape: seampb.Read_DIGEST})
-	return err == nil && len(resp.Resume) == 0
+	resp, err := c.Read(limited, addr, &seampb.Read{Key: span.Start, End: span.End, Mode: seampb.Read_RECENT, Shape: seampb.Read_DIGEST, Thorough: true})
+	return err == nil && (len(resp.Resume) == 0 || c.reads(ctx, addr, keys.Span{Start: resp.Resume, End: span.End})) // it may have split
 }

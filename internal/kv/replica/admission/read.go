@@ -105,6 +105,8 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 		if err == nil && read.Changes.Previous {
 			err = reading.pinned.PinPrevious()
 		}
+	case read.Thorough:
+		reading.pinned, err = r.env.Engine.Pin(eval.SpanOf(read).Intersect(v.Span), v.Tombstones)
 	default:
 		reading.pinned, err = r.env.Engine.PinForScan(eval.SpanOf(read).Intersect(v.Span), v.Tombstones)
 	}
