@@ -1,7 +1,7 @@
 package backupapi
 
 // Copies of the nodes' folders have the cluster's ID and its jobs, and must not mix their state with the real backups.
-// So a round accepts only manifests that its cluster's records vouch for: its authors, or else its trail and its jobs' times (unsigned.go).
+// So a round accepts only manifests that its cluster's records vouch for: its authors, or else its jobs' records (unsigned.go).
 // It looks before it writes its own, and again afterwards. So of two that race, one sees the other (R42).
 
 import (
@@ -16,7 +16,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -111,12 +110,11 @@ type inquiry struct {
 	cluster *system.Copy
 	authors *backup.Authors
 	earlier []*seampb.BackupJob
-	// aliasReach returns a time after which no manifest ends that the cluster has written there under another name.
-	aliasReach func() (int64, error)
+	proof   func() (proof, error)
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
-	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, string(systemapi.Admin))
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey)
 	if err != nil {
 		return nil, err
 	}
@@ -124,8 +122,8 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 	if j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }) {
 		return nil, status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
 	}
-	q.aliasReach = sync.OnceValues(func() (int64, error) { return q.probeAliases(ctx) })
-	if q.earlier, _, err = earlierJobs(c); err == nil {
+	q.proof = sync.OnceValues(func() (proof, error) { return q.findProof(ctx) })
+	if q.earlier, err = earlierJobs(c); err == nil {
 		q.authors, err = authorsIn(c)
 	}
 	return q, err
@@ -140,6 +138,8 @@ const (
 	thisCluster
 	aCopy
 	forgotten
+	// unproven is that of an earlier release's, of which the cluster's records say nothing.
+	unproven
 )
 
 // originOf is also given the earlier manifests that are in question.
@@ -153,7 +153,7 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name, earlier []backup.
 	case err != nil:
 		return nobody, err
 	case m.Author == 0:
-		return q.originOfUnsigned(ctx, n, earlier)
+		return q.originOfUnsigned(n, earlier)
 	case q.authors.Of(m) != nil:
 		return thisCluster, nil
 	case q.authors.Disown(m):

@@ -1,6 +1,7 @@
 package backupapi
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"testing"
@@ -140,7 +141,7 @@ func TestManifestDisownsStrangersSinceItsPlacesLast(t *testing.T) {
 
 func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
 	const earlierRelease = 0
-	for author, want := range map[uint32]codes.Code{3: codes.OK, earlierRelease: codes.Aborted} {
+	for _, author := range []uint32{3, earlierRelease} {
 		synctest.Test(t, func(t *testing.T) {
 			authors, link := new(backup.Authors), t.TempDir()
 			if author != earlierRelease {
@@ -149,7 +150,8 @@ func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
 			r := firstRound(authors, &seampb.BackupJob{To: link, Latest: 30})
 			r.calls.Store(link, new(calls)) // which has no slot for a call
 			writeFull(t, r.bucket, 25, author)
-			r.requireEnd(t, r.requireAlone(t.Context()), want, 0)
+			writeFull(t, r.bucket, 30, author)
+			r.requireEnd(t, cmp.Or(r.requireAlone(t.Context()), r.requireProof(t.Context())), codes.OK, 0)
 		})
 	}
 }

@@ -55,8 +55,6 @@ type round struct {
 	audit    *auditTrail
 	cancel   func()
 	bucket   backup.Bucket
-	// commands has what commandsOf has read.
-	commands sync.Map
 
 	mu    sync.Mutex
 	state report

@@ -127,10 +127,6 @@ func (s *Service) ListBackups(ctx context.Context, _ *seampb.ListBackupsRequest)
 
 // StopBackup forgets a job. Its owner finds that out within a beat.
 func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest) (*seampb.BackupJobs, error) {
-	st, err := s.cfg.Store()
-	if err != nil {
-		return nil, err
-	}
 	before, err := s.ListBackups(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -139,12 +135,11 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 	if before.To(to) == nil {
 		to = cmp.Or(append(s.knownAs(ctx, to, before), to)...)
 	}
-	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, stopAction, to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+	return jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup stop", to, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		if c.Backup(to) == nil {
 			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
 		}
-		now, _ := st.Time()
-		earlier, err := saveEarlier(c, now)
+		earlier, err := saveEarlier(c, c.Backup(to))
 		return append(c.DropBackup(to), earlier...), err
 	}))
 }
@@ -176,8 +171,8 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil || !sure || seampb.Provisional(covering) {
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
-	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, startAction, req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-		earlier, err := saveEarlier(c, 0)
+	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		earlier, err := saveEarlier(c, nil)
 		if err != nil {
 			return nil, err
 		}

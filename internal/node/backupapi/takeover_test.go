@@ -22,16 +22,15 @@ type clusterWith struct {
 	authors *backup.Authors
 	entry   *seampb.AuditEntry
 	earlier []byte
-	trail   system.Records
 }
 
 func (c clusterWith) System(context.Context, *seampb.SystemOp) ([]*seampb.SystemRecord, error) {
-	return append(system.Records{
+	return system.Records{
 		{Key: string(systemapi.Admin), Value: wire.Encode(c.entry)},
 		{Key: system.BackupsKey, Value: wire.Encode(&seampb.BackupJobs{Jobs: c.jobs})},
 		{Key: system.AuthorsKey, Value: wire.Encode(c.authors)},
 		{Key: system.EarlierJobsKey, Value: c.earlier},
-	}, c.trail...), nil
+	}, nil
 }
 
 func TestOnlyTheJobsCurrentRoundRecordsAFork(t *testing.T) {

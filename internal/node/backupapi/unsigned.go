@@ -1,133 +1,138 @@
 package backupapi
 
-// A manifest of an earlier release names no author, but it has its writer's audit entries, each under a random key.
-// A copy writes because of a command of its own, which the cluster's trail lacks, or because it has a job that was under way,
-// and so goes on beyond that job's times. A manifest is thus the cluster's if both its command and its time are (R42).
+// A manifest of an earlier release names no author. It is the cluster's only if a job's record names its very time,
+// or the operator does. Without that proof the cluster adds nothing to the place, so no restore or prune there changes (R42).
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
-	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
-	"github.com/seamkv/seam/internal/node/systemapi"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
-const startAction, stopAction = "backup", "backup stop"
-
-// A command is an entry in the trail of admin actions.
-type command struct {
-	key string
-	*seampb.AuditEntry
-}
-
-// began reports whether one of some manifests is of a backup command's own moment, with no other between the two.
-func (c command) began(n backup.Name, names []backup.Name) bool {
-	const moment = 5 * time.Second
-	return c.Action == startAction && time.Duration(n.Timestamp-c.Time).Abs() < moment &&
-		!slices.ContainsFunc(names, func(o backup.Name) bool { return c.Time < o.Timestamp && o.Timestamp < n.Timestamp })
-}
-
-// commandsIn returns the oldest first.
-func commandsIn(records system.Records) (commands []command) {
-	for _, r := range records.Under(string(systemapi.Admin)) {
-		if e := new(seampb.AuditEntry); e.UnmarshalVT(r.Value) == nil {
-			commands = append(commands, command{r.Key, e})
+// requireProof is for a place that lacks the job's latest manifest, and so can get only a full one. It fails with AlreadyExists if the newest there is not the cluster's.
+func (r *round) requireProof(ctx context.Context) error {
+	names, err := backup.ListManifests(ctx, r.bucket)
+	if err != nil || len(names) == 0 || slices.ContainsFunc(names, func(n backup.Name) bool { return n.Timestamp == r.latest }) {
+		return err
+	}
+	q, err := r.inquire(ctx)
+	if err != nil {
+		return err
+	}
+	for i, n := range slices.Backward(names) {
+		by, err := q.originOf(ctx, n, names[:i])
+		if r.moved(); by == unproven {
+			return status.Errorf(codes.AlreadyExists, "an earlier release wrote the latest backup there, and this cluster has no record of it; "+
+				"back up to a new place or, if this is the real cluster and no drill wrote there, create the empty file %s there", backup.AdoptionOf(n))
+		} else if by == aCopy {
+			return status.Error(codes.AlreadyExists, writtenByACopy(n))
+		} else if err != nil || by != nobody {
+			return err
 		}
 	}
-	return commands
+	return nil
 }
 
-func (q *inquiry) originOfUnsigned(ctx context.Context, n backup.Name, earlier []backup.Name) (origin, error) {
-	names := append(slices.Clip(earlier), n)
-	asked, err := q.commandsBehind(ctx, names)
-	if err != nil {
+// originOfUnsigned blames a copy only if the place went on without a job that the cluster has a record of.
+func (q *inquiry) originOfUnsigned(n backup.Name, earlier []backup.Name) (origin, error) {
+	continuesAStop := func(n backup.Name) bool {
+		return !n.Full() && slices.ContainsFunc(q.earlier, func(j *seampb.BackupJob) bool { return j.Since == n.Since })
+	}
+	switch p, err := q.proof(); {
+	case err != nil:
 		return nobody, err
-	} else if last := len(asked) - 1; last >= 0 && q.cluster.Records.Get(asked[last].key) == nil {
-		if trail := commandsIn(q.cluster.Records); len(trail) > 0 && asked[last].Time < trail[0].Time {
-			return forgotten, nil
-		}
+	case n.Timestamp <= p.through:
+		return thisCluster, nil
+	case n.Timestamp > cmp.Or(q.latest, q.name.Timestamp), p.written, continuesAStop(n), slices.ContainsFunc(earlier, continuesAStop):
 		return aCopy, nil
 	}
-	if q.knowsTime(n, names, asked) {
-		return thisCluster, nil
-	}
-	reach, err := q.aliasReach()
-	if n.Timestamp <= reach {
-		return thisCluster, nil
-	}
-	return aCopy, err
+	return unproven, nil
 }
 
-// commandsBehind returns the commands of the last of some manifests, the latest last. Changes leave out the entries of those that they continue.
-func (r *round) commandsBehind(ctx context.Context, names []backup.Name) (all []command, _ error) {
-	through := names[len(names)-1].Timestamp
-	for _, n := range slices.Backward(names) {
-		if n.Timestamp > through {
-			continue
-		}
-		found, err := r.commandsOf(ctx, n)
+// A proof is what a place shows of its cluster.
+type proof struct {
+	// through is the time of the last manifest there that the cluster's records name, or that the operator has adopted.
+	through int64
+	// written is set if the round's own manifest is there, signed. Whatever is unproven has then come since the round looked.
+	written bool
+}
+
+// findProof lists the place after the records were read, and so finds all that they name.
+func (q *inquiry) findProof(ctx context.Context) (p proof, err error) {
+	if p.through, err = backup.Adopted(ctx, q.bucket); err != nil {
+		return p, err
+	}
+	names, err := backup.ListManifests(ctx, q.bucket)
+	if slices.Contains(names, q.name) {
+		own, err := backup.ReadNamed(ctx, q.bucket, q.name)
 		if err != nil && !backup.Lost(err) {
-			return nil, err
-		} else if all = slices.Concat(found, all); n.Full() && len(found) > 0 {
-			break
+			return p, err
 		}
-		through = cmp.Or(n.Since, n.Timestamp)
+		p.written = err != nil || own.Author != 0
 	}
-	return all, nil
+	named := map[int64]bool{q.latest: true}
+	for _, j := range slices.Concat(q.cluster.Backups, q.earlier) {
+		named[j.Latest], named[j.Full.GetTimestamp()], named[j.Changes.GetTimestamp()] = true, true, true
+	}
+	for _, n := range names {
+		if (named[n.Timestamp] || q.authors.Began(n.Timestamp)) && (n != q.name || !p.written) {
+			p.through = max(p.through, n.Timestamp)
+		}
+	}
+	return p, err
 }
 
-// commandsOf returns the backup commands in a manifest. If a full one's trail has dropped them all, its latest command will do.
-func (r *round) commandsOf(ctx context.Context, n backup.Name) ([]command, error) {
-	if known, ok := r.commands.Load(n); ok {
-		return known.([]command), nil
+// maxEarlier is twice as many jobs as a cluster can have.
+const maxEarlier = 4 * system.MaxBackups
+
+// earlierJobs returns each job's Latest and rounds, as an earlier release last left them. If this release has stopped one, Since is where its chain ended.
+func earlierJobs(c *system.Copy) ([]*seampb.BackupJob, error) {
+	saved := new(seampb.BackupJobs)
+	authors, err := authorsIn(c)
+	if err == nil {
+		err = saved.UnmarshalVT(c.Records.Get(system.EarlierJobsKey))
 	}
-	m, err := backup.ReadNamed(ctx, r.bucket, n)
-	if r.moved(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	all := commandsIn(m.System)
-	found := slices.DeleteFunc(slices.Clone(all), func(c command) bool { return c.Action != startAction })
-	if len(found) == 0 && n.Full() {
-		found = all[max(len(all)-1, 0):]
-	}
-	r.commands.Store(n, found)
-	return found, nil
-}
-
-// knowsTime reports whether the cluster wrote to the place when the last of some manifests ended.
-func (q *inquiry) knowsTime(n backup.Name, names []backup.Name, asked []command) bool {
-	at, own := n.Timestamp, q.reachOf(q.to)
-	if at <= own || q.authors.Began(at) || slices.ContainsFunc(q.earlier, func(j *seampb.BackupJob) bool {
-		return at == j.Latest || at == j.Full.GetTimestamp() || at == j.Changes.GetTimestamp()
-	}) {
-		return true
-	}
-	// Otherwise a command must have led here, wherever its name leads now. A job that left no times was idle, and so wrote nothing more.
-	return slices.ContainsFunc(asked, func(c command) bool {
-		return c.began(n, names) || at <= q.reachOf(c.Detail) && slices.ContainsFunc(names, func(first backup.Name) bool {
-			return first.Full() && first.Timestamp > own && c.began(first, names)
-		})
-	})
-}
-
-// reachOf returns how far an earlier release had taken some jobs.
-func (q *inquiry) reachOf(names ...string) (reach int64) {
-	for _, j := range q.earlier {
-		if slices.Contains(names, j.To) {
-			reach = max(reach, j.Latest)
+	for _, j := range c.Backups {
+		if reach := max(j.Latest, j.Full.GetTimestamp(), j.Changes.GetTimestamp()); reach > authors.Forgotten && !authors.Began(reach) && authors.For(j.To, reach) == nil {
+			if saved.To(j.To) == nil {
+				saved.Jobs = append(saved.Jobs, &seampb.BackupJob{To: j.To})
+			}
+			earlier := saved.To(j.To)
+			earlier.Latest, earlier.Full, earlier.Changes = max(earlier.Latest, j.Latest), j.Full.CloneVT(), j.Changes.CloneVT()
 		}
 	}
-	return reach
+	return saved.Jobs, nil
 }
 
-// probeAliases returns the reach of the jobs whose names lead to the place now.
-func (q *inquiry) probeAliases(ctx context.Context) (int64, error) {
-	own := max(q.latest, q.reachOf(q.to))
-	ahead := slices.DeleteFunc(slices.Clone(q.earlier), func(j *seampb.BackupJob) bool { return j.Latest <= own })
-	names, err := q.aliases(ctx, q.bucket, q.to, &seampb.BackupJobs{Jobs: ahead})
-	return q.reachOf(names...), err
+// saveEarlier returns the put, if any, that must go with a change to the jobs, so that their proof outlasts them. A stop gives its job.
+func saveEarlier(c *system.Copy, stopped *seampb.BackupJob) ([]*seampb.SystemUpdate_Put, error) {
+	jobs, err := earlierJobs(c)
+	excess := len(jobs) - maxEarlier
+	saved := &seampb.BackupJobs{Jobs: slices.DeleteFunc(jobs, func(j *seampb.BackupJob) bool {
+		drop := excess > 0 && c.Backup(j.To) == nil
+		if drop {
+			excess--
+		}
+		return drop
+	})}
+	if j := saved.To(stopped.GetTo()); stopped != nil && j != nil {
+		j.Since = max(stopped.Since, stopped.Changes.GetTimestamp())
+	}
+	value := wire.Encode(saved)
+	if err != nil || bytes.Equal(value, c.Records.Get(system.EarlierJobsKey)) {
+		return nil, err
+	}
+	return []*seampb.SystemUpdate_Put{c.Records.Replace(system.EarlierJobsKey, value)}, nil
 }

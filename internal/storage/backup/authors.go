@@ -97,9 +97,40 @@ func rivals(a, b *Manifest) bool {
 	return a.Authors.Disown(b) && b.Authors.Disown(a) && a.Cluster == b.Cluster
 }
 
-// requireNoRival returns the earliest fork that puts one of a place's manifests in doubt. A copy continues only its own, so it reads
-// just that one, those on either side, and both ends of each run. It compares each with that one, and with the last that it read.
+// requireNoRival returns the earliest fork that puts one of a place's manifests in doubt.
 func requireNoRival(ctx context.Context, b Bucket, names []Name, n Name) error {
+	err, before := compareAuthors(ctx, b, names, n), n.Timestamp
+	if found, ok := errors.AsType[*Rivals](err); ok {
+		before = int64(found.Fork)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(requireNoBranch(ctx, b, names, before), err)
+}
+
+// requireNoBranch returns the earliest fork before some time at which both this release and an earlier one continued a manifest.
+// One job does that only once, and the earlier release neither signs nor looks for other writers.
+func requireNoBranch(ctx context.Context, b Bucket, names []Name, before int64) (earliest error) {
+	next := map[int64]Name{}
+	for _, n := range names {
+		other, taken := next[n.Since]
+		if next[n.Since] = n; !taken || n.Full() || n.Since >= before {
+			continue
+		}
+		x, errX := ReadNamed(ctx, b, other)
+		y, errY := ReadNamed(ctx, b, n)
+		if err := cmp.Or(errX, errY); err != nil && !Lost(err) {
+			return err
+		} else if err == nil && (x.Author == 0) != (y.Author == 0) {
+			earliest, before = &Rivals{other, n, Fork(n.Since)}, n.Since
+		}
+	}
+	return earliest
+}
+
+// compareAuthors is requireNoRival among signed manifests. A copy continues only its own, so it reads just
+// the one in question, those on either side, and both ends of each run. It compares each with that one, and with the last that it read.
+func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
 	own, err := ReadNamed(ctx, b, n)
 	if Lost(err) {
 		return nil

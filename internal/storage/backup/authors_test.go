@@ -145,3 +145,28 @@ func TestRivalIsFoundBeyondTheNextManifest(t *testing.T) {
 		}
 	}
 }
+
+// An earlier release looks for no other writer, and so records no fork.
+func TestEarlierReleaseThatGoesOnBesideACopyIsFoundByReaders(t *testing.T) {
+	ctx, b := t.Context(), InMemory()
+	unsigned := func(since, at int64) {
+		must(t, WriteManifest(ctx, b, &Manifest{Cluster: "c", Since: since, Timestamp: at, Spans: []*Span{{Since: since, Timestamp: at}}}))
+	}
+	unsigned(0, 10)
+	writeChain(t, b, new(Authors), 10, 10, 20, 30)
+	unsigned(30, 35) // the releases take turns during an upgrade
+	_, err := VerifyPlace(ctx, b, func(int, int) {})
+	must(t, err)
+	unsigned(10, 40)
+	unsigned(40, 50)
+	for at, want := range map[int64]Fork{0: 10, 30: 10, 10: 0} {
+		if reach, err := ReadReach(ctx, b, at); err != nil || reach.Fork != want {
+			t.Errorf("at %d: %v, %v", at, reach, err)
+		}
+	}
+	unsigned(0, 50)
+	_, errVerify := VerifyPlace(ctx, b, func(int, int) {})
+	if _, err := Prune(ctx, b, 50); !errors.As(err, new(*Rivals)) || !errors.As(errVerify, new(*Rivals)) {
+		t.Error(err, errVerify)
+	}
+}

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-const forkPrefix, holdPrefix = "fork-", "restoring-"
+const forkPrefix, adoptPrefix, holdPrefix = "fork-", "adopt-", "restoring-"
 
 // holdLasts is how long a restore that never ends keeps files from a prune.
 const holdLasts = 24 * time.Hour
@@ -69,6 +69,20 @@ func (f Fork) Err() error {
 func requireNoFork(ctx context.Context, b Bucket) error {
 	f, err := ReadFork(ctx, b)
 	return errors.Join(err, f.Err())
+}
+
+// AdoptionOf names the mark by which the operator says that an earlier release's manifest is the real cluster's.
+func AdoptionOf(n Name) string { return fmt.Sprintf("%s%019d", adoptPrefix, n.Timestamp) }
+
+// Adopted returns the latest time that such a mark names, or 0.
+func Adopted(ctx context.Context, b Bucket) (latest int64, _ error) {
+	files, err := b.List(ctx, adoptPrefix)
+	for _, file := range files {
+		if at, ok := timeOfMark(file, adoptPrefix); ok {
+			latest = max(latest, at)
+		}
+	}
+	return latest, err
 }
 
 // A Hold keeps a prune from the files of a time that is being restored.

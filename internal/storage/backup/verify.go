@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -62,7 +63,7 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	if err != nil {
 		return checked, err
 	}
-	return checked, requireNoFork(ctx, b)
+	return checked, cmp.Or(requireNoBranch(ctx, b, checked, last.Timestamp), requireNoFork(ctx, b))
 }
 
 func firstBreak(ctx context.Context, b Bucket) error {
