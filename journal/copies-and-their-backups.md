@@ -8,7 +8,7 @@ Each test found a case between the rules. Two fixes held only up to a bound, [32
 | manifest | what vouches for it |
 | --- | --- |
 | It names an author. | The cluster has recorded that author, and a round of it that may have ended then. No job, name or audit entry matters. |
-| It is ef3e152a's. | The cluster's trail has the latest backup command of its chain, and it ends within the times to which ef3e152a had taken a job there. |
+| It is ef3e152a's. | A job's record names its very time, or that of a later manifest in the place. |
 
 A reader has no cluster to ask. So each manifest carries the authors of the whole time since its place's last one, and a stranger between two of them is disowned by the second.
 
@@ -19,3 +19,23 @@ A reader has no cluster to ask. So each manifest carries the authors of the whol
 | Tell a trimmed entry from one that the cluster never had, by their order | It fails once the copy has run 400 commands of its own, so it only moves the bound. |
 | A new author for each round, against copies of a running machine | A following job would push out its own 400 in a quarter of an hour. Its last two rounds' times do the same in a few bytes. |
 | Accept any of ef3e152a's manifests from before some job's stop | A drill's following job would pass whenever a job to another place was stopped afterwards. |
+
+## Manifests that name no author
+
+Four fixes in a row guessed who had written ef3e152a's manifests, from the audit entries in them, the times of commands and stops, and where links led. Tests broke each one, both ways.
+No guess can work. A drill that stops its job under ef3e152a has the same records as a real cluster that does so, and both see a chain that ends before the stop.
+
+So there are three answers, and not two.
+
+| the cluster's records | the round |
+| --- | --- |
+| name the place's newest manifest, to the nanosecond | goes on. A copy has such a record only if the real cluster has written nothing since, which is [`copy-writes-first`](bugs/bug-copy-writes-first.md). |
+| say where the place's job ended, and the place goes on from there | records a fork. That is wrong [in one case](bugs/upgrade-link-moved-on.md). |
+| say neither | fails, and leaves the backups as they are. The operator can name the manifest in a file `adopt-T`. |
+
+ef3e152a records no fork when it goes on beside an upgraded drill. A reader finds that, since a signed and an unsigned manifest then continue the same one.
+
+**The cost.** A place needs the operator's step if ef3e152a stopped its job or pushed it out, or if its newest manifest is lost before this release has written one.
+If a drill of ef3e152a wrote to such a place, the real cluster's try leaves no fork, and only its error tells of the doubt.
+
+**Weighed, and not built:** in the third case, begin a new full backup, and keep prunes from the older ones. That needs no step, but a plain restore would then give a drill's state, though the real cluster had written first.

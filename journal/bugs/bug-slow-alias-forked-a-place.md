@@ -6,11 +6,9 @@
 
 **The cause.** A probe that failed counted as "this is another place".
 
-**The fix.** [A manifest names its author](bug-new-job-accepted-a-copy.md), so the verdict needs no probe. For a manifest of ef3e152a it still does, and only "no such file" now counts as another place. After any other answer the round waits and tries again.
-
-**The cost.** A copy's manifest of ef3e152a is not called a fork while another job's place hangs, if that job may have written it. The round writes nothing meanwhile.
+**The fix.** [A manifest names its author](bug-new-job-accepted-a-copy.md), so the verdict needs no probe. For a manifest of ef3e152a, [the record of any job](../copies-and-their-backups.md#manifests-that-name-no-author) will do.
 
 **The test.** `TestSlowPlaceUnderAnotherNameIsNotForked`.
 
 The independent test of the operator's tools showed this on real nodes, and found a second way: one of the two jobs was stopped, and the other took its last manifest for a copy's.
-Authors outlast their jobs. For a manifest of ef3e152a, a round now also counts the jobs whose stop is in the audit trail (`TestStoppedJobOfAnEarlierReleaseIsNoCopy`).
+Authors outlast their jobs.

@@ -6,11 +6,8 @@
 
 **The cause.** ef3e152a's manifests name no author, so a new job took all earlier ones for its cluster's.
 
-**The fix.** Those manifests have their cluster's audit entries, under random keys. A round accepts one only if its own trail has the latest backup command in that manifest's chain.
+**The fix.** A job writes there only if [a record names the newest of them](../copies-and-their-backups.md#manifests-that-name-no-author). Two earlier fixes went by the manifests' audit entries, and failed.
 
-The first fix forked only where it could show that the entry had not been trimmed, which meant a trail of under 32 KiB. The burden is now [the other way round](../copies-and-their-backups.md).
+**The cost.** A step for the operator, if ef3e152a stopped the place's job.
 
-**The cost.** If the trail has dropped that command, after about 400 others, and the place's job is gone too, the next backup there records a fork and needs a new place.
-A new job's first round reads the chain back to that command, once.
-
-**The tests.** `TestImagesOlderThanTheJobLeaveAnEarlierReleasesBackups` and `TestUnsignedManifestNeedsTheClustersCommandAndTime`.
+**The test.** `TestUnprovenPlaceIsNeitherTakenNorForked`.

@@ -6,13 +6,9 @@
 
 **The cause.** A new job accepted any manifest without an author, unless it lay between a stopped job's last round and its stop. The rehearsal's failed round kept those times from being saved, and they said nothing of manifests after the stop.
 
-**The fix.** Such a manifest needs a time that vouches for it, like [any other](../copies-and-their-backups.md). How far ef3e152a had taken each job is saved before this release changes any job, and no later round or stop moves that.
+**The fix.** Such a manifest needs a record that names it, like [any other](../copies-and-their-backups.md). How far ef3e152a had taken each job is saved before this release changes any job, and no later round or stop moves that.
 A job's `begun` and a round's `after` are gone, since they rose with rounds that wrote nothing.
 
-A job that ef3e152a pushed out left no times. It was idle, so its last manifest is the first after a command that both trails have.
+**The cost.** The system keyspace keeps the times of up to 64 places.
 
-**The cost.** Such a job's place gets a false fork if its last round began over 5 s after its command. The system keyspace keeps the times of up to 64 places.
-
-**What no file can show.** If a drill stops its job under ef3e152a, only the time of the stop is left. The real cluster's manifests up to then may be the drill's own.
-
-**The tests.** `TestStopDoesNotHideACopyOfAnEarlierRelease` and `TestUnsignedManifestNeedsTheClustersCommandAndTime`.
+**The tests.** `TestStopDoesNotHideACopyOfAnEarlierRelease` and `TestUnprovenPlaceIsNeitherTakenNorForked`.

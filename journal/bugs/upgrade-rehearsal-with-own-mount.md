@@ -1,13 +1,14 @@
-# A drill that ran ef3e152a before its upgrade can take over the real place
+# A drill that ran ef3e152a before its upgrade took over the real place
 
-This bug is open.
+**Found by** the independent test of the fixes to backups, as `upgrade-rehearsal-with-own-mount` and `upgrade-rehearsal-stopped-first`.
 
-**Found by** the independent test of the fixes to backups.
+**How it showed.** Images ran ef3e152a, and either followed to a mount of their own or stopped the job. They were upgraded, and backed up to the real place. There was no fork, so a restore gave their state, and a prune deleted the real backups.
 
-**How it shows.** Images run ef3e152a, and either follow to a mount of their own or stop the job. They are upgraded, and back up to the real place. There is no fork, so a restore gives their state, and a prune deletes the real backups.
+**The cause.** A job's times vouched for every manifest without an author up to its last round or its stop, and the drill had moved those past the real cluster's last backup.
 
-**The cause.** A job's times vouch for every manifest without an author up to its last round or its stop, and the drill has moved those past the real cluster's last backup.
+**The fix.** A record vouches only for [the manifest that it names](../copies-and-their-backups.md#manifests-that-name-no-author). Without that the round fails, and changes nothing in the place.
+A job that writes only full backups had the same hole, since it looked at nothing before its own latest time. It now looks whenever the place lacks that manifest.
 
-**No fix** has been tried. A job's last round should vouch for earlier manifests only if the place has that round's own. A stop under ef3e152a leaves no such time, so that case would need every stopped following job's place to be refused.
+**The cost.** The real cluster is refused too, if ef3e152a stopped its job or pushed it out. The operator then names the manifest, once, or uses a new place.
 
-**The test.** `TestDrillThatWentOnElsewhereLeavesAnEarlierReleasesBackups` is expected to fail.
+**The test.** `TestUnprovenPlaceIsNeitherTakenNorForked`.

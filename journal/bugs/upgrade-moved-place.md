@@ -1,0 +1,13 @@
+# A cluster took the backups of its own stopped job for a copy's
+
+**Found by** the independent test of the fixes to backups, as `upgrade-moved-place`, `upgrade-link-after-follow` and `upgrade-overlapping-backups`.
+
+**How it showed.** Under ef3e152a a job was stopped and its folder moved, or it was pushed out after a round that began over 5 s after its command. The first backup after the upgrade recorded a fork, and restores refused.
+
+**The cause.** A round guessed from audit entries and times who had written those manifests, and a failed guess was a fork.
+
+**The fix.** [It does not guess](../copies-and-their-backups.md#manifests-that-name-no-author). The backup fails until the operator names the manifest, and restores and prunes work meanwhile.
+
+**The cost.** That one step.
+
+**The test.** `TestUnprovenPlaceIsNeitherTakenNorForked`.
