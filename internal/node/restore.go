@@ -139,6 +139,9 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 				d.Manifest.System, exact = systemapi.Redo(records, redo)
 				d.Inexact = d.Inexact || !exact
 			}
+			if d.Manifest.Salvage == nil { // a salvage's ID depends on its records
+				d.Manifest.System = systemapi.Trimmed(d.Manifest.System)
+			}
 			d.Lead, d.Fork = int64(l.Lead), int64(l.Fork.Before(d.Manifest.Timestamp))
 		}
 		return nil

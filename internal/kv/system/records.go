@@ -84,6 +84,11 @@ func (r Records) with(u *seampb.SystemUpdate) Records {
 	return next
 }
 
+// Trimmed returns what some trims leave, of records of any size.
+func (r Records) Trimmed(trims []*seampb.SystemUpdate_Trim) Records {
+	return r.with(&seampb.SystemUpdate{Trims: trims})
+}
+
 // trim changes r in place. Keys that agree up to their last slash are a group, and the largest group gives up its oldest first.
 func (r Records) trim(t *seampb.SystemUpdate_Trim, spared map[string]bool) Records {
 	under := r.Under(t.Prefix)

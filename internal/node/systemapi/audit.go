@@ -36,6 +36,9 @@ func (t Trail) trim() *seampb.SystemUpdate_Trim {
 	return &seampb.SystemUpdate_Trim{Prefix: string(t), MaxBytes: rooms[t]}
 }
 
+// Trimmed cuts each trail down to its room, as a cluster does.
+func Trimmed(records system.Records) system.Records { return records.Trimmed(trims) }
+
 const (
 	maxDetail = 400
 	// maxUnwritten is about how many bytes of span deletes a node holds.

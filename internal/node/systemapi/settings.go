@@ -50,10 +50,7 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 		if _, err := entriesIn(trail); err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "the records under %s are unreadable", t.Prefix)
 		}
-		for trail.Bytes() > int(t.MaxBytes) { // a write spares its own entries, so a trail can be over its room
-			trail = trail[1:]
-		}
-		for _, r := range trail {
+		for _, r := range Trimmed(trail) { // a write spares its own entries, so a trail can be over its room
 			entries = append(entries, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})
 		}
 	}

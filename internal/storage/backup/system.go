@@ -16,8 +16,6 @@ const (
 	// AuditPrefix begins the system records that a manifest of changes leaves out, if an earlier manifest has them.
 	AuditPrefix = "audit/"
 	adminPrefix = AuditPrefix + "admin/"
-	// maxAudited bounds the entries of the audit trail that an outline has. A cluster keeps fewer.
-	maxAudited = 4096
 	// An entry has its node's time, so one that was made just before a backup may seem later by auditSkew.
 	auditSkew = int64(time.Second / 2)
 )
@@ -25,7 +23,8 @@ const (
 // changedBy has the records that a restore takes back, by the first word of the actions that change them.
 var changedBy = map[string]string{"config": "settings", "policy": "policies"}
 
-// System returns the system records as of the image's time. A change may lack its undo, if it is an earlier release's or there were too many.
+// System returns the system records as of the image's time, with all the chain's audit entries, even those that its cluster had dropped.
+// A change may lack its undo, if it is an earlier release's or there were too many.
 // They are then those of the manifest before, and redo has the changes since, in order. They are not exact if no manifest is early enough.
 func (im *Image) System() (records []*seampb.SystemRecord, redo []*seampb.AuditEntry, exact bool) {
 	chain := im.chain()
@@ -100,7 +99,7 @@ func (im *Image) trailOf(chain []*Manifest) trail {
 			case key != "" && u == nil:
 				t.lacking[key] = append(t.lacking[key], r.Key)
 			}
-			if !isLater && len(t.entries) < maxAudited {
+			if !isLater {
 				t.entries = append(t.entries, r)
 			}
 		}
