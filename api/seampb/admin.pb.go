@@ -1102,6 +1102,8 @@ type InspectRequest struct {
 	// A store that the caller, an admin, is about to declare gone. For a minute,
 	// the node lists it as written off.
 	WriteOff uint64 `protobuf:"varint,30,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
+	// A store whose write-off the caller, an admin, is about to end. That only goes to the audit trail.
+	CallOff uint64 `protobuf:"varint,32,opt,name=call_off,json=callOff,proto3" json:"call_off,omitempty"`
 	// Leave the replicas out.
 	Brief         bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1148,6 +1150,13 @@ func (x *InspectRequest) GetAudit() bool {
 func (x *InspectRequest) GetWriteOff() uint64 {
 	if x != nil {
 		return x.WriteOff
+	}
+	return 0
+}
+
+func (x *InspectRequest) GetCallOff() uint64 {
+	if x != nil {
+		return x.CallOff
 	}
 	return 0
 }
@@ -2253,10 +2262,11 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05Cause\x12\v\n" +
 	"\aNETWORK\x10\x00\x12\b\n" +
 	"\x04DISK\x10\x01\x12\a\n" +
-	"\x03CPU\x10\x02\"e\n" +
+	"\x03CPU\x10\x02\"\x80\x01\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
-	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x14\n" +
+	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x19\n" +
+	"\bcall_off\x18  \x01(\x04R\acallOff\x12\x14\n" +
 	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xb5\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

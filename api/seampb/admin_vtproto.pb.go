@@ -264,6 +264,7 @@ func (m *InspectRequest) CloneVT() *InspectRequest {
 	r := new(InspectRequest)
 	r.Audit = m.Audit
 	r.WriteOff = m.WriteOff
+	r.CallOff = m.CallOff
 	r.Brief = m.Brief
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1023,6 +1024,9 @@ func (this *InspectRequest) EqualVT(that *InspectRequest) bool {
 		return false
 	}
 	if this.Brief != that.Brief {
+		return false
+	}
+	if this.CallOff != that.CallOff {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2351,6 +2355,13 @@ func (m *InspectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallOff))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Brief {
 		i--
 		if m.Brief {
@@ -3673,6 +3684,9 @@ func (m *InspectRequest) SizeVT() (n int) {
 	}
 	if m.Brief {
 		n += 3
+	}
+	if m.CallOff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallOff))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6163,6 +6177,25 @@ func (m *InspectRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Brief = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOff", wireType)
+			}
+			m.CallOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOff |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10634,6 +10667,25 @@ func (m *InspectRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Brief = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOff", wireType)
+			}
+			m.CallOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOff |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,17 +48,18 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 		return handler(ctx, req)
 	}
 	audit, detail, subject, cancel := s.cfg.Audit(), summary(req), name, false
-	var begun codes.Code // is that of a failure which comes once the action has taken effect
+	var begun codes.Code   // is that of a failure which comes once the action has taken effect
+	var halfway codes.Code // is that of one after which gossip or a restart may finish it
 	switch req := req.(type) {
 	case *seampb.DrainRequest:
 		detail, cancel = strings.TrimSpace(audit.Addr()+" "+detail), req.Cancel
 	case *seampb.RemoveRequest:
-		subject, cancel = fmt.Sprint(name, req.Store), req.Cancel
+		subject, cancel, halfway = fmt.Sprint(name, req.Store), req.Cancel, codes.Internal
 	case *seampb.InitRequest:
 		if _, err := s.cluster(); err == nil { // it is refused, and must say why
 			return handler(ctx, req)
 		}
-		begun = codes.DeadlineExceeded
+		begun, halfway = codes.DeadlineExceeded, codes.Aborted
 	case *seampb.UpgradeRequest:
 		begun = codes.Aborted
 	}
@@ -76,6 +77,8 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 	resp, err := handler(ctx, req)
 	if err == nil || status.Code(err) == begun {
 		action.Done(audit.Occasion(subject, cancel))
+	} else if status.Code(err) == halfway {
+		action.Doubt()
 	}
 	action.End()
 	_ = audit.Share() // or the outcome may stay unknown
@@ -87,6 +90,22 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 func carriedByCommand(req proto.Message) bool {
 	step, _ := req.(*seampb.RemoveRequest)
 	return step.GetWriteOff() || len(step.GetKnown()) > 0
+}
+
+// witnessWriteOff is for the question that most voters answer before any node records a write-off, or its end.
+// So the entry outlasts the disk of one that is cut off when it does.
+func (s *Server) witnessWriteOff(ctx context.Context, req *seampb.InspectRequest) error {
+	store, flag := req.WriteOff, "--force"
+	if store == 0 {
+		store, flag = req.CallOff, "--cancel"
+	}
+	if store != 0 && certs.GrantIn(ctx).Role != certs.Admin {
+		return errNotAdmin
+	} else if store != 0 && s.cfg.Audit != nil {
+		audit, subject := s.cfg.Audit(), fmt.Sprint("store ", store)
+		audit.Witness(ctx, ActorIn(ctx), "remove", subject+", asked with "+flag, audit.Occasion(subject, req.WriteOff == 0))
+	}
+	return nil
 }
 
 func describeRangeOp(op *seampb.RangeOp) (_ systemapi.Trail, action, detail string) {

@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/system"
-	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/health"
 )
@@ -176,8 +175,8 @@ func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusR
 
 // Inspect describes this node's replicas.
 func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
-	if req.WriteOff != 0 && certs.GrantIn(ctx).Role != certs.Admin {
-		return nil, errNotAdmin
+	if err := s.witnessWriteOff(ctx, req); err != nil {
+		return nil, err
 	}
 	if !s.withStore(func(st Store) { resp, err = st.Inspect(req) }) {
 		return nil, errNoStore

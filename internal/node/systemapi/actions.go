@@ -31,6 +31,17 @@ func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string, oc
 	s.unwritten.add(trail, actionRecord(trail, s.entry(by, action, detail), occasion))
 }
 
+// Witness is Audit for an action of which a command tells many nodes beforehand. It waits a moment for this one's disk, and for no other.
+func (s *Service) Witness(ctx context.Context, by *seampb.Actor, action, detail string, occasion uint64) {
+	s.Audit(Admin, by, action, detail, occasion)
+	s.unwritten.mu.Lock()
+	own := s.unwritten.saveSoon()
+	s.unwritten.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, spoolWithin)
+	defer cancel()
+	_ = own.wait(ctx) // full disks must not stop a removal, and the node holds the entry
+}
+
 // add never drops the new entry. It makes room as the trail would.
 func (u *unwritten) add(trail Trail, r *seampb.SystemRecord) {
 	u.mu.Lock()
@@ -70,6 +81,9 @@ func withUnsureNote(detail string) string { return strings.TrimPrefix(detail+uns
 
 // Done says that the action has taken effect.
 func (a *Action) Done(occasion uint64) { a.u.add(Admin, actionRecord(Admin, a.entry, occasion)) }
+
+// Doubt says that the action has failed, but may yet take effect.
+func (a *Action) Doubt() { a.u.add(Admin, a.unsure) }
 
 // End comes last, whatever the outcome.
 func (a *Action) End() {

@@ -116,3 +116,37 @@ func TestFirstRangeBeginsWithTheEntryForInit(t *testing.T) {
 		t.Errorf("the trail has:\n%s", lines)
 	}
 }
+
+func TestInitThatARestartFinishesHasItsEntry(t *testing.T) {
+	t.Parallel()
+	var failed, mended atomic.Bool
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1, NoInit: true, Prepare: func(_ int, cfg *node.Config) {
+		cfg.FS = hookedDisk{vfs.Default, "PEERS", func() error {
+			if _, err := os.Stat(cfg.Dir + "/CLUSTER"); err != nil || mended.Load() {
+				return nil
+			}
+			failed.Store(true)
+			return syscall.EIO
+		}}
+	}})
+	eventually(t, "the founding fails before the first range", func() bool {
+		_, _ = c.Admin(0).Init(t.Context(), &seampb.InitRequest{})
+		return failed.Load()
+	})
+	c.Kill(0)
+	mended.Store(true)
+	c.Restart(0)
+	if lines, _ := readTrail(t, c, 0); !strings.Contains(lines, "init") {
+		t.Errorf("the trail has:\n%s", lines)
+	}
+}
+
+// The command's next step may reach only a node that is cut off, which passes it on later and then loses its disk.
+func TestNodesThatAreAskedAboutAWriteOffHaveItsEntry(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
+	must(c.Admin(0).Inspect(t.Context(), &seampb.InspectRequest{WriteOff: 7}))
+	must(c.Admin(0).Inspect(t.Context(), &seampb.InspectRequest{CallOff: 7}))
+	lines, _ := readTrail(t, c, 0)
+	expect(t, lines, "remove store 7, asked with --force", "remove store 7, asked with --cancel")
+}

@@ -109,6 +109,11 @@ func (c *Client) Stay(ctx context.Context, node *seampb.NodeStatus) error {
 		return err
 	}
 	forced, err := inquiry.MayCallOff(node.Store, canvass)
+	if forced { // most voters get the entry for the audit trail first
+		if canvass, err = c.canvass(ctx, status, &seampb.InspectRequest{CallOff: node.Store}); err == nil {
+			_, err = inquiry.MayCallOff(node.Store, canvass)
+		}
+	}
 	if err == nil {
 		err = c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true, WriteOff: forced})
 	}
