@@ -101,7 +101,7 @@ func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
 		return nil
 	}
 	file := fmt.Sprintf("%s%019d%s%d", holdPrefix, h.At, h.holder(), now.UnixNano())
-	if err := writeMark(ctx, b, file); ctx.Err() == nil {
+	if err := writeMark(context.WithoutCancel(ctx), b, file); ctx.Err() == nil { // only its answer shows that it cannot land later
 		return err
 	}
 	// The restore has gone on without this write, and may have released its hold already.

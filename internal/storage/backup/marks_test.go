@@ -34,3 +34,27 @@ func TestHoldThatLandsLateChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+// A slowServer carries out a write whose caller has gone, only later.
+type slowServer struct {
+	Bucket
+	giveUp, later func()
+}
+
+func (b *slowServer) Create(ctx context.Context, name string, write func(io.Writer) error) error {
+	if b.giveUp(); ctx.Err() != nil {
+		b.later = func() { _ = b.Bucket.Create(context.Background(), name, write) }
+		return ctx.Err()
+	}
+	return b.Bucket.Create(ctx, name, write)
+}
+
+func TestHoldThatIsGivenUpIsDeletedOnlyOnceItHasLanded(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	b := &slowServer{InMemory(), giveUp, func() {}}
+	_ = Hold{At: 5, By: "a restore"}.Take(ctx, b, time.Unix(100, 0))
+	b.later()
+	if held, err := EarliestHeld(t.Context(), b); err != nil || held != math.MaxInt64 {
+		t.Error(held, err)
+	}
+}

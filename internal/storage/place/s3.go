@@ -34,6 +34,8 @@ const (
 	s3Attempts = 4
 	// s3Within ends a transfer that has stalled.
 	s3Within = 3 * time.Minute
+	// stalledAfter is how long an answer may pause. The transport waits as long for it to begin.
+	stalledAfter = time.Minute
 )
 
 // s3Address is s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
@@ -86,23 +88,35 @@ func (a s3Address) String() string {
 // transport is shared, so that connections outlast the buckets, which are opened for each piece of work.
 var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
 
-// wholeAnswers fails a request whose answer breaks off, so that the client repeats it like any other.
+// wholeAnswers fails a request whose answer breaks off or stalls, so that the client repeats it like any other.
 // No answer is larger than the part of a file that its caller holds anyway, or a page of a listing.
 type wholeAnswers struct{ http.RoundTripper }
 
 func (w wholeAnswers) RoundTrip(req *http.Request) (*http.Response, error) {
-	resp, err := w.RoundTripper.RoundTrip(req)
+	ctx, cancel := context.WithCancelCause(req.Context())
+	defer cancel(nil)
+	resp, err := w.RoundTripper.RoundTrip(req.WithContext(ctx))
 	if err != nil || req.Method == http.MethodHead {
 		return resp, err
 	}
 	defer resp.Body.Close()
 	var body bytes.Buffer
 	body.Grow(int(min(resp.ContentLength, partBytes)) + bytes.MinRead)
-	if _, err := body.ReadFrom(resp.Body); err != nil {
-		return nil, fmt.Errorf("the answer broke off: %w", err)
+	stall := watchdog{time.AfterFunc(stalledAfter, func() { cancel(os.ErrDeadlineExceeded) })}
+	defer stall.Stop()
+	if _, err := body.ReadFrom(io.TeeReader(resp.Body, stall)); err != nil {
+		return nil, fmt.Errorf("the answer broke off: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	resp.Body = io.NopCloser(&body)
 	return resp, nil
+}
+
+// A watchdog is put off by each write.
+type watchdog struct{ *time.Timer }
+
+func (w watchdog) Write(p []byte) (int, error) {
+	w.Reset(stalledAfter)
+	return len(p), nil
 }
 
 type s3Bucket struct {
