@@ -1688,3 +1688,34 @@ Four checks had been [weaker](#what-was-left-of-the-tests-of-locks) since holds 
 | --- | --- |
 | `TestLedgerNearItsPeakOutlastsARestart` has a core for each node, and a control | It failed with no restart too, and so [showed nothing](bugs/bug-restart-near-the-peak.md). It still allows no failed request. |
 | `TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent` is an ordinary test | Its case is fixed and unchanged, and it has two more. The expected failure now also kills a node. |
+
+## From 0dcd380a to 8520ecc4, and 4f32d086
+
+A second reader went through every test, script, checker and mutant that was changed or deleted.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The changes of 4f32d086 | They restore cases and limits. | **Stricter.** Each keeps its earlier case and demand. The 500 deletes still get 25 batches. |
+| `checkLegs`, `txn_waiting`, `txn_reads`, `costly` | [See above](#the-tests-of-locks-are-strict-again). | **Stricter.** |
+| `TestSalvageKeepsAWriteThatEveryStoreHasLost` | None, but the mark's parity now mended its damage. | **It had stopped showing its bug.** It now loses that parity too, and fails as expected. |
+| `TestStuckCoordinatorKeepsNoOverdueLock` | Its node leads the session's home. | **Narrower**, as the code now has another path for any other home. It plays both. |
+| `TestStaleOrSwappedLogIsNeverServedFrom`, `TestTwoStoresThatCannotOpenAreKeptAndSalvagedWhole`, `TestSalvageKeepsTheWritesBehindABadPage`, `TestOnlyNodeIsSalvagedThoughItsStoreCannotRun` | They do more damage, or parity would mend it. | **As strict.** One bad page may now cost no key, where it could cost four. |
+| `TestUnreadableEndOfALogThatWasAcknowledgedIsNotWrittenOver` | It resets the mark, where it deleted it. | **As strict.** A missing mark is now refused by itself, which would hide the counter's guard. Its mutant is caught. |
+| `TestHalvesOfAStoreVouchForEachOther`, `TestFailedMarkAcknowledgesNothing` | The mark goes with its log, and fails only once the log is open. | **As strict.** A wrong log beside the store's own mark is played on a real node. |
+| `TestLogIsMarkedOnlyWhileARangeHasNoOtherVoter`, `TestRevisionThatNoResponseCanHoldCompactsOnlyItsWatches`, the etcd model | They expect a mark, the events, and a put before a delete with no end. | Right: each demanded a bug. The second now reads one fragment, and `TestWatchGetsPastARevisionOfAnySize` reads all. |
+| `TestProgressWaitsForTheWatchedRangesAndNoOthers` | It resumes a stream that ends with `Unavailable`. | **As strict**: no progress may pass the write for the same minute. |
+| The tests of forks | They follow the new records of authors. | **Stricter** about copies, with two more cases that must fork. **Weaker** about a cluster's own manifests from an earlier release, which now pass only with their job's times or their command. That is [the fix's cost](copies-and-their-backups.md). |
+| `five_replicas` | It ends on A, C and E. | **As strict**: those are three replicas in three zones. |
+| `TestDamagedStoreIsReplacedAtOnceThoughItsNodeHasMoved`, `TestRemovalOfOneOfFiveReplicasSaysThatTheyHaveNowhereToGo` | As ordinary tests they wait 40 s and a minute, where they waited 15 s and 10 s. | **As strict** about the bugs, which waited five minutes and for ever. The second now demands the error. |
+| `TestTwoRestoresInSeparatePowerCutsNeedNoOperator` | It waits for a whole cluster, and not for 15 s. | **As strict.** Without the fix it failed in both of two runs. |
+| The expected failures of `halted-replica-stays` and `senseless-data-exits` | Tests of a node replace those of a store. | **Another demand.** The whole store is replaced, and for a halted replica only after `node.dead-after`. The old tests asked for that replica alone, within a minute. |
+| Those of `refusals-after-a-lost-range`, `upgrade-link-moved-on` and `too-large-uses-up-its-id` | They were rewritten. | **Another demand**, and by reading the old forms would still fail. The first tests the two halves of its fix apart. The second needs the job's command in the trail. The third's ID is still used up, and only its error changed. |
+| The other expected failures that were fixed | They lost their marks. | **As strict** or **stricter.** |
+| The expected failures of `restart-near-the-peak` and `full-range-waits-for-writes` | The first has a control. The second also kills a node, and its old case is an ordinary test. | Right. |
+| Two new tests of the memory of span deletes | They allow 9/8 and 9/4 of the share, where they allowed the share. A third, on a real node, passed without the fix and was deleted. | **Weaker, as the system is**: the tighter bound [shut other callers out](bugs/bug-memory-outside-the-plan.md). They also demand that it no longer does. |
+| Two new cases of a dispute during a reboot, and the new test of a clock past a certificate's expiry | The cases became expected failures, and the test demands a refusal. | Right. The fixes that they showed were unsafe, and were undone. |
+| Three hand-made HTTP requests | They name a library. | **As strict.** Without that their connections would close, and they would test nothing. |
+| The simulator | It keeps the marks of applied entries across a kill, saves parity on a bad disk, and delays a rationed answer. | Right: a node does all three. |
+| Fourteen mutants | They follow their code or their test. | **As strict.** All were run, and caught. The new `large-revision-in-order` was dropped for its time, and its test stays. |
+
+Nobody else has read the reader's two changes.

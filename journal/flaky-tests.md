@@ -24,6 +24,7 @@ Plain repeats found few. These made the rare orders common, each in a patched co
 | `TestTransactionMayBeAtAllItsLimitsAtOnce`, `TestLargestCommitReachesAHomeThatAnotherNodeLeads` | in 3 and 2 starved runs with the race detector | There they take 5 s and 2 s at best, and a call had 15 s. | It has two minutes. |
 | The two `TestLogsStayWithinTheirSetting…` | in one such run | There 64 writers take up to 27 s at best. One write may wait for all the others, and had 30 s. | They have five minutes together. |
 | `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs` | never: found by reading | It copies the folders of running nodes, which replace their files of parity every 5 s. | It copies until nothing has changed meanwhile. |
+| `TestOneBadPageOfATableCostsASalvageNothing` | 46 of 400 | **A bug.** A read [shared an opening that had failed earlier](bugs/salvage-shared-a-failed-opening.md). | The engine waits for that opening, and reads again. |
 
 The client's tests were not seen to fail. But they counted attempts against timers of 25 to 500 ms, and listened again on ports that they had given up. They now run under `synctest`, in 7 s instead of 26.
 
@@ -36,6 +37,11 @@ An upgrade of several nodes on one machine may still leave ranges in doubt after
 `TestLongStorms` failed once on five nodes, beside other tests in other network namespaces. A node's sync counter vanished, though no fault had cleared it, just after another store was lost for good. Three ranges then waited, as they must.
 A local cluster names that folder for its port, and empties it as it starts. Ports are reserved only within a namespace, so another test has probably drawn the same one. That was not shown, and CI runs these tests in one namespace.
 The checker also reported wrong balances and reads, because it could not read back which unknown transactions had applied. Both gaps in balances that were traced equal such a transfer, and each of eight missing keys has such a delete.
+
+Fourteen runs under the race detector failed on six starved cores, and their outputs were read afterwards. One showed the bug of the batch above.
+Every other complaint was of a deadline that had passed, or of nodes that took each other for silent. None was of a wrong value or a data race.
+
+`TestClusterGetsOverTheBacklogOfAnOutage` failed once while its process was being stopped at random. It counts on the rate that it has just measured, so CI gives it the machine.
 
 ## A wrong step
 

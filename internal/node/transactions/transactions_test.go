@@ -8,14 +8,19 @@ import (
 
 // R33: a leader ends the session once a reminder goes unanswered. Nothing else bounds how long a stuck coordinator has its locks.
 func TestStuckCoordinatorKeepsNoOverdueLock(t *testing.T) {
-	stuck := &Service{cfg: Config{Home: func(last []byte, _ bool) (uint64, []byte) { return 1, last }}, nonces: []uint64{7}} // its goroutine never runs
-	for _, overdue := range []bool{false, true} {
-		kept := false
-		stuck.remind(&seampb.Reminder{Session: &seampb.Session{Nonce: 7}, Overdue: overdue}, func(r *seampb.Response) {
+	for _, c := range []struct{ leadsHome, overdue, kept bool }{{true, false, true}, {true, true, false}, {false, false, false}, {false, true, false}} {
+		home := func(last []byte, _ bool) (uint64, []byte) {
+			if c.leadsHome {
+				return 1, last
+			}
+			return 0, nil
+		}
+		stuck, kept := &Service{cfg: Config{Home: home}, nonces: []uint64{7}}, false // its goroutine never runs
+		stuck.remind(&seampb.Reminder{Session: &seampb.Session{Nonce: 7}, Overdue: c.overdue}, func(r *seampb.Response) {
 			kept = r.Step.Status != seampb.StepReply_ENDED
 		})
-		if kept == overdue {
-			t.Errorf("overdue: %v, and kept: %v", overdue, kept)
+		if kept != c.kept {
+			t.Errorf("in %+v, kept is %v", c, kept)
 		}
 	}
 }
