@@ -110,6 +110,8 @@ type Pacing struct {
 	learners       learnerPace
 	// checkedUntil is when the consistency checks begun so far will have been within their rate.
 	checkedUntil atomic.Int64
+	// splitsRestUntil is when splits may again wait long for voters.
+	splitsRestUntil atomic.Int64
 }
 
 // NewPacing returns a store's Pacing. Each of its replicas adds reconcileShare to the time
@@ -158,6 +160,8 @@ type Controller struct {
 	// changeIndex is the latest change proposed. One is in flight at a time.
 	changeIndex      uint64
 	changeProposedAt time.Duration
+	// splitWaitsSince is when a split first waited for a voter that still lacks the range, or 0.
+	splitWaitsSince time.Duration
 
 	moves       moves
 	transfer    transfer

@@ -123,6 +123,10 @@ func (ctl *Controller) beginChange() (idle bool) {
 		step = placement.Step{}
 	}
 	ctl.askPartiesForCopies()
+	splitWaits := state.LearnerStore() == 0 && state.Splittable() && ctl.splitAwaitsVoter()
+	if splitWaits {
+		ctl.ReconcileIn(retrySoon / 4)
+	}
 	switch {
 	case ctl.seekVerdict():
 	case ctl.takePolicy():
@@ -137,13 +141,11 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case step.Repair && state.Reshaping(): // one split after another would keep it waiting
 	case step.BeforeSplit && ctl.splitCanWait():
 		ctl.ReconcileIn(ctl.clock.Jitter(reconcileInterval / 4))
-	case ctl.splitCanWait() && ctl.group.SnapshotIsDue(): // or that voter would lack the right half next, and so on for good
-		ctl.ReconcileIn(retrySoon / 4)
-	case state.LearnerStore() == 0 && state.Splittable() && ctl.split():
-	case ctl.takeStep(step):
+	case !splitWaits && state.LearnerStore() == 0 && state.Splittable() && ctl.split():
+	case !splitWaits && ctl.takeStep(step):
 	case !state.Disputed && ctl.raiseThresholds():
 	case ctl.checkConsistency():
-	case state.Steady():
+	case !splitWaits && state.Steady():
 		ctl.seekMerge()
 		return step.Action == placement.Stay && ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
 	}

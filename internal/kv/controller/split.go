@@ -77,9 +77,14 @@ func (ctl *Controller) dueToSplit() bool {
 	return ctl.tooLarge() || ctl.splitKeyByHand() != nil
 }
 
-// splitCanWait reports whether the range may stay whole until it has moved, or sent a snapshot.
+// splitCanWait reports whether the range may stay whole until it has moved.
 func (ctl *Controller) splitCanWait() bool {
-	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.data().LiveBytes < ctl.env.Settings().RangeMaxBytes+overgrowth &&
+	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.mayGrow()
+}
+
+// mayGrow reports whether the range is small enough to put off a split.
+func (ctl *Controller) mayGrow() bool {
+	return ctl.data().LiveBytes < ctl.env.Settings().RangeMaxBytes+overgrowth &&
 		ctl.size().Records < placement.MaxLasting(ctl.env.Settings())+overgrowth &&
 		ctl.data().SnapshotBytes() < min(placement.MaxStored(ctl.env.Settings())+overgrowth, ctl.env.Settings().SnapshotBudget/4*3)
 }

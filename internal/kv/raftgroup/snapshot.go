@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -14,8 +15,6 @@ const (
 	// voterGrace is how long a voter that lacks the log gets to apply a split or a
 	// freeze by itself, before it is sent a snapshot.
 	voterGrace = 150 * time.Millisecond
-	// dueFor is how long a split may wait for that snapshot.
-	dueFor = 4 * voterGrace
 	// splitGrace is how long it waits for a range that is over the budget to split.
 	splitGrace = 10 * time.Second
 	// maxSnapshotFailures is how many snapshots may fail before offering more is no progress.
@@ -88,11 +87,13 @@ func (g *Group) giveWayToASender(needy *follower) {
 	}
 }
 
-// SnapshotIsDue reports whether a leader has just found that a voter needs a snapshot, and none has failed or been installed since.
+// SnapshotIsDue reports whether a voter that has yet to follow this leader needs a snapshot, and its store is fit to take one.
+// A refused one is still due, since a right half's is refused until the left half has caught up.
 func (g *Group) SnapshotIsDue() bool {
 	return slices.ContainsFunc(g.desc().Members, func(m *seampb.Member) bool {
 		f := g.followerOn(m.Store)
-		return f != nil && !m.Learner && f.failures == 0 && f.neededAt != 0 && g.clock.Now() < f.neededAt+dueFor
+		return f != nil && !m.Learner && !f.cramped && f.match == 0 && (f.neededAt != 0 || f.failures > 0) &&
+			g.env.Peers.Health(m.Store) == peers.Healthy
 	})
 }
 

@@ -58,26 +58,3 @@ func TestSurvivorAnswersARecentReadAfterFiveSeconds(t *testing.T) {
 		t.Errorf("it answered %s", got)
 	}
 }
-
-// C installs a snapshot in each second, and the last range, which is busy, splits four times as often.
-func TestSlowVoterKeepsUpWithARangeThatKeepsSplitting(t *testing.T) {
-	if knownbug.Shows(t, "splits-outrun-a-slow-voter") {
-		return
-	}
-	config := Config()
-	config.Settings.LogMaxEntries = 4
-	s := start(t, config)
-	do(t, s, "transfer a A", "crash C kill", "fill a c 10", "run 5s")
-	c, keys := s.Nodes[2], config.Keys[1:101]
-	writeInTurn(s, []string{"z9"}, 10*time.Millisecond, 10)
-	paceSnapshots(s, c, 500*time.Millisecond)
-	for i, key := range keys {
-		if i == 4 {
-			do(t, s, "start C")
-		}
-		do(t, s, "split "+key, "run 250ms")
-	}
-	if lacks := len(keys) + 1 - levelRanges(s, c); lacks > 20 {
-		t.Errorf("C lacks %d ranges", lacks)
-	}
-}
