@@ -26,7 +26,6 @@ func pool(survivors []*Survivor) reaches {
 }
 
 // outdated reports whether old copies were taken for sound, as the nodes would find if they could all talk (R19).
-// Unlike them, it supposes that any two were in one quorum.
 func (reached reaches) outdated(survivors []*Survivor) bool {
 	refuted := func(r *wire.Reach) bool { return r.Syncs < reached[process{r.Store, r.Incarnation}] }
 	mistaken, sole := map[uint64]bool{}, false

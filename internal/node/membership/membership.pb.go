@@ -1263,12 +1263,8 @@ type Trust struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// How many of its log's syncs the disk held.
-	Syncs uint64     `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
-	Kind  Trust_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=seam.membership.v1.Trust_Kind" json:"kind,omitempty"`
-	// The earliest and the latest start, in wall milliseconds, of the processes whose quorums took the disk for sound.
-	// They are 0 if any of those may have left no stamp.
-	FirstStamp    int64 `protobuf:"fixed64,4,opt,name=first_stamp,json=firstStamp,proto3" json:"first_stamp,omitempty"`
-	LastStamp     int64 `protobuf:"fixed64,5,opt,name=last_stamp,json=lastStamp,proto3" json:"last_stamp,omitempty"`
+	Syncs         uint64     `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Kind          Trust_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=seam.membership.v1.Trust_Kind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,20 +1318,6 @@ func (x *Trust) GetKind() Trust_Kind {
 		return x.Kind
 	}
 	return Trust_NEEDLESS
-}
-
-func (x *Trust) GetFirstStamp() int64 {
-	if x != nil {
-		return x.FirstStamp
-	}
-	return 0
-}
-
-func (x *Trust) GetLastStamp() int64 {
-	if x != nil {
-		return x.LastStamp
-	}
-	return 0
 }
 
 // Records is the file of known stores.
@@ -2068,15 +2050,11 @@ const file_internal_node_membership_membership_proto_rawDesc = "" +
 	"\x06tenure\x18\x04 \x01(\v2\x1a.seam.membership.v1.TenureR\x06tenure\x12-\n" +
 	"\x04lost\x18\x05 \x03(\v2\x19.seam.membership.v1.EndedR\x04lost\x121\n" +
 	"\x06trusts\x18\x06 \x03(\v2\x19.seam.membership.v1.TrustR\x06trusts\x129\n" +
-	"\twrite_off\x18d \x01(\v2\x1c.seam.membership.v1.WriteOffR\bwriteOff\"\xf7\x01\n" +
+	"\twrite_off\x18d \x01(\v2\x1c.seam.membership.v1.WriteOffR\bwriteOff\"\xb7\x01\n" +
 	"\x05Trust\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\x122\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x1e.seam.membership.v1.Trust.KindR\x04kind\x12\x1f\n" +
-	"\vfirst_stamp\x18\x04 \x01(\x10R\n" +
-	"firstStamp\x12\x1d\n" +
-	"\n" +
-	"last_stamp\x18\x05 \x01(\x10R\tlastStamp\"B\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.seam.membership.v1.Trust.KindR\x04kind\"B\n" +
 	"\x04Kind\x12\f\n" +
 	"\bNEEDLESS\x10\x00\x12\b\n" +
 	"\x04WARY\x10\x01\x12\n" +

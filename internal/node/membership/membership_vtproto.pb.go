@@ -361,8 +361,6 @@ func (m *Trust) CloneVT() *Trust {
 	r.Incarnation = m.Incarnation
 	r.Syncs = m.Syncs
 	r.Kind = m.Kind
-	r.FirstStamp = m.FirstStamp
-	r.LastStamp = m.LastStamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1121,12 +1119,6 @@ func (this *Trust) EqualVT(that *Trust) bool {
 		return false
 	}
 	if this.Kind != that.Kind {
-		return false
-	}
-	if this.FirstStamp != that.FirstStamp {
-		return false
-	}
-	if this.LastStamp != that.LastStamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2602,18 +2594,6 @@ func (m *Trust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LastStamp != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastStamp))
-		i--
-		dAtA[i] = 0x29
-	}
-	if m.FirstStamp != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstStamp))
-		i--
-		dAtA[i] = 0x21
-	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
 		i--
@@ -3695,12 +3675,6 @@ func (m *Trust) SizeVT() (n int) {
 	}
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
-	}
-	if m.FirstStamp != 0 {
-		n += 9
-	}
-	if m.LastStamp != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6855,26 +6829,6 @@ func (m *Trust) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstStamp", wireType)
-			}
-			m.FirstStamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FirstStamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastStamp", wireType)
-			}
-			m.LastStamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastStamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11296,26 +11250,6 @@ func (m *Trust) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstStamp", wireType)
-			}
-			m.FirstStamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FirstStamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastStamp", wireType)
-			}
-			m.LastStamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastStamp = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

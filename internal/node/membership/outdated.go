@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -18,9 +17,6 @@ import (
 // So a store's record says where its disk ended each time that a quorum rested on it unproved. That only grows, as
 // do the counts of syncs that refute it, and the verdict is worked out afresh from the two. No order of news changes it.
 // A disk that was known to be old, or whose range had a majority without it, was not taken for sound, and never counts.
-//
-// A quorum makes up for one old disk, so two matter only if the same quorum rested on both. A process puts one stamp on all
-// its notes, and a trust keeps the span of its stamps. So two whose spans do not meet were never in one quorum, whatever the clocks did.
 
 // Trust notes that a quorum has needed the word of an incarnation, which follows a recorded one.
 func (s *Protocol) Trust(store, incarnation, recorded uint64, how quorum.Reliance) {
@@ -34,14 +30,10 @@ func (s *Protocol) Trust(store, incarnation, recorded uint64, how quorum.Relianc
 	} else if how == quorum.Sole {
 		kind = Trust_SOLE
 	}
-	var stamp int64
-	if kind == Trust_SHARED && s.agreed >= version.Strict { // an earlier build would count a quorum, and widen no span
-		stamp = s.stamp
-	}
 	since := max(t.ended(recorded).GetSyncs(), 1)
 	for _, e := range t.Ended {
 		if e.Syncs >= since {
-			r.Trusts = append(r.Trusts, &Trust{Incarnation: e.Incarnation, Syncs: e.Syncs, Kind: kind, FirstStamp: stamp, LastStamp: stamp})
+			r.Trusts = append(r.Trusts, &Trust{Incarnation: e.Incarnation, Syncs: e.Syncs, Kind: kind})
 		}
 	}
 	s.hear(r)
@@ -84,27 +76,16 @@ func (r *Record) mistaken() (trusts []*Trust) {
 	return trusts
 }
 
-// mayShareAQuorum reports whether one quorum may have rested on both disks.
-func (t *Trust) mayShareAQuorum(o *Trust) bool {
-	return t.FirstStamp == 0 || o.FirstStamp == 0 || t.FirstStamp <= o.LastStamp && o.FirstStamp <= t.LastStamp
-}
-
-// outdated returns the stores that were mistaken for sound, unless the others in each quorum made up for that (R19).
+// outdated returns the stores that were mistaken for sound, unless there is only one and the others made up for it (R19).
 func (r *roster) outdated() (stores []uint64) {
-	var ofOthers []*Trust
-	together, sole := 1, false
+	sole := false
 	for store, e := range r.entries {
-		trusts := e.mistaken()
-		for _, t := range trusts {
-			if sole = sole || t.Kind == Trust_SOLE; slices.ContainsFunc(ofOthers, t.mayShareAQuorum) {
-				together++
-			}
-		}
-		if trusts != nil {
-			stores, ofOthers = append(stores, store), append(ofOthers, trusts...)
+		if trusts := e.mistaken(); trusts != nil {
+			stores = append(stores, store)
+			sole = sole || slices.ContainsFunc(trusts, func(t *Trust) bool { return t.Kind == Trust_SOLE })
 		}
 	}
-	if !quorum.Misled(together, sole) {
+	if !quorum.Misled(len(stores), sole) {
 		return nil
 	}
 	slices.Sort(stores)
@@ -193,27 +174,11 @@ func (r *Record) hasTrust(t *Trust) bool {
 	return found && r.Trusts[i].Kind == t.Kind
 }
 
-// mergeTrusts keeps the highest kind of each, with all the stamps of that kind.
+// mergeTrusts keeps the highest kind of each.
 func mergeTrusts(a, b []*Trust) []*Trust {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(x, y *Trust) int { return cmp.Or(order(x, y), cmp.Compare(y.Kind, x.Kind)) })
-	merged := all[:0]
-	for _, t := range all {
-		if last := len(merged) - 1; last < 0 || order(merged[last], t) != 0 {
-			merged = append(merged, t)
-		} else if merged[last].Kind == t.Kind && !merged[last].EqualVT(t) {
-			merged[last] = t.withStampsOf(merged[last])
-		}
-	}
-	return merged
-}
-
-func (t *Trust) withStampsOf(o *Trust) *Trust {
-	both := &Trust{Incarnation: t.Incarnation, Syncs: t.Syncs, Kind: t.Kind}
-	if t.FirstStamp != 0 && o.FirstStamp != 0 {
-		both.FirstStamp, both.LastStamp = min(t.FirstStamp, o.FirstStamp), max(t.LastStamp, o.LastStamp)
-	}
-	return both
+	return slices.CompactFunc(all, func(x, y *Trust) bool { return order(x, y) == 0 })
 }
 
 // askForProof overhears all that a peer knows, if what it has told of this store shows the disk to be older than was known.

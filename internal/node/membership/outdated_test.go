@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
@@ -86,50 +85,6 @@ func TestPeerThatIsKeptOutIsStillHeardToKnowOfOldDisks(t *testing.T) {
 		}
 		if got := s.View(time.Time{}).Outdated; (got == nil) != gone {
 			t.Errorf("with the witness gone (%v), %v are outdated", gone, got)
-		}
-	}
-}
-
-// Stores 1 and 2 run on backups. Each quorum is counted by a process of its own, and those start in turn.
-func TestBackupsAreOutdatedOnlyIfOneQuorumMayHaveHadBoth(t *testing.T) {
-	for name, c := range map[string]struct {
-		quorums [][]uint64
-		// early is how many of them were counted before the upgrade.
-		early    int
-		outdated bool
-	}{
-		"apart":                      {quorums: [][]uint64{{1}, {1}, {2}, {2}}},
-		"together":                   {quorums: [][]uint64{{1, 2}}, outdated: true},
-		"apart, and then together":   {quorums: [][]uint64{{1}, {2}, {1, 2}}, outdated: true},
-		"together, and then apart":   {quorums: [][]uint64{{1, 2}, {1}, {2}}, outdated: true},
-		"together before an upgrade": {quorums: [][]uint64{{1, 2}, {1}, {2}}, early: 1, outdated: true},
-	} {
-		var news []*Record
-		restored := map[uint64]*Protocol{}
-		for store := uint64(1); store <= 2; store++ {
-			original := started(store, store)
-			restored[store] = rebooted(original, 99)
-			news = append(news, &Record{Store: store, Tenure: original.tenure, Facts: &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}})
-		}
-		for i, stores := range c.quorums {
-			leader := started(9, 9)
-			if leader.stamp, leader.agreed = int64(1+i), version.Strict; i < c.early {
-				leader.agreed--
-			}
-			for _, store := range stores {
-				leader.Hear(restored[store].record(store))
-				leader.Trust(store, restored[store].self.Incarnation, store, quorum.Shared)
-				news = append(news, leader.record(store))
-			}
-		}
-		order := rand.New(rand.NewPCG(1, 1))
-		for range 20 {
-			s := started(8, 8)
-			order.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
-			s.Hear(news...)
-			if got := rebooted(s, 1).View(time.Time{}).Outdated; (got != nil) != c.outdated {
-				t.Fatalf("%s: %v are outdated, after %v", name, got, news)
-			}
 		}
 	}
 }

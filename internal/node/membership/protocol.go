@@ -88,8 +88,6 @@ type Protocol struct {
 	required, savedRequired version.Version
 	// vital is the roster's position at the last change that a restart must not forget.
 	vital uint64
-	// stamp is when the process began, as it marks its trusts (outdated.go).
-	stamp int64
 }
 
 // NewProtocol returns the state of a process which is in no cluster yet, even if its folder is.
@@ -102,7 +100,6 @@ func NewProtocol(self Self, saved *Saved, deadAfter time.Duration, now time.Time
 		found:  map[string]uint64{}, overheard: map[uint64][]*Ended{},
 		copied:  saved.identity != nil && (saved.records.Copied || self.Rewound),
 		filling: saved.records.GetFilling() || saved.records.GetStore() != self.Store,
-		stamp:   now.UnixMilli(),
 	}
 }
 
