@@ -31,12 +31,12 @@ The manual and this journal admitted outages that were neither in [the index of 
 
 ## Open
 
-Each has an expected failure, and a row in the known issues. No fix for any of them has been built.
+Each has an expected failure, and a row in the known issues.
 
 | name | what a fix would need |
 | --- | --- |
-| `splits-outrun-a-slow-voter` | [Holding the splits or the writes](bugs/bug-splits-outrun-a-slow-voter.md) to that voter's pace. |
-| `neighbor-waits-for-lost-range` | A way to keep the right half's keys with no replica, which [was removed](no-remnants.md). |
+| `two-restores-in-power-cuts` | Proof that the other voters were sound each time. [Taking that on trust](bugs/bug-two-restores-in-power-cuts.md) let old copies serve. |
+| `neighbor-waits-for-lost-range` | A way to keep the right half's keys and the tail of their log. [One that kept only the keys](bugs/bug-neighbor-waits-for-lost-range.md) lost a write. |
 | `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
 
 These are open too, and each has a file and a row in the known issues:

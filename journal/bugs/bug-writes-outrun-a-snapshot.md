@@ -21,6 +21,7 @@ In the first case, on real processes, the follower now catches up with its secon
 - Writes waited twice as long for each further snapshot, up to five minutes. Beside a follower with a link of 1 MB/s, the healthy majority took no write for 4, 8, 16 and then 32 s, and puts failed after 20 s (`slow-follower-stops-writes`).
 - Writes over the ration were sent back after a second, to be repeated. They then lost their turn: with 32 callers, a put failed after 20 s.
 - A follower's silence ended the rest. A thin link makes it silent every few seconds, so the range was rationed nearly all the time.
+- Writes waited for the ration however long that took. With callers that never wait, the follower then caught up. But 244 of 1,859 writes failed at a deadline of 20 s, where none does with the limit of 3 s.
 
 ## What is open
 
