@@ -36,6 +36,6 @@ So there are three answers, and not two.
 ef3e152a records no fork when it goes on beside an upgraded drill. A reader finds that, since a signed and an unsigned manifest then continue the same one.
 
 **The cost.** A place needs the operator's step if ef3e152a stopped its job or pushed it out, or if its newest manifest is lost before this release has written one.
-If a drill of ef3e152a wrote to such a place, the real cluster's try leaves no fork, and only its error tells of the doubt.
+The audit trail is left with one use, which can only make a round stricter: it [also records a fork](bugs/upgrade-drill-in-a-stopped-place.md) if the trail lacks the command behind the place's last backup.
 
 **Weighed, and not built:** in the third case, begin a new full backup, and keep prunes from the older ones. That needs no step, but a plain restore would then give a drill's state, though the real cluster had written first.

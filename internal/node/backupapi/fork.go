@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -111,14 +112,16 @@ type inquiry struct {
 	authors *backup.Authors
 	earlier []*seampb.BackupJob
 	proof   func() (proof, error)
+	// commands has what commandBehind has read.
+	commands map[backup.Name]string
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
-	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey)
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, string(systemapi.Admin))
 	if err != nil {
 		return nil, err
 	}
-	j, q := c.Backup(r.to), &inquiry{round: r, cluster: c}
+	j, q := c.Backup(r.to), &inquiry{round: r, cluster: c, commands: map[backup.Name]string{}}
 	if j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }) {
 		return nil, status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
 	}
@@ -153,7 +156,7 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name, earlier []backup.
 	case err != nil:
 		return nobody, err
 	case m.Author == 0:
-		return q.originOfUnsigned(n, earlier)
+		return q.originOfUnsigned(ctx, n, earlier)
 	case q.authors.Of(m) != nil:
 		return thisCluster, nil
 	case q.authors.Disown(m):

@@ -35,6 +35,8 @@ const (
 	silence, longestSilence = 2500 * time.Millisecond, 30 * time.Second
 	// placeWithin bounds a call's wait for the place.
 	placeWithin = time.Minute
+	// startAction is "seam backup" in the audit trail.
+	startAction = "backup"
 )
 
 // Config is what a Service works with.
@@ -171,7 +173,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil || !sure || seampb.Provisional(covering) {
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
-	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, startAction, req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		earlier, err := saveEarlier(c, nil)
 		if err != nil {
 			return nil, err

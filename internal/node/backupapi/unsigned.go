@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -43,7 +44,8 @@ func (r *round) requireProof(ctx context.Context) error {
 }
 
 // originOfUnsigned blames a copy only if the place went on without a job that the cluster has a record of.
-func (q *inquiry) originOfUnsigned(n backup.Name, earlier []backup.Name) (origin, error) {
+// The audit trail proves nothing, but a command that it lacks is reason enough for a fork.
+func (q *inquiry) originOfUnsigned(ctx context.Context, n backup.Name, earlier []backup.Name) (origin, error) {
 	continuesAStop := func(n backup.Name) bool {
 		return !n.Full() && slices.ContainsFunc(q.earlier, func(j *seampb.BackupJob) bool { return j.Since == n.Since })
 	}
@@ -55,7 +57,34 @@ func (q *inquiry) originOfUnsigned(n backup.Name, earlier []backup.Name) (origin
 	case n.Timestamp > cmp.Or(q.latest, q.name.Timestamp), p.written, continuesAStop(n), slices.ContainsFunc(earlier, continuesAStop):
 		return aCopy, nil
 	}
-	return unproven, nil
+	key, err := q.commandBehind(ctx, append(slices.Clip(earlier), n))
+	if key != "" && q.cluster.Records.Get(key) == nil {
+		return forgotten, nil
+	}
+	return unproven, err
+}
+
+// commandBehind returns the audit key of the latest backup command in some manifests, or "". Changes leave out the entries of those that they continue.
+func (q *inquiry) commandBehind(ctx context.Context, names []backup.Name) (string, error) {
+	for _, n := range slices.Backward(names) {
+		key, read := q.commands[n]
+		if !read {
+			m, err := backup.ReadNamed(ctx, q.bucket, n)
+			if q.moved(); err != nil && !backup.Lost(err) {
+				return "", err
+			}
+			for _, r := range system.Records(m.GetSystem()).Under(string(systemapi.Admin)) {
+				if e := new(seampb.AuditEntry); e.UnmarshalVT(r.Value) == nil && e.Action == startAction {
+					key = r.Key
+				}
+			}
+			q.commands[n] = key
+		}
+		if key != "" || n.Full() {
+			return key, nil
+		}
+	}
+	return "", nil
 }
 
 // A proof is what a place shows of its cluster.

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -86,4 +87,19 @@ func TestEarlierReleaseThatWritesDuringAFirstRoundIsACopy(t *testing.T) {
 	r := fullRoundBeside(t, savedJob(&seampb.BackupJob{To: "/p", Latest: 10}), 0, 10, 12)
 	writeFull(t, r.bucket, 20, 1)
 	r.requireEnd(t, r.lookAgain(t.Context()), codes.AlreadyExists, 10)
+}
+
+func TestUnprovenPlaceIsForkedIfAnUnknownCommandWroteThere(t *testing.T) {
+	const known, unknown = string(systemapi.Admin), string(systemapi.Admin) + "1"
+	for key, fork := range map[string]backup.Fork{known: 0, unknown: 10} {
+		command := &seampb.AuditEntry{Action: startAction}
+		r := fullRoundBeside(t, clusterWith{entry: command}, 0, 10)
+		for _, m := range []*backup.Manifest{{Since: 10, Timestamp: 12, System: system.Records{{Key: key, Value: wire.Encode(command)}}}, {Since: 12, Timestamp: 15}} {
+			m.Cluster, m.Spans = "c", []*backup.Span{{Since: m.Since, Timestamp: m.Timestamp}}
+			if err := backup.WriteManifest(t.Context(), r.bucket, m); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, fork)
+	}
 }
