@@ -96,6 +96,7 @@ type spanDelete struct {
 	options   WriteOption
 	whole     *seampb.SpanDelete
 	timestamp int64
+	caughtUp  bool         // once a question has not found its piece, the rest are sent
 	effective atomic.Int64 // pieces started and not known to have changed nothing
 	// A piece may outlast a walk that has failed. Each holds running shared, and none starts once it has ended.
 	running sync.RWMutex
@@ -130,11 +131,28 @@ func (d *spanDelete) laterPiece(ctx context.Context, span keys.Span) (*seampb.Re
 	if piece := d.c.pieces.get(d.options.requestID); piece != nil {
 		return d.report(span, &seampb.Response{Timestamp: piece.Timestamp, Resume: piece.Resume})
 	}
-	resp, err := d.deletePiece(ctx, span)
+	resp, err := d.findOrDeletePiece(ctx, span)
 	if err == nil {
 		d.c.pieces.add(d.options.requestID, resp.Timestamp, resp.Resume)
 	}
 	return resp, err
+}
+
+// askPieceFor bounds a question, which waits for a lock on its key as a repeat does not.
+const askPieceFor = 250 * time.Millisecond
+
+// findOrDeletePiece first asks whether an earlier try has deleted the piece, since a question does not wait for the audit trail.
+func (d *spanDelete) findOrDeletePiece(ctx context.Context, span keys.Span) (*seampb.Response, error) {
+	if !d.caughtUp {
+		brief, cancel := context.WithTimeout(ctx, askPieceFor)
+		defer cancel()
+		resp, err := d.c.question(brief, span.Start, WriteOption{requestID: d.options.requestID}, nil)
+		if err == nil && len(resp.Resume) > 0 { // the status alone may be that of a record in doubt (R37)
+			return d.report(span, &seampb.Response{Timestamp: resp.Request.Timestamp, Resume: resp.Resume})
+		}
+		d.caughtUp = true
+	}
+	return d.deletePiece(ctx, span)
 }
 
 // nextPieceID names the piece that follows one which was deleted. The caller's request ID belongs to

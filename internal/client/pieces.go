@@ -17,7 +17,7 @@ const generationBytes, pieceBytes = 8 << 20, 256
 
 // knownPieces has pieces that another follows, by their IDs. It never has a delete's first, whose ID can be forgotten
 // and used again. The others' are made from its timestamp, so what they stand for cannot change.
-// Only a delete's answer may add one: a question also shows records that a salvage has left in doubt (R37).
+// Only a delete may add one: a status also shows records that a salvage has left in doubt (R37).
 type knownPieces struct {
 	mu           sync.Mutex
 	newer, older map[string]*seampb.RequestStatus

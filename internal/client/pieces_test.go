@@ -28,7 +28,24 @@ func (f *fake) keepPieces(records map[string]*seampb.Response) {
 		} else if records[id] != nil {
 			status.State = RequestApplied
 		}
-		return &seampb.Response{Request: status}
+		if records[id].GetError() != nil {
+			return &seampb.Response{Request: status}
+		}
+		return &seampb.Response{Request: status, Resume: status.Resume}
+	})
+}
+
+func TestNewClientOnlyAsksAboutThePiecesThatAreDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, records := filled(t, 10), map[string]*seampb.Response{}
+		f.keepPieces(records)
+		var err error
+		for range 10 {
+			_, err = f.client(Config{}).DeleteSpan(briefly(t, 100*time.Millisecond), []byte("a"), []byte("z"), RequestID("archive"))
+		}
+		if err != nil || len(records) != fakeKeys/10 {
+			t.Errorf("%d pieces were deleted: %v", len(records), err)
+		}
 	})
 }
 

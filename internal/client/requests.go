@@ -118,6 +118,11 @@ func (c *Client) askStatus(ctx context.Context, key []byte, id WriteOption) (*se
 }
 
 func (c *Client) askAbout(ctx context.Context, key []byte, id WriteOption, subject *seampb.Subject) (*seampb.RequestStatus, error) {
+	resp, err := c.question(ctx, key, id, subject)
+	return resp.GetRequest(), err
+}
+
+func (c *Client) question(ctx context.Context, key []byte, id WriteOption, subject *seampb.Subject) (*seampb.Response, error) {
 	k := c.newCall(ctx)
 	k.setWrite(key, &k.mutation, id)
 	k.write.Asks, k.write.Date, k.write.Subject = true, id.date, subject
@@ -125,7 +130,7 @@ func (c *Client) askAbout(ctx context.Context, key []byte, id WriteOption, subje
 	if err == nil && resp.Request == nil {
 		err = fmt.Errorf("%w: the node gave no status", ErrUnavailable)
 	}
-	return resp.GetRequest(), err
+	return resp, err
 }
 
 // dateAhead ends the attempts at a write whose date is far ahead of the clock. No caller sees it.

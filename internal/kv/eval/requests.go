@@ -183,7 +183,9 @@ func (a *attempt) tell(out *seampb.Response) error {
 		out.Request, err = statusOfTransaction(record, a.w.Subject)
 		return err
 	case f == steps.Recorded:
-		out.Request, err = a.statusOfWrite(record)
+		if out.Request, err = a.statusOfWrite(record); len(out.Request.GetResume()) > 0 && !a.doubtsPiece(record) {
+			out.Resume = out.Request.Resume // a repeat may go on there without sending this piece
+		}
 		return err
 	case spilled:
 		return refuse(out, &seampb.Error{Code: seampb.Error_SPILL, Message: "the key has had its request IDs kept by transactions"})

@@ -263,6 +263,19 @@ func TestPieceOfASpanDeleteIsUnknownOnlyWhileItsTimeIsInDoubt(t *testing.T) {
 	same(t, r.request("late", 0, deleteUpTo("l")), late)
 }
 
+func TestQuestionLetsARepeatPassOnlyAPieceThatIsNotInDoubt(t *testing.T) {
+	r := newReplica(t)
+	r.bounds.End = []byte("m")
+	early := r.request("early", 0, deleteUpTo("z"))
+	r.request("late", 0, deleteUpTo("z"))
+	r.RaiseDoubt(r.Closed+1, early.Timestamp)
+	for id, resume := range map[string]string{"early": "m", "late": "", "absent": ""} {
+		if got := r.ask("k", id); string(got.Resume) != resume {
+			t.Errorf("%s: got %v", id, got)
+		}
+	}
+}
+
 // A node that has just woken dates a question by a clock that is behind.
 func TestLateQuestionIsToldWhenToBeBorn(t *testing.T) {
 	r := newReplica(t)
