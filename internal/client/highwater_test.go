@@ -167,6 +167,29 @@ func TestRevisionThatCoversAKeyAtOneNodeMayNotAtAnother(t *testing.T) {
 	})
 }
 
+// The key's range has left the silent voters since the directories had news of it. So to name those in a revision would prove nothing.
+func TestRevisionDoesNotCoverARangeThatMovedWhileItWasCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stale, ctx := [][]uint64{{1, 4, 5}}, testContext(t)
+		f, c := withMarks(t, [5]int64{}, [5][][]uint64{stale, stale, stale, nil, nil})
+		f.locked(func() {
+			f.split("m")
+			slow := f.clock
+			f.clock += int64(2 * time.Second)
+			f.put("z", []byte("100"))
+			f.clock = slow
+		})
+		first, err := c.Get(ctx, []byte("k"), Covering())
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.locked(func() { f.clock += int64(time.Minute) })
+		if got, err := c.Get(ctx, []byte("z"), At(first.Timestamp), Covering()); !got.Found && !errors.Is(err, ErrProvisional) {
+			t.Errorf("a read missed an acknowledged write: %v", err)
+		}
+	})
+}
+
 // A client notices that a node is back only when it next has a use for it.
 func TestCoveringReadAsksNodesThatWereDownBeforeItDoesWithout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

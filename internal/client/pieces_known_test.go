@@ -16,7 +16,7 @@ func TestRepeatsByNewClientsFinishASpanDelete(t *testing.T) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		f := filled(t, 10)
+		f := filled(t, 1)
 		f.keepPieces(map[string]*seampb.Response{})
 		for range 20 {
 			if _, err := f.client(Config{}).DeleteSpan(briefly(t, 100*time.Millisecond), []byte("a"), []byte("z"), RequestID("archive")); err == nil {

@@ -19,6 +19,10 @@ That rules out every fix that stays within one node. The node that is asked sees
 So either no two nodes may give out the same revision, or whoever gives one out must leave word where every later reader will find it. Both need an agreement that spans the cluster, and that holds while any one range is lost.
 Seam has none: all its agreements are those of ranges.
 
+A second attempt put the word into the revision itself. Of 16 provisional timestamps in a row, the read took the one that stood for a hash of the silent range's voters, and a later get was answered if its own range's hash differed.
+The expected failure passed again. But a range can change its voters while it is cut off, and its hash then differs too: `TestRevisionDoesNotCoverARangeThatMovedWhileItWasCutOff` read past an acknowledged write.
+Nothing bounds how old the first node's directory was, so a range would need every set of voters that its keys have ever had. It also put reads up to 256 ms ahead. That change was dropped too, and its test kept.
+
 ## What else was weighed
 
 | | why not |
@@ -26,7 +30,7 @@ Seam has none: all its agreements are those of ranges.
 | answer, and leave it to the compare | A function that ends in an error commits nothing, so it would act on a state without an acknowledged write. That was F4. |
 | answer with the key's latest value | It is not the state at the revision. |
 | have the node remember which connection it told | A client that has endpoints on both sides can get the same revision from each. |
-| put the node, or the silent stores, into the revision's low bits | Stores have no small numbers. A filter that is wide enough to tell them apart makes so many revisions provisional that reads at a time from a program's clock would be refused. Nor could it name the stores that a range has moved to while it was cut off. |
+| put the node into the revision's low bits | Stores have no small numbers. |
 | go by how long after the revision the key was written | That trusts the clocks, which is what F4 did. |
 
 One design seems sound, and was not built. A node that can reach most of the cluster's stores first has them note the revision and the stores that were silent, and uses other low bits for it. A later read asks most stores again, and is
