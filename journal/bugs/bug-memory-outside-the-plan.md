@@ -1,5 +1,9 @@
 # Span deletes and long scans took memory on top of `node.memory`
 
+This bug is open.
+
+Most of it is fixed. Its limits, below, are the known issue `memory-outside-the-plan`.
+
 **Found by** a reading of [what the journal had admitted](../resilience.md#what-falls-short).
 
 **How it showed.** 256 callers repeated span deletes with bounds of 4 kB, in 32 ranges of 40 keys. In 45 s a node of 512 MiB came to 978, and with the fix to 290. Five seconds are too few to show it.
@@ -22,3 +26,6 @@ A scan that outlasts the filling of a whole write buffer keeps the node's other 
 The replicas' own bookkeeping grows with their number, and is not in the plan.
 
 **The tests** are `TestSpanDeletesAreBoundedInAllRangesTogether`, `TestSplitsDoNotMultiplySpanDeletesWithoutEnd` and `TestLongScansKeepFewWriteBuffers`.
+
+**The expected failure** is `TestFollowerOfTwoLeadersKeepsToItsShareOfSpanDeletes`. Among six stores, one follows two leaders that lack each other's range, and comes to 60 MiB of span deletes with a share of 32.
+A follower cannot refuse what is committed, so a fix would have it tell its leaders that it is full, as it does for its disk. That was not built. No test shows the bookkeeping.

@@ -175,4 +175,19 @@ The same holds for a store that opens without any. The cost is that a full disk 
 - **With no byte free, as in the expected failure, no fix is possible.** Every table has live keys, so none can go until they are written elsewhere and the manifest says so, and either write needs a block. Taking the deletes would not help, since they need room in the log.
 - **With a little free,** but less than a table of each sublevel, the sweep and the cuts above were built and failed. Punching out the dead parts of files was not tried, since a mistake there destroys data.
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.
+[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open.
+
+## An attempt with the logs' room
+
+A trial build let the compactions of a stuck engine take all that is kept for the logs. Each row is two runs of the expected failure's backlog, with 10 s to compact it. The logs' share was 1 MiB.
+
+| free | as it is | with the logs' room |
+| --- | --- | --- |
+| 0, 0.5 or 1 MiB | stuck | stuck, and the disk overflowed |
+| 2 MiB | stuck | compacted, but the disk overflowed by 0.1 to 0.25 MB |
+| 4, 6 or 8 MiB | compacted | compacted |
+
+The tests' disk only measures an overflow. A real one would refuse the log's next write, which stops all of the store's ranges. So the trial was dropped.
+All the engine's files but its tables came to 0.3 MB, so deleting its spent logs could not close the gap either.
+
+Giving up the data and refilling was not built. The program that took the ballast would take that room too, and each range would then have lost a copy.
