@@ -1689,7 +1689,7 @@ Four checks had been [weaker](#what-was-left-of-the-tests-of-locks) since holds 
 | `TestLedgerNearItsPeakOutlastsARestart` has a core for each node, and a control | It failed with no restart too, and so [showed nothing](bugs/bug-restart-near-the-peak.md). It still allows no failed request. |
 | `TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent` is an ordinary test | Its case is fixed and unchanged, and it has two more. The expected failure now also kills a node. |
 
-## From 0dcd380a to 8520ecc4, and 4f32d086
+## From 0dcd380a to 27758299, and 4f32d086
 
 A second reader went through every test, script, checker and mutant that was changed or deleted.
 
@@ -1704,18 +1704,18 @@ A second reader went through every test, script, checker and mutant that was cha
 | `TestHalvesOfAStoreVouchForEachOther`, `TestFailedMarkAcknowledgesNothing` | The mark goes with its log, and fails only once the log is open. | **As strict.** A wrong log beside the store's own mark is played on a real node. |
 | `TestLogIsMarkedOnlyWhileARangeHasNoOtherVoter`, `TestRevisionThatNoResponseCanHoldCompactsOnlyItsWatches`, the etcd model | They expect a mark, the events, and a put before a delete with no end. | Right: each demanded a bug. The second now reads one fragment, and `TestWatchGetsPastARevisionOfAnySize` reads all. |
 | `TestProgressWaitsForTheWatchedRangesAndNoOthers` | It resumes a stream that ends with `Unavailable`. | **As strict**: no progress may pass the write for the same minute. |
-| The tests of forks | They follow the new records of authors. | **Stricter** about copies, with two more cases that must fork. **Weaker** about a cluster's own manifests from an earlier release, which now pass only with their job's times or their command. That is [the fix's cost](copies-and-their-backups.md). |
+| The tests of forks | They follow the new records of authors, and the proof that an earlier release's manifests need. | **Stricter** in that no unproven place is taken. **Weaker, as the system is**, in two ways. Such a place is forked only if an unknown command wrote there. And a cluster's own place is refused if the earlier release stopped its job, which a deleted test had accepted. |
 | `five_replicas` | It ends on A, C and E. | **As strict**: those are three replicas in three zones. |
 | `TestDamagedStoreIsReplacedAtOnceThoughItsNodeHasMoved`, `TestRemovalOfOneOfFiveReplicasSaysThatTheyHaveNowhereToGo` | As ordinary tests they wait 40 s and a minute, where they waited 15 s and 10 s. | **As strict** about the bugs, which waited five minutes and for ever. The second now demands the error. |
-| `TestTwoRestoresInSeparatePowerCutsNeedNoOperator` | It waits for a whole cluster, and not for 15 s. | **As strict.** Without the fix it failed in both of two runs. |
+| `TestStoreThatIsSetAsideEndsNoDispute` | If the keep is refused for a voter that is away, it removes that by force, and the keep must then succeed. | **As strict** about the dispute. [The refusal is right](flaky-tests.md). `TestDisputedRangeIsRepairedOnceAReplicaIsKept` fails if a voter that is known to have its copy causes one. |
 | The expected failures of `halted-replica-stays` and `senseless-data-exits` | Tests of a node replace those of a store. | **Another demand.** The whole store is replaced, and for a halted replica only after `node.dead-after`. The old tests asked for that replica alone, within a minute. |
-| Those of `refusals-after-a-lost-range`, `upgrade-link-moved-on` and `too-large-uses-up-its-id` | They were rewritten. | **Another demand**, and by reading the old forms would still fail. The first tests the two halves of its fix apart. The second needs the job's command in the trail. The third's ID is still used up, and only its error changed. |
+| Those of `refusals-after-a-lost-range` and `too-large-uses-up-its-id` | They were rewritten. | **Another demand**, and by reading the old forms would still fail. The first tests the two halves of its fix apart. The second's ID is still used up, and only its error changed. |
 | The other expected failures that were fixed | They lost their marks. | **As strict** or **stricter.** |
-| The expected failures of `restart-near-the-peak` and `full-range-waits-for-writes` | The first has a control. The second also kills a node, and its old case is an ordinary test. | Right. |
+| The expected failures of `restart-near-the-peak`, `full-range-waits-for-writes`, `span-delete-by-new-clients` and `upgrade-link-moved-on` | The first has a control. The next two are harder, and their old cases are ordinary tests. The last follows its code. | Right. |
 | Two new tests of the memory of span deletes | They allow 9/8 and 9/4 of the share, where they allowed the share. A third, on a real node, passed without the fix and was deleted. | **Weaker, as the system is**: the tighter bound [shut other callers out](bugs/bug-memory-outside-the-plan.md). They also demand that it no longer does. |
 | Two new cases of a dispute during a reboot, and the new test of a clock past a certificate's expiry | The cases became expected failures, and the test demands a refusal. | Right. The fixes that they showed were unsafe, and were undone. |
 | Three hand-made HTTP requests | They name a library. | **As strict.** Without that their connections would close, and they would test nothing. |
 | The simulator | It keeps the marks of applied entries across a kill, saves parity on a bad disk, and delays a rationed answer. | Right: a node does all three. |
 | Fourteen mutants | They follow their code or their test. | **As strict.** All were run, and caught. The new `large-revision-in-order` was dropped for its time, and its test stays. |
 
-Nobody else has read the reader's two changes.
+Nobody else has read the reader's three changes.

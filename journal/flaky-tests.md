@@ -25,6 +25,7 @@ Plain repeats found few. These made the rare orders common, each in a patched co
 | The two `TestLogsStayWithinTheirSetting…` | in one such run | There 64 writers take up to 27 s at best. One write may wait for all the others, and had 30 s. | They have five minutes together. |
 | `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs` | never: found by reading | It copies the folders of running nodes, which replace their files of parity every 5 s. | It copies until nothing has changed meanwhile. |
 | `TestOneBadPageOfATableCostsASalvageNothing` | 46 of 400 | **A bug.** A read [shared an opening that had failed earlier](bugs/salvage-shared-a-failed-opening.md). | The engine waits for that opening, and reads again. |
+| `TestStoreThatIsSetAsideEndsNoDispute` | once in about 30 | It stops a node once its copy is on the disk. But the leader asks again at each check, and rightly refuses `seam range keep` while a voter that has not answered is away. | The test then removes that voter, as the refusal says. |
 
 The client's tests were not seen to fail. But they counted attempts against timers of 25 to 500 ms, and listened again on ports that they had given up. They now run under `synctest`, in 7 s instead of 26.
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,7 @@ func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 		})
 	}
 
+	old := c.Node(0).StoreID()
 	c.Stop(0)
 	scribble(t, filepath.Join(c.Dir(0), "store"))
 	c.Restart(0)
@@ -72,7 +74,16 @@ func TestStoreThatIsSetAsideEndsNoDispute(t *testing.T) {
 		}
 	}
 
-	must(t, kv.KeepReplica(t.Context(), key, c.Node(1).StoreID()))
+	// The leader asks for the copies again at each check, so node 0 may have stopped before its last answer. The operator then does as it is told.
+	eventually(t, "the replica to be kept", func() bool {
+		err := kv.KeepReplica(t.Context(), key, c.Node(1).StoreID())
+		if err != nil && strings.Contains(err.Error(), "a voter is away") {
+			_, _ = c.Admin(1).Remove(t.Context(), &seampb.RemoveRequest{Store: old, Force: true})
+			return false
+		}
+		must(t, err)
+		return true
+	})
 	_, err = kv.Get(t.Context(), key)
 	must(t, err)
 }
