@@ -37,7 +37,7 @@ Each has an expected failure, and a row in the known issues.
 | --- | --- |
 | `two-restores-in-power-cuts` | Proof that the other voters were sound each time. [Taking that on trust](bugs/bug-two-restores-in-power-cuts.md) let old copies serve. |
 | `neighbor-waits-for-lost-range` | A way to keep the right half's keys and the tail of their log. [One that kept only the keys](bugs/bug-neighbor-waits-for-lost-range.md) lost a write. |
-| `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. [Splitting the range](bugs/bug-voter-without-room-stays-behind.md) was built, and failed. |
+| `voter-without-room-stays-behind` | Proof that its old copy is needed by no salvage, so that it can delete that first. |
 
 These are open too, and each has a file and a row in the known issues:
 

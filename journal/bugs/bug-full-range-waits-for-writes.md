@@ -26,3 +26,9 @@ The range could serve its other keys only by committing entries out of order, wh
 
 **The tests** are `TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent` and `TestPutBeyondTheLeewayDoesNotStopARangeThatAlsoLacksANode`, which were expected failures, and `TestLeaderVotesAwayOnlyWhatCannotBeCommitted`.
 `TestPutBeyondTheLeewayDoesNotStopARangeThatLacksANodeAndRestarts` is expected to fail. None of them uses real processes.
+
+**An attempt at the rest, which was taken out** (ca9f5ebe). After ten seconds the leader gave the follower its own vote, though its own log was longer. It demanded only all that it had committed, and all that it had from earlier terms.
+The argument was that only a leader counts the entries of its own term. That passed the expected failure, the scripts and 200 seeds. A first version, which voted after two seconds, failed the script `full_disk_needed`.
+
+A second reader found no flaw in the argument, and still took it out. It is an exception to Raft's rule for votes, which the models of returning disks and witnessed reads assume, and it had not run on real processes.
+It also helped only until the leader restarted, since a new leader cannot tell whether the absent node had helped to commit those writes. That was too little to gain for a risk to committed data.

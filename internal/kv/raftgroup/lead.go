@@ -38,9 +38,6 @@ type leader struct {
 	// While the range is full, stuckSince is when its commit index was first seen to stand at stuckAt, or 0.
 	stuckAt    uint64
 	stuckSince time.Duration
-	// shedTries counts the looks for an heir since the commit index last rose, and heir is the last one that was asked to stand.
-	shedTries int
-	heir      uint64
 	// checkAt is the next look at the followers; 0 while the range is quiescent.
 	checkAt             time.Duration
 	leadershipCheckedAt time.Duration

@@ -84,9 +84,8 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 		g.hearCommitted(m)
 		g.stepPreVoteRequest(from, m)
 	case wire.Message_VOTE:
-		heir := g.backsHeir(m) // only a leader knows, and the new term deposes it
 		if g.hearCommitted(m); g.enterTermOf(m) {
-			g.answerVote(from, m, heir)
+			g.answerVote(from, m)
 		}
 	case wire.Message_PRE_VOTE_RESPONSE, wire.Message_VOTE_RESPONSE:
 		g.hearCommitted(m)

@@ -71,11 +71,11 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 // answerVote grants one vote in a term, and not even that one twice: the candidate
 // may be a restored disk that has led in this term, and would fill it with other entries.
 // The vote names the incarnation whose log it was given for.
-func (g *Group) answerVote(from Sender, m *wire.Message, heir bool) {
+func (g *Group) answerVote(from Sender, m *wire.Message) {
 	if g.meta.Vote == m.From {
 		return
 	}
-	granted := g.meta.Vote == 0 && g.lead == 0 && (heir || g.upToDate(m))
+	granted := g.meta.Vote == 0 && g.lead == 0 && g.upToDate(m)
 	if granted {
 		g.promise(m.Term, m.From)
 	}
@@ -93,13 +93,10 @@ func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 }
 
 // upToDate reports whether a candidate's log has all that this one may have helped to commit.
-func (g *Group) upToDate(request *wire.Message) bool { return g.reaches(request, g.lastEntry()) }
-
-// reaches reports whether a candidate's log ends no earlier than an entry. A restored
-// disk has forgotten some that it helped to commit, but a newer descriptor can show that (R19).
-func (g *Group) reaches(request *wire.Message, entry *wire.Position) bool {
+// A restored disk has forgotten some of that, but a newer descriptor can show it (R19).
+func (g *Group) upToDate(request *wire.Message) bool {
 	last, committed := &wire.Position{Index: request.Index, Term: request.LogTerm}, g.newerChange()
-	return !last.Before(entry) && (committed == nil || !last.Before(committed))
+	return !last.Before(g.lastEntry()) && (committed == nil || !last.Before(committed))
 }
 
 func (g *Group) respond(to Sender, answer *wire.Message) {

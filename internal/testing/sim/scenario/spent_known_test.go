@@ -8,10 +8,10 @@ import (
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
-// A no longer knows that it had not committed the put with C.
-func TestPutBeyondTheLeewayDoesNotStopARangeThatLacksANodeAndRestarts(t *testing.T) {
+// B cannot be elected without A's vote, and A has the put.
+func TestPutBeyondTheLeewayDoesNotStopARangeThatAlsoLacksANode(t *testing.T) {
 	if knownbug.Shows(t, "full-range-waits-for-writes") {
 		return
 	}
-	spendDisksUnderAPut(t, "crash A,C kill", "start A")
+	spendDisksUnderAPut(t, "crash C kill")
 }

@@ -44,11 +44,3 @@ func TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent(t *testing.T) {
 	spendDisksUnderAPut(t, "space A ample")
 	spendDisksUnderAPut(t, "space A ample", "crash A,B,C kill", "start A", "start B", "start C")
 }
-
-// B cannot be elected without A's vote, and A has the put.
-func TestPutBeyondTheLeewayDoesNotStopARangeThatAlsoLacksANode(t *testing.T) {
-	t.Parallel()
-	spendDisksUnderAPut(t, "crash C kill")
-	// C returns with the put, of which A never heard.
-	spendDisksUnderAPut(t, "space C ample", "cut acks C > A,B", "step late", "step late", "run 50ms", "crash C kill")
-}
