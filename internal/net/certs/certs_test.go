@@ -321,12 +321,11 @@ func TestCertificateThatEitherClockCallsExpiredIsRefused(t *testing.T) {
 		own, agreed, later time.Duration // the first two count from the expiry
 		good               bool
 	}{
-		"both are before it":                     {-time.Hour, -time.Hour, time.Hour, true},
-		"the peers' clocks are behind":           {time.Second, -time.Hour, 0, false},
-		"its own is behind":                      {-time.Hour, time.Second, 0, false},
-		"its own is behind, and it lost touch":   {-9 * time.Hour, -time.Hour, 2 * time.Hour, false},
-		"the peers' are past its own expiry too": {-time.Hour, 30 * year, 0, false},
-		"they may have been put right since":     {-time.Hour, 30 * year, 2 * time.Minute, true},
+		"both are before it":                   {-time.Hour, -time.Hour, time.Hour, true},
+		"the peers' clocks are behind":         {time.Second, -time.Hour, 0, false},
+		"its own is behind":                    {-time.Hour, time.Second, 0, false},
+		"its own is behind, and it lost touch": {-time.Hour, -time.Second, 2 * time.Second, false},
+		"theirs may have been put right since": {-time.Hour, time.Hour, 2 * time.Minute, true},
 	} {
 		synctest.Test(t, func(*testing.T) {
 			time.Sleep(time.Until(leaf.NotAfter) + c.own)
@@ -336,6 +335,35 @@ func TestCertificateThatEitherClockCallsExpiredIsRefused(t *testing.T) {
 			node.Watch(&peer, func() { kept = false })()
 			if out, in := node.Peer().VerifyConnection(peer), server.VerifyConnection(peer); (out == nil) != c.good || (in == nil) != c.good || kept != c.good {
 				t.Errorf("%s: it dials with %v, accepts with %v, and kept is %v", name, out, in, kept)
+			}
+		})
+	}
+}
+
+func TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry(t *testing.T) {
+	dir, _ := generated(t)
+	caller, err := Load(dir, Client)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf := caller.cert.Leaf
+	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
+	for past, good := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+		node, err := Load(dir, Node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(leaf.NotAfter) - 24*time.Hour)
+			kept := true
+			defer node.Watch(&state, func() { kept = false })()
+			defer node.Watch(nil, func() { t.Error("a connection with no certificate was dropped") })()
+			time.Sleep(2 * time.Second)
+			if node.NoteTime(leaf.NotAfter.Add(past)); kept != good {
+				t.Errorf("%v past its expiry, a connection of 2 s is kept: %v", past, kept)
+			}
+			if time.Sleep(time.Hour); !node.timeFor(state.PeerCertificates, node.cert).After(leaf.NotAfter) {
+				t.Error("the word has lapsed for a client")
 			}
 		})
 	}

@@ -142,11 +142,24 @@ func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.E
 // An agreedTime is the cluster's, as of a reading of the machine's clocks.
 type agreedTime struct{ was, noted time.Time }
 
-// shutOutFor is how long a time counts that is past the node's own expiry. It would keep out for good the peers who could correct it.
+// shutOutFor is how long the cluster's time counts against a node. A wrong one would keep out for good the peers who could correct it.
 const shutOutFor = time.Minute
 
 // NoteTime takes the time on which the cluster agrees. That can expire a certificate, but never prolongs one.
-func (s *Source) NoteTime(agreed time.Time) { s.agreed.Store(&agreedTime{agreed, time.Now()}) }
+// The first also judges again the handshakes that had only the machine's clock.
+func (s *Source) NoteTime(agreed time.Time) {
+	if s.agreed.Swap(&agreedTime{agreed, time.Now()}) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for w := range s.watchers {
+		if len(w.presented) > 0 && agreed.Add(-time.Since(w.opened)).After(w.presented[0].NotAfter) {
+			delete(s.watchers, w)
+			w.drop()
+		}
+	}
+}
 
 // timeFor is when a peer's chain must be valid: the later of the machine's time and the cluster's. A clock that is earlier than our
 // own certificate is wrong, and must not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
@@ -156,7 +169,7 @@ func (s *Source) timeFor(presented []*x509.Certificate, own *tls.Certificate) ti
 		times = append(times, own.Leaf.NotBefore, presented[0].NotBefore)
 	}
 	if agreed := s.agreed.Load(); agreed != nil {
-		if age := time.Since(agreed.noted); age < shutOutFor || agreed.was.Before(own.Leaf.NotAfter) {
+		if age := time.Since(agreed.noted); age < shutOutFor || RoleOf(&tls.ConnectionState{PeerCertificates: presented}) != Node {
 			times = append(times, agreed.was.Add(age))
 		}
 	}
@@ -183,13 +196,14 @@ func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
 type watcher struct {
 	presented []*x509.Certificate
 	since     time.Time
+	opened    time.Time // by the machine's clocks
 	drop      func()
 }
 
 // Watch calls drop once an open connection's certificate is revoked, or its authority removed. Expiry
 // ends no connection. With no state, drop is called at any such change. It must not wait.
 func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
-	w := &watcher{drop: drop}
+	w := &watcher{opened: time.Now(), drop: drop}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if state != nil {
