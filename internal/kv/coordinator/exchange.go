@@ -260,7 +260,9 @@ func isFinal(e *seampb.Error) bool {
 func (s *session) applied(l *slot, pause time.Duration) {
 	for u := l.waiting; u != nil; {
 		t := u.by
-		u, t.pause = u.next, max(t.pause, pause)
+		if u = u.next; !t.done { // an answer belongs to its caller's goroutine
+			t.pause = max(t.pause, pause)
+		}
 		t.confirm()
 	}
 	if b := l.batch; b != nil {

@@ -45,7 +45,6 @@ type reader struct {
 	continued bool
 	// refusing is set once a call has been refused for overload.
 	refusing bool
-	relief   *time.Timer
 }
 
 func (c *conn) read(opening string) {
@@ -54,8 +53,6 @@ func (c *conn) read(opening string) {
 	r.parser = http2.NewFramer(nil, r.in)
 	r.parser.SetMaxReadFrameSize(frameSize)
 	r.parser.SetReuseFrames()
-	r.relief = time.AfterFunc(math.MaxInt64, r.run)
-	r.relief.Stop()
 	if err := r.open(opening); err != nil {
 		r.end(err)
 		return
@@ -126,12 +123,15 @@ func (r *reader) run() {
 	b := newBatch()
 	defer b.flush()
 	defer b.startDeferred()
+	// The timer is this goroutine's own, so one that was relieved never reads again.
+	relief := time.AfterFunc(math.MaxInt64, r.run)
+	relief.Stop()
 	for {
 		if _, whole := r.peek(); !whole {
 			if b.startDeferred(); b.started {
-				r.relief.Reset(relieveAfter)
+				relief.Reset(relieveAfter)
 				b.flush()
-				if !r.relief.Stop() {
+				if !relief.Stop() {
 					return
 				}
 			}
