@@ -1689,7 +1689,7 @@ Four checks had been [weaker](#what-was-left-of-the-tests-of-locks) since holds 
 | `TestLedgerNearItsPeakOutlastsARestart` has a core for each node, and a control | It failed with no restart too, and so [showed nothing](bugs/bug-restart-near-the-peak.md). It still allows no failed request. |
 | `TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent` is an ordinary test | Its case is fixed and unchanged, and it has two more. The expected failure now also kills a node. |
 
-## From 0dcd380a to 27758299, and 4f32d086
+## From 0dcd380a to 051b97aa, and 4f32d086
 
 A second reader went through every test, script, checker and mutant that was changed or deleted.
 
@@ -1714,6 +1714,7 @@ A second reader went through every test, script, checker and mutant that was cha
 | The expected failures of `restart-near-the-peak`, `full-range-waits-for-writes`, `span-delete-by-new-clients` and `upgrade-link-moved-on` | The first has a control. The next two are harder, and their old cases are ordinary tests. The last follows its code. | Right. |
 | Two new tests of the memory of span deletes | They allow 9/8 and 9/4 of the share, where they allowed the share. A third, on a real node, passed without the fix and was deleted. | **Weaker, as the system is**: the tighter bound [shut other callers out](bugs/bug-memory-outside-the-plan.md). They also demand that it no longer does. |
 | Two new cases of a dispute during a reboot, and the new test of a clock past a certificate's expiry | The cases became expected failures, and the test demands a refusal. | Right. The fixes that they showed were unsafe, and were undone. |
+| `TestCertificateThatEitherClockCallsExpiredIsRefused` | Its node is out of touch for 2 s, where it was for two hours. | **Weaker, as the system is.** The cluster's time now counts against a peer for only a minute, since a wrong one shut peers out for good. Another test holds it for clients. |
 | Three hand-made HTTP requests | They name a library. | **As strict.** Without that their connections would close, and they would test nothing. |
 | The simulator | It keeps the marks of applied entries across a kill, saves parity on a bad disk, and delays a rationed answer. | Right: a node does all three. |
 | Fourteen mutants | They follow their code or their test. | **As strict.** All were run, and caught. The new `large-revision-in-order` was dropped for its time, and its test stays. |
