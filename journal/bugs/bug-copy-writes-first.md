@@ -1,5 +1,9 @@
 # The backups of copies that wrote first were restored as the real ones
 
+This bug is open.
+
+What is left (`copy-writes-first`) is that the first to write keeps the place. No rule can change that.
+
 **Who found it.** The independent test of the fixes to backups.
 
 **How it showed.** The nodes were stopped, and their folders copied. A drill started the copies before the real nodes came back, and could reach the backups. The real job then failed, and a restore gave the drill's state with no warning. A prune would have deleted the last backups of the real state.

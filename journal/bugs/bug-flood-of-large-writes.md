@@ -1,6 +1,8 @@
 # A limited client's flood of large writes delays the others
 
-This is fixed only in part: on a starved machine the others are still slowed. It costs time and no data (P45).
+This bug is open.
+
+Its name is `flood-of-large-writes`. It is fixed only in part: on a starved machine the others are still slowed. It costs time and no data (P45).
 
 **How it showed.** Beside Commits that each read 2 MiB, [another's put waited for 1 to 2.3 s](bug-processor-shares.md). And `intruder` failed, with its three nodes, load and attacker on four cores (seed 412826110).
 Its attack "listings of many holds" sends Prepares with keys of 4 KB to every node as fast as it can. The fault `wipe` first waits for the cluster to be whole, and a follower of the attacked range stayed behind for the whole minute.

@@ -6,6 +6,6 @@
 
 **The cause.** A range that is over half a second ahead of the clock gives up round timestamps, so as not to be slowed. The coordinator judged that by its own clock, which is behind after a pause.
 
-**The fix.** `CommitAt` now gives only timestamps that a double holds, however far they are ahead of the clock. That also ended the known issue `revision-in-a-double`.
+**The fix.** `CommitAt` now gives only timestamps that a double holds, however far they are ahead of the clock.
 
 **The test** is `TestTimestampIsRoundThoughTheCoordinatorsClockIsBehind`.

@@ -1,5 +1,7 @@
 # Revisions did not survive a double
 
+This bug is open.
+
 The review of the manual's limits found it.
 
 ## How it showed
@@ -20,7 +22,7 @@ A first fix went back to microseconds once a range was 25.6 ms ahead. A high rat
 
 ## What has no fix
 
-This bug is open in one part, `revision-in-a-double`: in a double, a revision plus 1 is the same revision.
+One part is left, `revision-in-a-double`: in a double, a revision plus 1 is the same revision.
 
 Let R be a revision of 2⁵⁴ or more, and D the double nearest to it. Doubles are at least 4 apart there, so D + 1 is D. A script that watches from R, and one that watches from R + 1, therefore send the same request.
 The first must get the events of R, and the second must not. No choice of R, and nothing that a node does with the request, serves both.

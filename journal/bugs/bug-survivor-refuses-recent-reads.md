@@ -1,5 +1,7 @@
 # The survivors of a range refuse recent reads after a second
 
+This bug is open.
+
 **Found by** [the second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) of [an earlier showing](bug-survivor-behind.md). Its name is `survivor-refuses-recent-reads`.
 
 **How it shows.** A second after a range loses its majority, its other replicas refuse recent reads, though R4 allows an answer that is a minute old. After that minute they must refuse anyway.

@@ -1,5 +1,9 @@
 # Seam had seen that replicas differed, or had not compared a copy, and went on
 
+This bug is open.
+
+What is left (`wrong-replica-refills-others`) [has no fix](#still-open).
+
 **Who found it.** These were admitted limits, which the list of known wrong answers named. Each takes bad memory or a bug first.
 
 ## `seam check` only reported
